@@ -1,0 +1,1 @@
+"""A controller and request router that serves LLMs on spot machines."""

@@ -1,0 +1,1 @@
+"""The service configuration: one validated schema, with a module per section."""

@@ -1,0 +1,17 @@
+"""What the operator asks of the placement policy."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from spotmesh.config.base import NonNegativeInt, Section
+
+PolicyName = Literal["risk", "spothedge", "even-spread", "on-demand"]
+
+
+class PolicyConfig(Section, frozen=True):
+    name: PolicyName = "risk"
+    availability_target: Annotated[float, msgspec.Meta(ge=0.9, lt=1)] = 0.9999
+    """Share of demand that ready replicas should cover. Used by `risk`."""
+    extra_replicas: NonNegativeInt | None = None
+    """Fixed number of spare replicas. Used by the baseline policies."""

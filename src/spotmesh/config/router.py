@@ -1,0 +1,36 @@
+"""One router, and the limits that all routers apply to clients."""
+
+from typing import Annotated
+
+import msgspec
+
+from spotmesh.config.base import Address, Name, PositiveFloat, PositiveInt, Section
+from spotmesh.config.security import CertificateConfig
+
+
+class RouterConfig(Section, frozen=True):
+    region: Name
+    address: Address
+    """Clients connect here."""
+    admin_address: Address
+    worker_count: PositiveInt = 1
+    tls: CertificateConfig | None = None
+    """The certificate shown to clients. Required outside loopback, unless allow_plaintext is set."""
+    allow_plaintext: bool = False
+    """For a router behind a load balancer that terminates TLS on a trusted network."""
+    max_flush_interval_s: Annotated[float, msgspec.Meta(ge=0, le=0.15)] = 0.1
+    """A busy worker asks agents to batch tokens for up to this long. 0 disables that batching."""
+    drain_timeout_s: PositiveFloat = 600.0
+    """After SIGTERM, open streams have this long to finish."""
+
+
+class LimitsConfig(Section, frozen=True):
+    max_body_bytes: Annotated[int, msgspec.Meta(gt=0, le=16 << 20)] = 1 << 20
+    max_header_bytes: PositiveInt = 16 << 10
+    max_connections_per_worker: PositiveInt = 16_000
+    max_tokens: PositiveInt = 32_768
+    max_unread_bytes: PositiveInt = 256 << 10
+    """A stream whose client leaves more than this unread, beyond the socket's buffer, is ended."""
+    request_timeout_s: PositiveFloat = 10.0
+    """Time allowed for the TLS handshake, and for a request from its first byte to its last."""
+    idle_timeout_s: PositiveFloat = 120.0

@@ -1,0 +1,1 @@
+"""The control plane: reconciles slot records with the markets."""

@@ -1,0 +1,1 @@
+"""Grants each request ID at most one completion."""

@@ -1,0 +1,1 @@
+"""Fleet sizing and placement. No I/O."""

@@ -1,0 +1,80 @@
+"""What a policy sees and what it returns. The live controller and the offline simulator share these."""
+
+from collections.abc import Mapping, Sequence, Set
+from typing import Literal, Protocol
+
+import msgspec
+
+from spotmesh.protocol.slots import Offering
+
+
+class Replica(msgspec.Struct, gc=False):
+    """A slot that is neither draining nor terminating."""
+
+    slot_id: str
+    offering: Offering
+    state: Literal["launching", "loading", "ready"]
+    created_at: float
+    notice_deadline: float | None = None
+    needs_replacement: bool = False
+    """In a cordoned region, on an old revision or unhealthy: start a successor, then retire this one."""
+
+
+class Demand(msgspec.Struct, frozen=True):
+    """What routers were offered over the last few seconds: refusals included, retries counted once."""
+
+    stream_count: float
+    prompt_tokens_per_s: float
+    geography_shares: Mapping[str, float]
+
+
+class MarketEvent(msgspec.Struct, frozen=True):
+    time: float
+    offering: Offering
+    kind: Literal["launched", "refused", "preempted"]
+    """`preempted` is reported once per machine: at its notice, or at its loss if there was none."""
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    now: float
+    replicas: Sequence[Replica]
+    demand: Demand | None
+    """None while routers have not measured it."""
+    events: Sequence[MarketEvent]
+    """Since the previous call of plan()."""
+    unavailable_offerings: Set[Offering]
+    """In backoff, cordoned, or in a region whose API is unreachable."""
+    launch_limit: int
+    """How many more machines max_replicas allows; 0 while launches are paused."""
+
+
+class Launch(msgspec.Struct, frozen=True):
+    offering: Offering
+    count: int
+    reason: str
+
+
+class Retire(msgspec.Struct, frozen=True):
+    """Drain the replica, then terminate it."""
+
+    slot_id: str
+    reason: str
+
+
+class Plan(msgspec.Struct, frozen=True):
+    launches: list[Launch]
+    retirements: list[Retire]
+    needed_replicas: float
+    """Forecast demand, in replicas at rated load."""
+    target_replicas: int
+    """needed_replicas plus headroom, or what the floor requires."""
+
+
+class Policy(Protocol):
+    def plan(self, snapshot: Snapshot) -> Plan:
+        """Decide without I/O. Calls may come at any interval from 50 ms to a minute."""
+
+    def export_state(self) -> bytes:
+        """Return what the policy has learned, for the next leader."""
+
+    def restore_state(self, state: bytes) -> None: ...

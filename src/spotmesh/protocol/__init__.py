@@ -1,0 +1,1 @@
+"""Wire formats and stored records. No I/O."""

@@ -1,0 +1,1 @@
+"""Cloud APIs behind one interface."""

@@ -1,0 +1,1 @@
+"""The data plane: admits requests and streams answers from replicas."""

@@ -1,0 +1,1 @@
+"""Process plumbing that every role uses: links, TLS, logs, signals and admin endpoints."""

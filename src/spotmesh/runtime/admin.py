@@ -1,0 +1,141 @@
+"""The HTTP endpoints that every role serves to operators, and a client for them."""
+
+import base64
+import contextlib
+import hmac
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import Any
+
+import aiohttp
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import (
+    CONTENT_TYPE_LATEST,
+    CollectorRegistry,
+    Metric,
+    ProcessCollector,
+    generate_latest,
+)
+
+from spotmesh.config.base import split_address
+from spotmesh.config.security import CertificateConfig, SecurityConfig
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context, read_secrets
+
+PROBE_PATHS = ("/healthz", "/readyz")
+
+
+class AdminError(Exception):
+    """The endpoint is unreachable (status is None) or refused the call."""
+
+    def __init__(self, message: str, status: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class _FunctionCollector:
+    def __init__(self, collect_metrics: Callable[[], Iterable[Metric]]) -> None:
+        self._collect_metrics = collect_metrics
+
+    def collect(self) -> Iterable[Metric]:
+        return self._collect_metrics()
+
+
+def _extract_token(request: web.Request) -> bytes:
+    scheme, _, value = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() == "bearer":
+        return value.encode(errors="replace")
+    # A browser attaches basic credentials to cross-site requests too, so they authorize reads only.
+    if scheme.lower() == "basic" and request.method in ("GET", "HEAD"):
+        with contextlib.suppress(ValueError):
+            return base64.b64decode(value).partition(b":")[2]
+    return b""
+
+
+@contextlib.asynccontextmanager
+async def serve_admin(
+    address: str,
+    security: SecurityConfig,
+    *,
+    get_unready_reason: Callable[[], str | None],
+    collect_metrics: Callable[[], Iterable[Metric]],
+    routes: Iterable[web.AbstractRouteDef] = (),
+    reuse_port: bool = False,
+) -> AsyncIterator[None]:
+    """Serve /healthz, /readyz, /metrics and routes. All but the two probes require the admin token."""
+    token = read_secrets(security.admin_token_file)[0].encode()
+    registry = CollectorRegistry()
+    registry.register(_FunctionCollector(collect_metrics))
+    ProcessCollector(registry=registry)
+
+    @web.middleware
+    async def require_token(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path not in PROBE_PATHS and not hmac.compare_digest(_extract_token(request), token):
+            raise web.HTTPUnauthorized(
+                headers={"WWW-Authenticate": 'Basic realm="spotmesh"'},
+                text="Send the admin token as a bearer token, or as the password of any user.\n",
+            )
+        return await handler(request)
+
+    async def get_liveness(_: web.Request) -> web.Response:
+        return web.Response(text="alive\n")
+
+    async def get_readiness(_: web.Request) -> web.Response:
+        reason = get_unready_reason()
+        return web.Response(status=503 if reason else 200, text=f"{reason or 'ready'}\n")
+
+    async def get_metrics(_: web.Request) -> web.Response:
+        return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    application = web.Application(middlewares=[require_token])
+    application.add_routes(
+        [
+            web.get("/healthz", get_liveness),
+            web.get("/readyz", get_readiness),
+            web.get("/metrics", get_metrics),
+        ]
+    )
+    application.add_routes(routes)
+    context = None
+    if security.tls:
+        # Browsers and probes have no client certificate, so the token authenticates the client.
+        certificate = CertificateConfig(security.tls.certificate_file, security.tls.key_file)
+        context = create_tls_context(certificate, is_server=True)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, *split_address(address), ssl_context=context, reuse_port=reuse_port).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+def get_admin_url(address: str, security: SecurityConfig) -> str:
+    return f"{'https' if security.tls else 'http'}://{address}"
+
+
+async def call_admin(
+    address: str,
+    security: SecurityConfig,
+    path: str,
+    *,
+    method: str = "GET",
+    json: Any = None,
+    timeout_s: float = 2.0,
+) -> bytes:
+    """Return the body of a successful reply, or raise AdminError."""
+    try:
+        async with aiohttp.request(
+            method,
+            get_admin_url(address, security) + path,
+            json=json,
+            headers={"Authorization": f"Bearer {read_secrets(security.admin_token_file)[0]}"},
+            timeout=aiohttp.ClientTimeout(total=timeout_s),
+            ssl=create_tls_context(security.tls, is_server=False) if security.tls else True,
+            server_hostname=INTERNAL_SERVER_NAME if security.tls else None,
+        ) as response:
+            body = await response.read()
+    except (aiohttp.ClientError, TimeoutError) as error:
+        raise AdminError(f"{address} is unreachable: {str(error) or 'timeout'}") from None
+    if not response.ok:
+        raise AdminError(body.decode(errors="replace").strip(), response.status)
+    return body

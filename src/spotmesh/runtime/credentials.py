@@ -1,0 +1,68 @@
+"""Secrets and TLS contexts for links between spotmesh processes."""
+
+import ssl
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.security import CertificateConfig, MutualTlsConfig, SecurityConfig
+
+INTERNAL_SERVER_NAME = "spotmesh.internal"
+"""Every internal certificate carries this name, because replicas' addresses are not known in advance."""
+
+MIN_SECRET_LENGTH = 16
+
+
+@dataclass(frozen=True)
+class Credentials:
+    cluster_token: bytes = field(repr=False)
+    server_context: ssl.SSLContext | None = None
+    client_context: ssl.SSLContext | None = None
+
+
+def read_secrets(path: str) -> list[str]:
+    """Return the file's lines, without blank lines and comments."""
+    try:
+        lines = [line.strip() for line in Path(path).read_text(encoding="utf-8-sig").splitlines()]
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigError(f"{path}: the file is not UTF-8") from None
+    secrets = []
+    for line_number, line in enumerate(lines, start=1):
+        if not line or line.startswith("#"):
+            continue
+        if len(line) < MIN_SECRET_LENGTH or not line.isascii() or len(line.split()) > 1:
+            raise ConfigError(
+                f"{path}, line {line_number}: a secret is {MIN_SECRET_LENGTH} or more ASCII characters "
+                "without spaces"
+            )
+        secrets.append(line)
+    if not secrets:
+        raise ConfigError(f"{path}: the file contains no secret")
+    return secrets
+
+
+def create_tls_context(config: CertificateConfig, *, is_server: bool) -> ssl.SSLContext:
+    """Return a context that verifies the peer if config is a MutualTlsConfig."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_cert_chain(config.certificate_file, config.key_file)
+        if isinstance(config, MutualTlsConfig):
+            context.load_verify_locations(config.ca_file)
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+    except OSError as error:
+        raise ConfigError(f"cannot load {config}: {error}") from None
+    return context
+
+
+def load_credentials(security: SecurityConfig) -> Credentials:
+    token = read_secrets(security.cluster_token_file)[0].encode()
+    if security.tls is None:
+        return Credentials(token)
+    return Credentials(
+        token,
+        create_tls_context(security.tls, is_server=True),
+        create_tls_context(security.tls, is_server=False),
+    )

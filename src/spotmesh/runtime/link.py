@@ -1,0 +1,196 @@
+"""Authenticated connections that carry length-prefixed msgpack messages.
+
+The dialing side's first frame is the protocol version and the cluster token. An empty frame is a heartbeat.
+"""
+
+import asyncio
+import hmac
+import logging
+import random
+import struct
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar, cast
+
+import msgspec
+
+from spotmesh.config.base import ConfigError, is_loopback, split_address
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
+
+GREETING_PREFIX = b"spotmesh/1 "
+MAX_GREETING_BYTES = 1024
+MAX_FRAME_BYTES = 64 << 20
+MAX_WRITE_BUFFER_BYTES = 128 << 20
+CONNECT_TIMEOUT_S = 3.0
+
+_LENGTH = struct.Struct("<I")
+_encode_message = msgspec.msgpack.Encoder().encode
+logger = logging.getLogger(__name__)
+
+Incoming = TypeVar("Incoming")
+
+
+class Link(asyncio.Protocol, Generic[Incoming]):
+    """Subclasses set `decoder` and override the handle_* methods."""
+
+    decoder: msgspec.msgpack.Decoder[Incoming]
+    heartbeat_interval_s = 1.0
+    max_silent_intervals = 4
+    """Silence is counted in timer ticks, not seconds, so that a paused process does not blame its peers."""
+
+    def __init__(self) -> None:
+        self.is_open = False
+        self.closed = asyncio.Event()
+        self.silent_interval_count = 0
+        self._buffer = bytearray()
+        self._has_sent = False
+        self._greeting = b""
+        self._is_dialer = False
+
+    def handle_open(self) -> None:
+        """Called once the link may carry messages."""
+
+    def handle_message(self, message: Incoming) -> None:
+        raise NotImplementedError
+
+    def handle_close(self) -> None:
+        """Called once, and only after handle_open()."""
+
+    def send(self, message: object) -> None:
+        """Queue the message; do nothing if the link is not open."""
+        if self.is_open:
+            self._write_frame(_encode_message(message))
+
+    def close(self) -> None:
+        """Close at once, discarding what the kernel has not accepted. Calls handle_close()."""
+        if not self.closed.is_set():
+            self.closed.set()
+            self._timer.cancel()
+            self._transport.abort()
+            if self.is_open:
+                self.is_open = False
+                self.handle_close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
+        if self._is_dialer:
+            self._write_frame(self._greeting)
+            self.is_open = True
+            self.handle_open()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def data_received(self, data: bytes) -> None:
+        if self.is_open:
+            self.silent_interval_count = 0
+        buffer = self._buffer
+        buffer += data
+        offset, size = 0, len(buffer)
+        while size - offset >= 4 and not self.closed.is_set():
+            length = _LENGTH.unpack_from(buffer, offset)[0]
+            if length > (MAX_FRAME_BYTES if self.is_open else MAX_GREETING_BYTES):
+                self._reject_peer(f"frame of {length} bytes")
+                return
+            start, end = offset + 4, offset + 4 + length
+            if end > size:
+                break
+            offset = end
+            if not self.is_open:
+                self._check_greeting(buffer[start:end])
+            elif length:
+                try:
+                    message = self.decoder.decode(buffer[start:end])
+                except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                    self._reject_peer(f"undecodable frame ({type(error).__name__})")
+                    return
+                self.handle_message(message)
+        del buffer[:offset]
+
+    def _check_greeting(self, frame: bytearray) -> None:
+        if hmac.compare_digest(frame, self._greeting):
+            self.is_open = True
+            self.handle_open()
+        else:
+            self._reject_peer("wrong protocol version or cluster token")
+
+    def _reject_peer(self, cause: str) -> None:
+        logger.warning("closing link to %s: %s", self._transport.get_extra_info("peername"), cause)
+        self.close()
+
+    def _write_frame(self, payload: bytes) -> None:
+        if not self._transport.is_closing():
+            self._has_sent = True
+            self._transport.write(_LENGTH.pack(len(payload)) + payload)
+
+    def _check_silence(self) -> None:
+        self.silent_interval_count += 1
+        if (
+            self.silent_interval_count > self.max_silent_intervals
+            or self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
+        ):
+            self.close()
+            return
+        if self.is_open and not self._has_sent:
+            self._write_frame(b"")
+        self._has_sent = False
+        self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
+
+
+def prepare_link(link: Link[Any], credentials: Credentials, *, is_dialer: bool) -> Link[Any]:
+    link._greeting = GREETING_PREFIX + credentials.cluster_token
+    link._is_dialer = is_dialer
+    return link
+
+
+def require_tls_outside_loopback(address: str, credentials: Credentials) -> None:
+    if credentials.server_context is None and not is_loopback(address):
+        raise ConfigError(f"address {address} is outside loopback, which requires security.tls")
+
+
+async def accept_links(
+    address: str, credentials: Credentials, create_link: Callable[[], Link[Any]]
+) -> asyncio.Server:
+    require_tls_outside_loopback(address, credentials)
+    host, port = split_address(address)
+    return await asyncio.get_running_loop().create_server(
+        lambda: prepare_link(create_link(), credentials, is_dialer=False),
+        host,
+        port,
+        ssl=credentials.server_context,
+        backlog=4096,
+    )
+
+
+async def open_link(address: str, credentials: Credentials, link: Link[Any]) -> None:
+    """Connect the link, or raise OSError."""
+    require_tls_outside_loopback(address, credentials)
+    host, port = split_address(address)
+    async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        await asyncio.get_running_loop().create_connection(
+            lambda: prepare_link(link, credentials, is_dialer=True),
+            host,
+            port,
+            ssl=credentials.client_context,
+            server_hostname=INTERNAL_SERVER_NAME if credentials.client_context else None,
+        )
+
+
+async def maintain_link(
+    address: str,
+    credentials: Credentials,
+    create_link: Callable[[], Link[Any]],
+    retry_interval_s: float = 1.0,
+) -> None:
+    """Keep one link open to address, until cancelled."""
+    while True:
+        link = create_link()
+        try:
+            await open_link(address, credentials, link)
+            await link.closed.wait()
+        except OSError as error:
+            logger.debug("cannot connect to %s: %r", address, error)
+        finally:
+            if link.is_open:
+                link.close()
+        await asyncio.sleep(retry_interval_s * random.uniform(0.5, 1.5))

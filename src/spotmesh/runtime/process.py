@@ -1,0 +1,55 @@
+"""Start-up and shutdown of one role's process."""
+
+import asyncio
+import contextlib
+import gc
+import json
+import logging
+import resource
+import signal
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import uvloop
+
+LoopFactory = Callable[[], asyncio.AbstractEventLoop]
+_STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+
+
+class JsonFormatter(logging.Formatter):
+    """Writes one JSON object per line, with the fields of the call's `extra` argument."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": round(record.created, 3),
+            "level": record.levelname.lower(),
+            "logger": record.name,
+            "pid": record.process,
+            "message": record.getMessage(),
+        }
+        fields.update(item for item in vars(record).items() if item[0] not in _STANDARD_RECORD_FIELDS)
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return json.dumps(fields, default=str)
+
+
+def run_process(
+    serve: Callable[[], Coroutine[Any, Any, None]], loop_factory: LoopFactory = uvloop.new_event_loop
+) -> None:
+    """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter())
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    gc.freeze()
+
+    async def serve_until_signal() -> None:
+        task = asyncio.create_task(serve())
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    with asyncio.Runner(loop_factory=loop_factory) as runner:
+        runner.run(serve_until_signal())

@@ -1,0 +1,1 @@
+"""The simulated world: scenarios, markets, engines, traffic, faults and scoring."""

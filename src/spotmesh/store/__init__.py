@@ -1,0 +1,1 @@
+"""The transactional key-value store: one interface, with SQLite and etcd backends."""

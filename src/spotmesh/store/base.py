@@ -1,0 +1,89 @@
+"""The store interface: range reads, compare-and-set transactions, watches and leases."""
+
+from collections.abc import AsyncIterator, Sequence
+from typing import Protocol
+
+import msgspec
+
+
+class StoreUnavailableError(Exception):
+    """The call failed or timed out. A write may still have taken effect."""
+
+
+class WatchInterruptedError(StoreUnavailableError):
+    """The watch cannot continue without a gap: read the range again, then start a new watch."""
+
+
+class Entry(msgspec.Struct, frozen=True):
+    key: str
+    value: bytes
+    revision: int
+    """The store's revision at this key's last write."""
+
+
+class RangeResult(msgspec.Struct, frozen=True):
+    entries: list[Entry]
+    revision: int
+
+
+class Compare(msgspec.Struct, frozen=True):
+    """Holds if the key has exactly this value; None means that the key is absent.
+
+    Values are compared instead of revisions, which repeat after a store is lost or rolled back.
+    """
+
+    key: str
+    value: bytes | None
+
+
+class Put(msgspec.Struct, frozen=True):
+    key: str
+    value: bytes
+    lease_id: int | None = None
+
+
+class Delete(msgspec.Struct, frozen=True):
+    key: str
+    end_key: str | None = None
+    """If given, deletes all keys in [key, end_key)."""
+
+
+class Change(msgspec.Struct, frozen=True):
+    key: str
+    value: bytes | None
+    """None for a deletion."""
+    revision: int
+
+
+MAX_TRANSACTION_OPERATIONS = 128
+
+
+class Store(Protocol):
+    """Every call is linearizable, has a deadline, and raises StoreUnavailableError on failure."""
+
+    async def read_range(self, start_key: str, end_key: str, limit: int = 0) -> RangeResult:
+        """Return keys in [start_key, end_key) in order; a limit of 0 returns all."""
+
+    async def commit(self, compares: Sequence[Compare], writes: Sequence[Put | Delete]) -> int | None:
+        """Apply all writes atomically and return the new revision, or None if a compare does not hold."""
+
+    def watch_range(self, start_key: str, end_key: str, after_revision: int) -> AsyncIterator[list[Change]]:
+        """Yield every later change in order, or raise WatchInterruptedError. It never stalls silently."""
+
+    async def grant_lease(self, ttl_s: float) -> int: ...
+
+    async def renew_lease(self, lease_id: int) -> bool:
+        """Return False if the lease has expired."""
+
+    async def revoke_lease(self, lease_id: int) -> None: ...
+
+    async def close(self) -> None: ...
+
+
+def get_prefix_end(prefix: str) -> str:
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1)
+
+
+async def read_value(store: Store, key: str) -> bytes | None:
+    result = await store.read_range(key, key + "\0")
+    return result.entries[0].value if result.entries else None
