@@ -1,0 +1,119 @@
+"""What a controller tells operators, and what operators may set. Served as JSON by GET /status."""
+
+from typing import Literal
+
+import msgspec
+
+from spotmesh.config.base import Name
+from spotmesh.protocol.slots import Offering, SlotState
+
+Health = Literal["healthy", "degraded"]
+StatusSource = Literal["leader", "standby", "routers", "none"]
+LaunchMode = Literal["running", "paused", "teardown"]
+DecisionAction = Literal["launch", "refused", "preempted", "retire", "terminate", "adopt", "lead", "operator"]
+
+
+class OperatorSettings(msgspec.Struct, frozen=True):
+    """Kept in the control store, so that they outlive any controller."""
+
+    mode: LaunchMode = "running"
+    """`paused` stops launches. `teardown` also drains and terminates every machine."""
+    cordoned_regions: tuple[str, ...] = ()
+    revision: str | None = None
+    """The model revision of the last rollout. None selects the revision in the service configuration."""
+
+
+class SettingsChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The body of POST /settings."""
+
+    mode: LaunchMode | None = None
+    cordon_region: Name | None = None
+    uncordon_region: Name | None = None
+    revision: Name | None = None
+
+
+class Decision(msgspec.Struct, frozen=True):
+    time: float
+    action: DecisionAction
+    reason: str
+    offering: Offering | None = None
+    count: int = 1
+
+
+class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
+    cloud: str
+    geography: str
+    replicas: dict[SlotState, int]
+    """Open slot records by state."""
+    ready_replicas: int
+    """Replicas whose agents report `ready` to this controller now."""
+    spot_replicas: int
+    on_demand_replicas: int
+    replicas_under_notice: int
+    stream_count: int
+    hourly_cost: float
+    is_cordoned: bool
+    is_api_reachable: bool
+    unavailable_offerings: list[Offering]
+    """In backoff after a stockout or a quota error."""
+    listed_machines: int | None
+    """Running machines in the market's last listing. None if this controller has no listing."""
+    listed_at: float | None
+    """When the request for that listing was sent."""
+
+
+class TrafficStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """Measured over the last few seconds."""
+
+    offered_streams: float | None = None
+    """Refusals included, retries counted once. None until routers have measured it."""
+    capacity_streams: int = 0
+    open_streams: int = 0
+    requests_per_s: float = 0.0
+    refusals_per_s: float = 0.0
+    ttft_p50_s: float | None = None
+    ttft_p99_s: float | None = None
+    reporting_routers: int = 0
+
+
+class CostStatus(msgspec.Struct, frozen=True, kw_only=True):
+    hourly_cost: float = 0.0
+    on_demand_hourly_cost: float = 0.0
+    """The needed replicas, without spares, at the mean on-demand price."""
+    savings: float | None = None
+    """1 - hourly_cost / on_demand_hourly_cost."""
+
+
+class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """When source is `routers` or `none`, the fields from needed_replicas on keep their defaults."""
+
+    time: float
+    service: str
+    source: StatusSource
+    source_name: str | None = None
+    health: Health
+    reasons: list[str] = []
+    """Why health is `degraded`."""
+    warnings: list[str] = []
+    """Faults that do not affect requests yet."""
+    leader: str | None = None
+    ready_replicas: int = 0
+    ready_regions: int = 0
+    min_ready_replicas: int
+    min_regions: int
+    max_replicas: int
+    needed_replicas: float | None = None
+    target_replicas: int | None = None
+    is_initial_fleet_ready: bool = False
+    """Whether the fleet that the policy first requested has become ready. It stays True afterwards."""
+    replicas: dict[SlotState, int] = {}
+    regions: dict[str, RegionStatus] = {}
+    traffic: TrafficStatus = TrafficStatus()
+    cost: CostStatus = CostStatus()
+    decisions: list[Decision] = []
+    """Oldest first."""
+    settings: OperatorSettings = OperatorSettings()
+    revision: str | None = None
+    """The model revision of new replicas."""
+    replicas_by_revision: dict[str, int] = {}
+    """Open slot records by model revision."""
