@@ -1,0 +1,53 @@
+"""The files of a run directory, which are all that the checker reads. Importing this package is cheap.
+
+| file                      | writer    | format                                 |
+| ------------------------- | --------- | -------------------------------------- |
+| scenario.json             | harness   | spotmesh.sim.scenario.Scenario         |
+| run.json                  | harness   | RunMetadata, at time 0                 |
+| end.json                  | harness   | RunEnd, after the last other record    |
+| faults.jsonl              | harness   | FaultRecord                            |
+| status.jsonl              | harness   | StatusSample                           |
+| store.jsonl               | harness   | StoreSample                            |
+| processes.jsonl           | harness   | ProcessSample                          |
+| markets/REGION.jsonl      | market    | AuditEvent                             |
+| engines/MACHINE.PID.bin   | engine    | spotmesh.sim.records.engine_log        |
+| clients/INDEX.bin, .json  | generator | spotmesh.sim.records.history           |
+"""
+
+from spotmesh.sim.records.files import (
+    JsonLinesWriter,
+    RecordError,
+    RunDirectory,
+    read_json,
+    read_json_lines,
+    write_json,
+)
+from spotmesh.sim.records.types import (
+    AuditEvent,
+    FaultRecord,
+    ProcessSample,
+    RouterEndpoint,
+    RunEnd,
+    RunMetadata,
+    StatusSample,
+    StoreSample,
+    StoreSampler,
+)
+
+__all__ = [
+    "AuditEvent",
+    "FaultRecord",
+    "JsonLinesWriter",
+    "ProcessSample",
+    "RecordError",
+    "RouterEndpoint",
+    "RunDirectory",
+    "RunEnd",
+    "RunMetadata",
+    "StatusSample",
+    "StoreSample",
+    "StoreSampler",
+    "read_json",
+    "read_json_lines",
+    "write_json",
+]

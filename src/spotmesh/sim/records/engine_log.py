@@ -1,0 +1,64 @@
+"""One engine process's log: a memory-mapped header, then fixed-width records.
+
+Neither is buffered in the process, so the log is exact after SIGKILL.
+"""
+
+import enum
+import hashlib
+import mmap
+import os
+import struct
+import time
+from pathlib import Path
+
+HEADER = struct.Struct("<QQ")
+"""Tokens generated, records written."""
+RECORD = struct.Struct("<BdQf")
+RECORD_FIELDS = [("kind", "u1"), ("time", "<f8"), ("request_key", "<u8"), ("queue_wait_s", "<f4")]
+_COUNTER = struct.Struct("<Q")
+
+
+class EngineEvent(enum.IntEnum):
+    LOAD = 1
+    READY = 2
+    CRASH = 3
+    STOP = 4
+    UNHEALTHY = 5
+    """The health check stopped answering."""
+    HEALTHY = 6
+    START = 7
+    RESUME = 8
+    """Like START, for a request that the router says it had admitted earlier."""
+    CANCEL = 9
+
+
+def compute_request_key(request_id: str) -> int:
+    """Return the 64 bits that identify a request in histories and engine logs."""
+    return int.from_bytes(hashlib.blake2b(request_id.encode(), digest_size=8).digest(), "little")
+
+
+class EngineLogWriter:
+    def __init__(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o644)
+        os.write(self._descriptor, HEADER.pack(0, 0))
+        self._header = mmap.mmap(self._descriptor, HEADER.size)
+        self._token_count = 0
+        self._record_count = 0
+
+    def write(
+        self, kind: EngineEvent, request_key: int = 0, queue_wait_s: float = 0.0, *, at: float | None = None
+    ) -> None:
+        os.write(
+            self._descriptor, RECORD.pack(kind, time.time() if at is None else at, request_key, queue_wait_s)
+        )
+        self._record_count += 1
+        _COUNTER.pack_into(self._header, _COUNTER.size, self._record_count)
+
+    def add_tokens(self, token_count: int) -> None:
+        self._token_count += token_count
+        _COUNTER.pack_into(self._header, 0, self._token_count)
+
+    def close(self) -> None:
+        self._header.close()
+        os.close(self._descriptor)
