@@ -1,0 +1,270 @@
+"""A model server that sleeps instead of computing.
+
+All work is scheduled in engine time, which advances at `speed` times the loop's clock, so a slow or hung
+replica needs no other code. One timer serves every stream, and none runs while the engine is idle.
+"""
+
+import asyncio
+import math
+import random
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+from typing import Protocol
+from zlib import crc32
+
+from spotmesh.agent.engine import Generation
+from spotmesh.protocol.frames import CHUNK_TERMINATOR
+from spotmesh.sim.engine_request import encode_error, parse_body
+from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
+from spotmesh.sim.tokens import TOKEN_FORMAT, count_prompt_tokens, generate_tokens
+
+UNHEALTHY_LOAD = 1.5
+CRASH_LOAD = 2.0
+CRASH_DELAY_S = 10.0
+MAX_CATCH_UP_S = 0.5
+"""A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
+_TIMER_RESOLUTION_S = 0.001
+
+
+class EngineSpec(Protocol):
+    """The `replica` section of a scenario. A protocol, so that a replica need not import the loader."""
+
+    @property
+    def load_time_s(self) -> float: ...
+    @property
+    def load_time_jitter(self) -> float: ...
+    @property
+    def load_failure_rate(self) -> float: ...
+    @property
+    def rated_streams(self) -> int: ...
+    @property
+    def tokens_per_s(self) -> float: ...
+    @property
+    def first_token_s(self) -> float: ...
+    @property
+    def prefill_tokens_per_s(self) -> float: ...
+
+
+def draw_load_time(spec: EngineSpec, rng: random.Random) -> float:
+    """Return a machine's weight load time, or infinity if it never becomes ready."""
+    if rng.random() < spec.load_failure_rate:
+        return math.inf
+    return spec.load_time_s * (1 + rng.uniform(-spec.load_time_jitter, spec.load_time_jitter))
+
+
+class _Stream:
+    __slots__ = ("add_chunks", "generation", "max_tokens", "prompt_tokens", "remaining_count", "state")
+
+    def __init__(self, generation: Generation, prompt: bytes, max_tokens: int) -> None:
+        self.generation = generation
+        self.add_chunks = generation.add_chunks
+        self.prompt_tokens = count_prompt_tokens(len(prompt))
+        self.max_tokens = max_tokens
+        self.state = crc32(generation.request.prefix.encode(), crc32(prompt))
+        self.remaining_count = max_tokens - generation.request.prefix_token_count
+        """0 once the stream has finished or was cancelled."""
+
+
+class SleepingEngine:
+    """Implements spotmesh.agent.engine.Engine. load_time_s is for the first load only."""
+
+    streams_every_answer = True
+
+    def __init__(self, spec: EngineSpec, log_file: Path, load_time_s: float) -> None:
+        self._spec = spec
+        self._log = EngineLogWriter(log_file)
+        self._load_time_s = load_time_s
+        self._is_ready = False
+        self._is_overloaded = False
+        self._is_closed = False
+        self._crashed = asyncio.Event()
+        self._streams: dict[Generation, _Stream] = {}
+        self._ending: set[Generation] = set()
+        self._prefilling: deque[tuple[float, _Stream]] = deque()
+        self._joining: list[_Stream] = []
+        self._decoding: list[_Stream] = []
+        self._prefill_end = 0.0
+        self._next_step = math.inf
+        self._speed = 1.0
+        self._engine_time_origin = 0.0
+        self._loop_time_origin = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+        self._crash_timer: asyncio.TimerHandle | None = None
+
+    @property
+    def is_healthy(self) -> bool:
+        """Whether the health check answers. A slow or hung engine looks healthy."""
+        return self._is_ready and not self._is_overloaded
+
+    def set_speed(self, speed: float) -> None:
+        """Run at speed times the normal rate. 0 hangs the engine."""
+        if not 0 <= speed < math.inf:
+            raise ValueError(f"speed must be finite and at least 0, not {speed}")
+        self._engine_time_origin = self._get_engine_time()
+        self._loop_time_origin = asyncio.get_running_loop().time()
+        self._speed = speed
+        self._schedule_timer()
+
+    async def wait_until_ready(self) -> None:
+        if self._is_ready:
+            return
+        self._log.write(EngineEvent.LOAD)
+        if self._load_time_s == math.inf:
+            await asyncio.Future()
+        await asyncio.sleep(self._load_time_s)
+        self._load_time_s = self._spec.load_time_s
+        self._crashed.clear()
+        self._is_ready = True
+        self._log.write(EngineEvent.READY)
+
+    async def wait_until_failed(self) -> str:
+        await self._crashed.wait()
+        return f"more than {CRASH_LOAD:g} x rated_streams for {CRASH_DELAY_S:g} s"
+
+    def start(self, generation: Generation) -> None:
+        request = generation.request
+        if not self._is_ready:
+            self._end_soon(generation, lambda: generation.cut("engine_failure"))
+            return
+        try:
+            prompt, max_tokens = parse_body(request.endpoint, request.body)
+        except ValueError as error:
+            body = encode_error(str(error))
+            self._end_soon(generation, lambda: generation.respond(400, body))
+            return
+        stream = _Stream(generation, prompt, max_tokens)
+        if stream.remaining_count <= 0:
+            self._end_soon(generation, lambda: generation.finish("length", stream.prompt_tokens, max_tokens))
+            return
+        now = self._get_engine_time()
+        prefill_start = max(now, self._prefill_end)
+        prefill_tokens = count_prompt_tokens(len(prompt) + len(request.prefix.encode()))
+        self._prefill_end = prefill_start + prefill_tokens / self._spec.prefill_tokens_per_s
+        kind = EngineEvent.RESUME if request.is_resume else EngineEvent.START
+        self._log.write(kind, compute_request_key(request.request_id), prefill_start - now)
+        self._streams[generation] = stream
+        self._prefilling.append((self._prefill_end + self._spec.first_token_s, stream))
+        self._update_load()
+        if len(self._prefilling) == 1:
+            self._schedule_timer()
+
+    def cancel(self, generation: Generation) -> None:
+        self._ending.discard(generation)
+        stream = self._streams.pop(generation, None)
+        if stream is not None:
+            stream.remaining_count = 0
+            self._log.write(EngineEvent.CANCEL, compute_request_key(generation.request.request_id))
+            self._update_load()
+
+    async def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            self._stop(EngineEvent.STOP)
+            self._log.close()
+
+    def _end_soon(self, generation: Generation, end: Callable[[], None]) -> None:
+        """Call end() after start() has returned, unless the generation is cancelled first."""
+
+        def end_unless_cancelled() -> None:
+            if generation in self._ending:
+                self._ending.remove(generation)
+                end()
+
+        self._ending.add(generation)
+        asyncio.get_running_loop().call_soon(end_unless_cancelled)
+
+    def _get_engine_time(self) -> float:
+        elapsed_s = asyncio.get_running_loop().time() - self._loop_time_origin
+        return self._engine_time_origin + elapsed_s * self._speed
+
+    def _get_step_interval(self) -> float:
+        return max(1.0, len(self._streams) / self._spec.rated_streams) / self._spec.tokens_per_s
+
+    def _schedule_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        due = min(self._next_step, self._prefilling[0][0]) if self._prefilling else self._next_step
+        if due < math.inf and self._speed > 0:
+            delay_s = max((due - self._get_engine_time()) / self._speed, _TIMER_RESOLUTION_S)
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._run_due_work)
+
+    def _run_due_work(self) -> None:
+        self._timer = None
+        now = self._get_engine_time() + _TIMER_RESOLUTION_S / 2 * self._speed
+        if self._next_step <= now:
+            self._run_steps(now)
+        while self._prefilling and self._prefilling[0][0] <= now:
+            first_token_time, stream = self._prefilling.popleft()
+            self._emit_tokens([stream], 1)
+            if not stream.remaining_count:
+                continue
+            if self._next_step == math.inf:
+                self._next_step = first_token_time + self._get_step_interval()
+                self._decoding.append(stream)
+            else:
+                # It skips the next step, which is less than one interval away.
+                self._joining.append(stream)
+        self._update_load()
+        self._schedule_timer()
+
+    def _run_steps(self, now: float) -> None:
+        interval_s = self._get_step_interval()
+        self._next_step = max(self._next_step, now - MAX_CATCH_UP_S)
+        step_count = 1 + int((now - self._next_step) / interval_s)
+        self._emit_tokens(self._decoding, step_count)
+        if step_count > 1:
+            self._emit_tokens(self._joining, step_count - 1)
+        self._decoding = [stream for stream in self._decoding + self._joining if stream.remaining_count]
+        self._joining = []
+        self._next_step = self._next_step + step_count * interval_s if self._decoding else math.inf
+
+    def _emit_tokens(self, streams: list[_Stream], step_count: int) -> None:
+        token_count = 0
+        for stream in streams:
+            remaining_count = stream.remaining_count
+            if step_count == 1 and remaining_count > 1:
+                # generate_tokens() for one token, inlined: this branch runs 12,000 times a second.
+                state = stream.state
+                token = TOKEN_FORMAT % (state & 0xFFFF)
+                stream.state = crc32(token, state)
+                stream.remaining_count = remaining_count - 1
+                token_count += 1
+                stream.add_chunks(token + CHUNK_TERMINATOR, 1)
+            elif remaining_count:
+                tokens, stream.state = generate_tokens(stream.state, min(step_count, remaining_count))
+                stream.remaining_count -= len(tokens)
+                self._log.add_tokens(len(tokens))
+                stream.add_chunks(CHUNK_TERMINATOR.join(tokens) + CHUNK_TERMINATOR, len(tokens))
+                if not stream.remaining_count and self._streams.pop(stream.generation, None):
+                    stream.generation.finish("length", stream.prompt_tokens, stream.max_tokens)
+        self._log.add_tokens(token_count)
+
+    def _update_load(self) -> None:
+        load = len(self._streams) / self._spec.rated_streams
+        if (load > UNHEALTHY_LOAD) != self._is_overloaded:
+            self._is_overloaded = not self._is_overloaded
+            self._log.write(EngineEvent.UNHEALTHY if self._is_overloaded else EngineEvent.HEALTHY)
+        if load > CRASH_LOAD and self._crash_timer is None:
+            self._crash_timer = asyncio.get_running_loop().call_later(CRASH_DELAY_S, self._crash)
+        elif load <= CRASH_LOAD and self._crash_timer is not None:
+            self._crash_timer.cancel()
+            self._crash_timer = None
+
+    def _crash(self) -> None:
+        self._stop(EngineEvent.CRASH)
+        self._crashed.set()
+
+    def _stop(self, cause: EngineEvent) -> None:
+        self._is_ready = False
+        for stream in self._streams.values():
+            stream.remaining_count = 0
+        self._streams.clear()
+        self._ending.clear()
+        self._prefilling.clear()
+        self._joining, self._decoding = [], []
+        self._prefill_end, self._next_step = 0.0, math.inf
+        self._update_load()
+        self._schedule_timer()
+        self._log.write(cause)
