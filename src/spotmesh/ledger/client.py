@@ -1,0 +1,225 @@
+"""The ledger's client, which runs in every router worker.
+
+A worker links to every server of a shard and sends its attempts to one of them, the *selected* server. All
+workers select by the same rule, and a standby takes over once most of its workers have selected it. Delays
+are counted in timer ticks, so that a paused worker does not blame the servers.
+"""
+
+import asyncio
+import functools
+import itertools
+import logging
+import secrets
+from collections.abc import Callable
+
+import msgspec
+
+from spotmesh.config.ledger import LedgerConfig
+from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, SUSPICION_TICKS, TICK_S, Throttle
+from spotmesh.protocol.ledger import (
+    RECOVERY_COMMAND,
+    Checkpoint,
+    Request,
+    RequestKey,
+    ServerState,
+    Status,
+    Verdict,
+    Verdicts,
+)
+from spotmesh.runtime.credentials import Credentials
+from spotmesh.runtime.link import Link, maintain_link
+
+UNAVAILABLE_AFTER_TICKS = round(5 / TICK_S)
+COMMIT_TIMEOUT_TICKS = round(8 / TICK_S)
+RECONNECT_INTERVAL_S = 0.3
+
+VerdictCallback = Callable[[Verdict], None]
+_VERDICTS = tuple(Verdict)
+logger = logging.getLogger(__name__)
+
+
+class _ServerLink(Link[Status | Verdicts]):
+    decoder = msgspec.msgpack.Decoder(Status | Verdicts)
+    heartbeat_interval_s = TICK_S
+    max_silent_intervals = LINK_TIMEOUT_TICKS
+
+    def __init__(self, shard: "_ShardClient", server_name: str) -> None:
+        super().__init__()
+        self._shard = shard
+        self.server_name = server_name
+        self.state = ServerState.LOADING
+        self.checkpoint = Checkpoint()
+
+    def handle_open(self) -> None:
+        self._shard.links[self.server_name] = self
+        self.send(Request(self._shard.checkpoint, is_selected=False))
+
+    def handle_message(self, message: Status | Verdicts) -> None:
+        if isinstance(message, Status):
+            self._shard.handle_status(self, message)
+        else:
+            self._shard.handle_verdicts(self, message)
+
+    def handle_close(self) -> None:
+        self._shard.links[self.server_name] = None
+        self._shard.select_server()
+
+
+class _ShardClient:
+    def __init__(self, config: LedgerConfig, shard_index: int) -> None:
+        self.servers = config.shards[shard_index].servers
+        self.links: dict[str, _ServerLink | None] = dict.fromkeys(self.servers)
+        self.checkpoint = Checkpoint()
+        self.is_available = False
+        self._layout = (shard_index, len(config.shards))
+        self._selected: _ServerLink | None = None
+        self._tick_count = 0
+        self._last_active_tick = 0
+        self._claims: dict[int, bytes] = {}
+        self._claim_callbacks: dict[int, VerdictCallback] = {}
+        self._commits: dict[int, tuple[bytes, VerdictCallback, int]] = {}
+        """The key, the callback and the deadline tick, in deadline order."""
+        self._unsent = Request(self.checkpoint, is_selected=True)
+        self._flush_throttle = Throttle(self._flush)
+
+    def claim(self, key: bytes, token: int, on_verdict: VerdictCallback) -> None:
+        self._claims[token] = self._unsent.claims[token] = key
+        self._claim_callbacks[token] = on_verdict
+        self._flush_throttle.schedule()
+
+    def commit(self, key: bytes, token: int, on_verdict: VerdictCallback) -> None:
+        self._claim_callbacks.pop(token, None)
+        self._commits[token] = (key, on_verdict, self._tick_count + COMMIT_TIMEOUT_TICKS)
+        self._unsent.commits[token] = key
+        self._flush_throttle.schedule()
+
+    def release(self, token: int) -> None:
+        self._claim_callbacks.pop(token, None)
+        claim, commit = self._claims.pop(token, None), self._commits.pop(token, None)
+        if claim or commit:
+            self._unsent.claims.pop(token, None)
+            self._unsent.commits.pop(token, None)
+            self._unsent.releases.append(token)
+            self._flush_throttle.schedule()
+
+    def handle_status(self, link: _ServerLink, status: Status) -> None:
+        if (status.shard_index, status.shard_count) != self._layout:
+            logger.error(
+                "ignoring ledger %s: it serves shard %d of %d, but ledger.shards here makes it %d of %d",
+                *(link.server_name, status.shard_index, status.shard_count, *self._layout),
+            )
+            return
+        if status.state is ServerState.HALTED:
+            logger.error("ledger %s is halted; run `%s`", link.server_name, RECOVERY_COMMAND)
+        link.state = status.state
+        self._record_checkpoint(link, status.checkpoint)
+        self.select_server()
+
+    def handle_verdicts(self, link: _ServerLink, message: Verdicts) -> None:
+        self._record_checkpoint(link, message.checkpoint)
+        for token, code in zip(message.tokens, message.verdicts, strict=True):
+            if message.is_commit:
+                if commit := self._commits.pop(token, None):
+                    self._claims.pop(token, None)
+                    commit[1](_VERDICTS[code])
+            elif callback := self._claim_callbacks.pop(token, None):
+                if code != Verdict.GRANTED:
+                    del self._claims[token]
+                callback(_VERDICTS[code])
+
+    def select_server(self) -> None:
+        """Prefer the active server with the latest head, then the first standby in configuration order."""
+        links = [
+            link for link in self.links.values() if link and link.silent_interval_count < SUSPICION_TICKS
+        ]
+        if active_links := [link for link in links if link.state is ServerState.ACTIVE]:
+            self.is_available = True
+            self._last_active_tick = self._tick_count
+            selected = max(active_links, key=lambda link: link.checkpoint)
+        elif standby_links := [link for link in links if link.state is ServerState.STANDBY]:
+            selected = standby_links[0]
+        else:
+            return
+        if selected is self._selected:
+            return
+        if self._selected:
+            self._selected.send(Request(self.checkpoint, is_selected=False))
+        self._selected = selected
+        commits = {token: commit[0] for token, commit in self._commits.items()}
+        self._unsent = Request(self.checkpoint, True, claims=self._claims, commits=commits)
+        self._flush()
+
+    def advance_tick(self) -> None:
+        self._tick_count += 1
+        self.select_server()
+        if self._tick_count - self._last_active_tick >= UNAVAILABLE_AFTER_TICKS:
+            self.is_available = False
+        expired = itertools.takewhile(lambda item: item[1][2] <= self._tick_count, self._commits.items())
+        for token, (_, callback, _) in list(expired):
+            if token in self._commits:  # An earlier callback may have released it.
+                self.release(token)
+                callback(Verdict.UNAVAILABLE)
+
+    def _record_checkpoint(self, link: _ServerLink, checkpoint: Checkpoint) -> None:
+        link.checkpoint = checkpoint
+        self.checkpoint = max(self.checkpoint, checkpoint)
+
+    def _flush(self) -> None:
+        # Without a link the message is dropped: the next selection sends every open attempt.
+        message, self._unsent = self._unsent, Request(self.checkpoint, is_selected=True)
+        if self._selected:
+            message.checkpoint = self.checkpoint
+            self._selected.send(message)
+
+
+class LedgerClient:
+    """Every claim() must be followed by commit() or release(), unless its verdict is a refusal."""
+
+    def __init__(self, config: LedgerConfig, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._shards = [_ShardClient(config, index) for index in range(len(config.shards))]
+        # Two attempts of one ID share a token with probability 2**-62.
+        self._tokens = itertools.count(1 + secrets.randbits(62))
+
+    @property
+    def is_available(self) -> bool:
+        """False until every shard has had an active server, and while one has had none for 5 s."""
+        return all(shard.is_available for shard in self._shards)
+
+    async def run(self) -> None:
+        """Maintain the links until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for shard in self._shards:
+                for name, server in shard.servers.items():
+                    create_link = functools.partial(_ServerLink, shard, name)
+                    tasks.create_task(
+                        maintain_link(server.address, self._credentials, create_link, RECONNECT_INTERVAL_S)
+                    )
+            while True:
+                await asyncio.sleep(TICK_S)
+                for shard in self._shards:
+                    shard.advance_tick()
+
+    def claim(self, key: RequestKey, on_verdict: VerdictCallback) -> int:
+        """Start an attempt with a soft claim, and return its token.
+
+        on_verdict is called at most once, never synchronously, and never after commit() or release().
+        """
+        token = next(self._tokens)
+        self._get_shard(key).claim(key.encoded, token, on_verdict)
+        return token
+
+    def commit(self, key: RequestKey, token: int, on_verdict: VerdictCallback) -> None:
+        """Ask for the right to send the completion marker, which only GRANTED confers.
+
+        on_verdict is called exactly once, with UNAVAILABLE after 8 s, unless release() comes first.
+        """
+        self._get_shard(key).commit(key.encoded, token, on_verdict)
+
+    def release(self, key: RequestKey, token: int) -> None:
+        """End the attempt and drop its callbacks. Does nothing if the attempt has ended."""
+        self._get_shard(key).release(token)
+
+    def _get_shard(self, key: RequestKey) -> _ShardClient:
+        shards = self._shards
+        return shards[0] if len(shards) == 1 else shards[key.get_shard_index(len(shards))]

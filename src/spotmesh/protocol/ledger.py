@@ -1,0 +1,106 @@
+"""Messages between a router worker and a ledger server.
+
+An *attempt* is one try to answer a request ID. Its *token* is a number that no other attempt has.
+"""
+
+import enum
+import hashlib
+import re
+from typing import Annotated
+
+import msgspec
+
+DIGEST_BYTES = 16
+KEY_BYTES = DIGEST_BYTES + 8
+RECOVERY_COMMAND = "spotmesh recover-ledger"
+
+_UUID7 = re.compile(
+    rb"([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}", re.IGNORECASE
+)
+
+Token = Annotated[int, msgspec.Meta(ge=1, le=2**63 - 1)]
+EncodedKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
+
+
+class Verdict(enum.IntEnum):
+    GRANTED = 0
+    COMPLETED = 1
+    """Another attempt completed the ID."""
+    IN_PROGRESS = 2
+    """Another attempt holds the soft claim."""
+    EXPIRED = 3
+    """The ID is a UUIDv7 whose time is below the watermark or too far ahead."""
+    UNAVAILABLE = 4
+    """The outcome is unknown."""
+
+
+class ServerState(enum.StrEnum):
+    LOADING = "loading"
+    STANDBY = "standby"
+    ACTIVE = "active"
+    STALLED = "stalled"
+    """The store is not answering."""
+    HALTED = "halted"
+    """The log lost a commit. Nothing is granted until an operator runs RECOVERY_COMMAND."""
+
+
+class RequestKey(msgspec.Struct, frozen=True, gc=False):
+    encoded: bytes
+    """The digest, then time_ms as a little-endian 64-bit number."""
+
+    @property
+    def digest(self) -> bytes:
+        return self.encoded[:DIGEST_BYTES]
+
+    @property
+    def time_ms(self) -> int:
+        """The Unix time in a UUIDv7, or 0 for any other ID."""
+        return int.from_bytes(self.encoded[DIGEST_BYTES:], "little")
+
+    def get_shard_index(self, shard_count: int) -> int:
+        return int.from_bytes(self.encoded[8:12], "little") % shard_count
+
+
+def make_request_key(api_key: bytes, request_id: bytes) -> RequestKey:
+    """Return the ledger's key for request_id, scoped to api_key."""
+    digest = hashlib.blake2b(b"%d:%b%b" % (len(api_key), api_key, request_id), digest_size=DIGEST_BYTES)
+    match = _UUID7.fullmatch(request_id)
+    time_ms = max(1, int(match[1] + match[2], 16)) if match else 0
+    return RequestKey(digest.digest() + time_ms.to_bytes(8, "little"))
+
+
+class Checkpoint(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
+    """Identifies a log head. A log that does not contain a checkpoint of its own epoch has lost commits."""
+
+    epoch: int = 0
+    position: int = 0
+    nonce: int = 0
+
+
+class Request(msgspec.Struct, array_like=True, gc=False):
+    """Everything that a worker has for one server. Releases apply first."""
+
+    checkpoint: Checkpoint
+    """The latest head that any server of the shard has reported to the worker."""
+    is_selected: bool
+    """True: the worker asks this server to be active. False: the server forgets the worker's attempts."""
+    releases: list[Token] = []
+    claims: dict[Token, EncodedKey] = {}
+    commits: dict[Token, EncodedKey] = {}
+
+
+class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
+    """A server's first message; repeated when the state changes."""
+
+    state: ServerState
+    checkpoint: Checkpoint
+    shard_index: int
+    shard_count: int
+
+
+class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):
+    checkpoint: Checkpoint
+    is_commit: bool
+    tokens: list[int]
+    verdicts: bytes
+    """One Verdict per token."""
