@@ -56,6 +56,7 @@ class Change(msgspec.Struct, frozen=True):
 
 
 MAX_TRANSACTION_OPERATIONS = 128
+MAX_TRANSACTION_BYTES = 4 << 20
 
 
 class Store(Protocol):
@@ -87,3 +88,25 @@ def get_prefix_end(prefix: str) -> str:
 async def read_value(store: Store, key: str) -> bytes | None:
     result = await store.read_range(key, key + "\0")
     return result.entries[0].value if result.entries else None
+
+
+def validate_transaction(compares: Sequence[Compare], writes: Sequence[Put | Delete]) -> None:
+    """Raise ValueError for a transaction that etcd would reject, so that both backends reject it."""
+    operation_count = max(len(compares), len(writes))
+    if operation_count > MAX_TRANSACTION_OPERATIONS:
+        raise ValueError(f"{operation_count} compares or writes exceed {MAX_TRANSACTION_OPERATIONS=}")
+    puts = [write for write in writes if isinstance(write, Put)]
+    items: list[Compare | Put] = [*compares, *puts]
+    byte_count = sum(len(item.key) + len(item.value or b"") for item in items)
+    if byte_count > MAX_TRANSACTION_BYTES:
+        raise ValueError(f"{byte_count} bytes of keys and values exceed {MAX_TRANSACTION_BYTES=}")
+    deletes = [write for write in writes if isinstance(write, Delete)]
+    put_keys = set()
+    for put in puts:
+        if put.key in put_keys or any(item.key <= put.key < get_delete_end(item) for item in deletes):
+            raise ValueError(f"the transaction writes key {put.key!r} twice")
+        put_keys.add(put.key)
+
+
+def get_delete_end(delete: Delete) -> str:
+    return delete.key + "\0" if delete.end_key is None else delete.end_key

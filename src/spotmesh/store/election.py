@@ -1,0 +1,116 @@
+"""Leader election on a leased key.
+
+Safety comes from the fence alone: every write of a leader includes it as a compare, so a write after the
+key has expired or changed has no effect. The lease only determines how soon a standby takes over.
+"""
+
+import asyncio
+import contextlib
+import enum
+import logging
+import secrets
+import time
+
+from spotmesh.store.base import Compare, Put, Store, StoreUnavailableError, read_value
+
+logger = logging.getLogger(__name__)
+
+DEFAULT_TTL_S = 4.0
+RENEWALS_PER_TTL = 4
+MAX_POLL_INTERVAL_S = 0.25
+RESIGN_TIMEOUT_S = 1.0
+
+
+class LeadershipLoss(enum.Enum):
+    LOCK_LOST = "the lease expired or another candidate holds the key"
+    STORE_UNREACHABLE = "the store is unreachable, so another candidate may hold the key"
+
+
+class Leadership:
+    """One term of one candidate. Run hold() from the moment that the term starts."""
+
+    def __init__(self, store: Store, fence: Compare, lease_id: int, ttl_s: float) -> None:
+        self.fence = fence
+        """Unique to this term; include it in the compares of every write."""
+        self._store = store
+        self._lease_id = lease_id
+        self._ttl_s = ttl_s
+
+    async def hold(self, unreachable_timeout_s: float | None = None) -> LeadershipLoss:
+        """Renew the lease until the term ends, and return the cause.
+
+        unreachable_timeout_s is the longest time without a confirmed renewal, by default the TTL plus
+        2 s. etcd extends leases when its own leader changes, so a term can outlast that failover.
+        """
+        timeout_s = self._ttl_s + 2 if unreachable_timeout_s is None else unreachable_timeout_s
+        try:
+            async with asyncio.timeout(timeout_s) as timeout:
+                while True:
+                    next_renewal_at = time.monotonic() + self._ttl_s / RENEWALS_PER_TTL
+                    with contextlib.suppress(StoreUnavailableError):
+                        if not await self._renew_term():
+                            return LeadershipLoss.LOCK_LOST
+                        if not timeout.expired():
+                            timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                    await asyncio.sleep(next_renewal_at - time.monotonic())
+        except TimeoutError:
+            return LeadershipLoss.STORE_UNREACHABLE
+
+    async def resign(self) -> None:
+        """Release the key at once. If the store is unreachable, the lease expires instead."""
+        with contextlib.suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(RESIGN_TIMEOUT_S):
+                await self._store.revoke_lease(self._lease_id)
+
+    async def _renew_term(self) -> bool:
+        is_renewed, value = await asyncio.gather(
+            self._store.renew_lease(self._lease_id), read_value(self._store, self.fence.key)
+        )
+        return is_renewed and value == self.fence.value
+
+
+class Election:
+    """A standby takes over about ttl_s after the leader stops; etcd adds up to 0.5 s and needs ttl_s >= 1."""
+
+    def __init__(self, store: Store, key: str, candidate_name: str, ttl_s: float = DEFAULT_TTL_S) -> None:
+        self._store = store
+        self._key = key
+        self._ttl_s = ttl_s
+        self._value_prefix = f"{candidate_name} {secrets.token_hex(8)}".encode()
+
+    async def campaign(self) -> Leadership:
+        """Wait until this candidate leads, through any outage of the store."""
+        was_reachable = True
+        while True:
+            try:
+                if leadership := await self.try_acquire():
+                    return leadership
+                was_reachable = True
+            except StoreUnavailableError as error:
+                if was_reachable:
+                    logger.warning("the election for %s cannot reach the store: %s", self._key, error)
+                was_reachable = False
+            await asyncio.sleep(min(MAX_POLL_INTERVAL_S, self._ttl_s / 10))
+
+    async def try_acquire(self) -> Leadership | None:
+        """Start a term unless another candidate leads. Raises StoreUnavailableError."""
+        current_value = await read_value(self._store, self._key)
+        # This object's own value remains after an ambiguous commit or an outage. A new value replaces it,
+        # which fences the writes of the earlier term that are still in transit.
+        if current_value is not None and not current_value.startswith(self._value_prefix):
+            return None
+        value = self._value_prefix + secrets.token_hex(8).encode()
+        lease_id = await self._store.grant_lease(self._ttl_s)
+        compares = [Compare(self._key, current_value)]
+        if await self._store.commit(compares, [Put(self._key, value, lease_id)]) is None:
+            return None
+        return Leadership(self._store, Compare(self._key, value), lease_id, self._ttl_s)
+
+
+def parse_leader_name(value: bytes) -> str:
+    return value.decode().rpartition(" ")[0]
+
+
+async def read_leader_name(store: Store, key: str) -> str | None:
+    value = await read_value(store, key)
+    return None if value is None else parse_leader_name(value)

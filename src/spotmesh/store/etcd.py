@@ -1,0 +1,293 @@
+"""The etcd backend: a thin client over etcd's gRPC stubs, with its own failover.
+
+etcd holds a request that it forwarded to a failed leader for several seconds. So while a call is slow,
+the client looks for a newer Raft term, and abandons the call as soon as it finds one.
+"""
+
+import asyncio
+import functools
+import math
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from spotmesh.config.security import MutualTlsConfig
+from spotmesh.store.base import (
+    Change,
+    Compare,
+    Delete,
+    Entry,
+    Put,
+    RangeResult,
+    StoreUnavailableError,
+    WatchInterruptedError,
+    get_delete_end,
+    validate_transaction,
+)
+from spotmesh.store.etcd_endpoint import Endpoint, Route, find_route, load_channel_credentials
+
+CALL_TIMEOUT_S = 4.0
+PAGE_TIMEOUT_S = 8.0
+PAGE_KEY_COUNT = 1000
+SLOW_CALL_S = 0.4
+RETRY_INTERVAL_S = 0.05
+ROUTE_IDLE_TIMEOUT_S = 2.0
+FOLLOWER_ROUTE_TTL_S = 5.0
+WATCH_PING_INTERVAL_S = 0.5
+WATCH_TIMEOUT_S = 4.0
+
+_REQUIRE_LEADER = (("hasleader", "true"),)
+"""Makes a member without a leader reject calls and cancel watches, instead of holding them."""
+
+
+def _encode_compare(compare: Compare) -> Any:
+    if compare.value is None:
+        return rpc.Compare(key=compare.key.encode(), target=rpc.Compare.VERSION, version=0)
+    return rpc.Compare(key=compare.key.encode(), target=rpc.Compare.VALUE, value=compare.value)
+
+
+def _encode_write(write: Put | Delete) -> Any:
+    key = write.key.encode()
+    if isinstance(write, Put):
+        return rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=write.value, lease=write.lease_id))
+    request = rpc.DeleteRangeRequest(key=key, range_end=get_delete_end(write).encode())
+    return rpc.RequestOp(request_delete_range=request)
+
+
+def _encode_start_key(start_key: str) -> bytes:
+    return start_key.encode() or b"\0"
+
+
+def _decode_event(event: Any) -> Change:
+    value = event.kv.value if event.type == rpc.Event.PUT else None
+    return Change(event.kv.key.decode(), value, event.kv.mod_revision)
+
+
+async def _allow_status(call: Awaitable[Any], status: grpc.StatusCode) -> None:
+    try:
+        await call
+    except grpc.aio.AioRpcError as error:
+        if error.code() != status:
+            raise
+
+
+class EtcdStore:
+    def __init__(self, addresses: Sequence[str], tls: MutualTlsConfig | None = None) -> None:
+        self._addresses = addresses
+        self._credentials = load_channel_credentials(tls)
+        self._route: Route | None = None
+        self._route_expires_at = 0.0
+        self._route_search: asyncio.Task[Route | None] | None = None
+        self._is_closed = False
+
+    async def read_range(self, start_key: str, end_key: str, limit: int = 0) -> RangeResult:
+        request = rpc.RangeRequest(key=_encode_start_key(start_key), range_end=end_key.encode())
+        entries: list[Entry] = []
+        while True:
+            request.limit = min(PAGE_KEY_COUNT, limit - len(entries)) if limit else PAGE_KEY_COUNT
+            page = await self._call(
+                lambda endpoint: endpoint.kv.Range(request, metadata=_REQUIRE_LEADER), PAGE_TIMEOUT_S
+            )
+            entries += [Entry(item.key.decode(), item.value, item.mod_revision) for item in page.kvs]
+            request.revision = request.revision or page.header.revision
+            if not page.more or len(entries) == limit:
+                return RangeResult(entries, request.revision)
+            request.key = page.kvs[-1].key + b"\0"
+
+    async def commit(self, compares: Sequence[Compare], writes: Sequence[Put | Delete]) -> int | None:
+        validate_transaction(compares, writes)
+        request = rpc.TxnRequest(compare=map(_encode_compare, compares), success=map(_encode_write, writes))
+        # A repeated transaction would fail its own compare and be reported as not applied.
+        response = await self._call(
+            lambda endpoint: endpoint.kv.Txn(request, metadata=_REQUIRE_LEADER), is_idempotent=False
+        )
+        return response.header.revision if response.succeeded else None
+
+    async def watch_range(
+        self, start_key: str, end_key: str, after_revision: int
+    ) -> AsyncIterator[list[Change]]:
+        try:
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                route = await self._get_route()
+        except TimeoutError:
+            raise WatchInterruptedError(self._describe_missing_leader()) from None
+        # etcd 3.4 drops a deletion at exactly the compacted revision (etcd-io/etcd#18089), so the
+        # watch starts one revision early.
+        request = rpc.WatchCreateRequest(
+            key=_encode_start_key(start_key),
+            range_end=end_key.encode(),
+            start_revision=max(after_revision, 1),
+        )
+        stream = route.endpoint.watch.Watch(metadata=_REQUIRE_LEADER)
+        try:
+            response = await self._read_watch(route, stream, rpc.WatchRequest(create_request=request))
+            if response.header.revision < after_revision:
+                raise WatchInterruptedError(f"{after_revision=} is above revision {response.header.revision}")
+            while not response.canceled:
+                changes = [_decode_event(item) for item in response.events]
+                if changes := [change for change in changes if change.revision > after_revision]:
+                    yield changes
+                response = await self._read_watch(route, stream)
+            reason = response.cancel_reason or f"compacted up to revision {response.compact_revision}"
+            raise WatchInterruptedError(f"{route.endpoint.address} canceled the watch: {reason}")
+        finally:
+            stream.cancel()
+
+    async def grant_lease(self, ttl_s: float) -> int:
+        """etcd rounds ttl_s up to whole seconds, and to 1.5 election timeouts."""
+        request = rpc.LeaseGrantRequest(TTL=math.ceil(ttl_s), ID=secrets.randbits(62) + 1)
+        await self._call(
+            lambda endpoint: _allow_status(
+                endpoint.lease.LeaseGrant(request, metadata=_REQUIRE_LEADER),
+                grpc.StatusCode.FAILED_PRECONDITION,  # An earlier attempt created the lease.
+            )
+        )
+        return int(request.ID)
+
+    async def renew_lease(self, lease_id: int) -> bool:
+        async def send_keep_alive(endpoint: Endpoint) -> bool:
+            requests = [rpc.LeaseKeepAliveRequest(ID=lease_id)]
+            stream = endpoint.lease.LeaseKeepAlive(iter(requests), metadata=_REQUIRE_LEADER)
+            try:
+                return any([response.TTL > 0 async for response in stream])
+            finally:
+                stream.cancel()
+
+        return bool(await self._call(send_keep_alive))
+
+    async def revoke_lease(self, lease_id: int) -> None:
+        request = rpc.LeaseRevokeRequest(ID=lease_id)
+        await self._call(
+            lambda endpoint: _allow_status(
+                endpoint.lease.LeaseRevoke(request, metadata=_REQUIRE_LEADER), grpc.StatusCode.NOT_FOUND
+            )
+        )
+
+    async def close(self) -> None:
+        self._is_closed = True
+        if self._route_search is not None:
+            await asyncio.wait([self._route_search])
+            await asyncio.gather(*(endpoint.channel.close() for endpoint in self._endpoints))
+
+    @functools.cached_property
+    def _endpoints(self) -> list[Endpoint]:
+        return [Endpoint(address, self._credentials) for address in self._addresses]
+
+    def _describe_missing_leader(self) -> str:
+        return f"no etcd member with a leader is reachable at {', '.join(self._addresses)}"
+
+    async def _search_route(self) -> Route | None:
+        """Probe all members. Concurrent callers share one probe."""
+        if self._is_closed:
+            raise StoreUnavailableError("the store is closed")
+        if self._route_search is None or self._route_search.done():
+            self._route_search = asyncio.create_task(find_route(self._endpoints))
+        route = self._route = await asyncio.shield(self._route_search)
+        is_leader = route is not None and route.is_leader
+        ttl_s = ROUTE_IDLE_TIMEOUT_S if is_leader else FOLLOWER_ROUTE_TTL_S
+        self._route_expires_at = time.monotonic() + ttl_s
+        return route
+
+    async def _get_route(self) -> Route:
+        route = self._route
+        if route and route.endpoint.is_connected() and time.monotonic() < self._route_expires_at:
+            return route
+        while (route := await self._search_route()) is None:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        return route
+
+    async def _wait_for_new_term(self, route: Route, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        while not self._is_closed:
+            current_route = await self._search_route()
+            if current_route and current_route.term > route.term:
+                return
+            await asyncio.sleep(2 * RETRY_INTERVAL_S)
+
+    async def _await_response(self, route: Route, call: Awaitable[Any], slow_after_s: float) -> Any:
+        response = asyncio.ensure_future(call)
+        failover = asyncio.create_task(self._wait_for_new_term(route, slow_after_s))
+        try:
+            await asyncio.wait([response, failover], return_when=asyncio.FIRST_COMPLETED)
+            if not response.done() or response.cancelled():
+                reason = "the store is closed" if self._is_closed else "the leader changed"
+                raise StoreUnavailableError(f"{route.endpoint.address}: {reason}")
+            return response.result()
+        except (grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
+            self._route = None
+            reason = str(error.details() if isinstance(error, grpc.aio.AioRpcError) else error)
+            raise StoreUnavailableError(f"{route.endpoint.address}: {reason}") from None
+        finally:
+            response.cancel()
+            failover.cancel()
+
+    async def _call(
+        self,
+        send: Callable[[Endpoint], Awaitable[Any]],
+        timeout_s: float = CALL_TIMEOUT_S,
+        *,
+        is_idempotent: bool = True,
+    ) -> Any:
+        reason = self._describe_missing_leader()
+        try:
+            async with asyncio.timeout(timeout_s):
+                while True:
+                    async with asyncio.timeout(CALL_TIMEOUT_S):
+                        route = await self._get_route()
+                    reason = f"{route.endpoint.address}: no reply within {timeout_s} s"
+                    try:
+                        response = await self._await_response(route, send(route.endpoint), SLOW_CALL_S)
+                    except StoreUnavailableError as error:
+                        if not is_idempotent:
+                            raise
+                        reason = str(error)
+                        await asyncio.sleep(RETRY_INTERVAL_S)
+                    else:
+                        self._update_route(route, response)
+                        return response
+        except TimeoutError:
+            self._route = None
+            raise StoreUnavailableError(reason) from None
+
+    def _update_route(self, route: Route, response: Any) -> None:
+        if route != self._route or not hasattr(response, "header"):
+            return
+        if response.header.raft_term != route.term:
+            self._route = None
+        elif route.is_leader:
+            self._route_expires_at = time.monotonic() + ROUTE_IDLE_TIMEOUT_S
+
+    async def _read_watch(self, route: Route, stream: Any, request: Any = None) -> Any:
+        """Return the next response. An idle stream is pinged with a progress request."""
+
+        async def exchange_messages() -> Any:
+            read = asyncio.create_task(stream.read())
+            try:
+                if request is None:
+                    await asyncio.wait([read], timeout=WATCH_PING_INTERVAL_S)
+                if not read.done():
+                    await stream.write(request or rpc.WatchRequest(progress_request={}))
+                return await read
+            finally:
+                if not read.cancel() and not read.cancelled():
+                    read.exception()  # Marks it as retrieved when the write failed first.
+
+        try:
+            async with asyncio.timeout(WATCH_TIMEOUT_S):
+                response = await self._await_response(
+                    route, exchange_messages(), WATCH_PING_INTERVAL_S + SLOW_CALL_S
+                )
+        except TimeoutError:
+            self._route = None
+            raise WatchInterruptedError(
+                f"{route.endpoint.address}: no reply in {WATCH_TIMEOUT_S} s"
+            ) from None
+        except StoreUnavailableError as error:
+            raise WatchInterruptedError(str(error)) from None
+        if response is grpc.aio.EOF:
+            raise WatchInterruptedError(f"{route.endpoint.address} closed the watch")
+        return response

@@ -1,0 +1,107 @@
+"""A gRPC channel to one etcd member, and the choice among several."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import grpc
+from aetcd import rpc
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.security import MutualTlsConfig
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME
+
+STATUS_TIMEOUT_S = 1.5
+"""Covers the TCP, TLS and HTTP/2 handshakes at a round trip of 230 ms."""
+LEADER_REPLY_TIMEOUT_S = 0.3
+"""How much later than a follower the leader may reply and still be selected."""
+
+_CHANNEL_OPTIONS = (
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 250),
+    # gRPC uses the minimum backoff as the connect timeout.
+    ("grpc.min_reconnect_backoff_ms", 2000),
+    # Pings replace a connection that a partition or a power loss has left half-open.
+    ("grpc.keepalive_time_ms", 2000),
+    ("grpc.keepalive_timeout_ms", 4000),
+    ("grpc.http2.ping_timeout_ms", 4000),
+    ("grpc.http2.max_pings_without_data", 0),
+)
+
+
+def load_channel_credentials(tls: MutualTlsConfig | None) -> grpc.ChannelCredentials | None:
+    if tls is None:
+        return None
+    try:
+        paths = (tls.ca_file, tls.key_file, tls.certificate_file)
+        return grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in paths))
+    except OSError as error:
+        raise ConfigError(f"{error.filename}: {error.strerror}") from None
+
+
+class Endpoint:
+    """Must be created on the event loop that uses it."""
+
+    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+        self.address = address
+        target = f"dns:///{address}"
+        if credentials is None:
+            self.channel = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
+        else:
+            options = (*_CHANNEL_OPTIONS, ("grpc.ssl_target_name_override", INTERNAL_SERVER_NAME))
+            self.channel = grpc.aio.secure_channel(target, credentials, options)
+        self.kv = rpc.KVStub(self.channel)
+        self.watch = rpc.WatchStub(self.channel)
+        self.lease = rpc.LeaseStub(self.channel)
+        self.cluster = rpc.ClusterStub(self.channel)
+        self.maintenance = rpc.MaintenanceStub(self.channel)
+
+    def is_connected(self) -> bool:
+        return self.channel.get_state() == grpc.ChannelConnectivity.READY
+
+
+@dataclass(frozen=True)
+class Route:
+    """The member that receives calls during one Raft term."""
+
+    endpoint: Endpoint
+    term: int
+    is_leader: bool
+
+
+async def _probe_endpoint(endpoint: Endpoint) -> Route | None:
+    try:
+        status = await endpoint.maintenance.Status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_S)
+    except grpc.aio.AioRpcError:
+        return None
+    if status.isLearner or not status.leader:
+        return None
+    return Route(endpoint, status.raftTerm, status.leader == status.header.member_id)
+
+
+async def find_route(endpoints: Sequence[Endpoint]) -> Route | None:
+    """Return the leader, or else a follower that has a leader: forwarding adds a round trip to each call."""
+    probes = [asyncio.create_task(_probe_endpoint(endpoint)) for endpoint in endpoints]
+    best: Route | None = None
+    try:
+        # A paused leader must not delay the selection when the others have no leader either.
+        async with asyncio.timeout(None) as timeout:
+            for reply_count, probe in enumerate(asyncio.as_completed(probes), start=1):
+                route = await probe
+                if route and (not best or (route.term, route.is_leader) > (best.term, best.is_leader)):
+                    best = route
+                if best and best.is_leader:
+                    break
+                if timeout.when() is None and (best or reply_count > len(probes) // 2):
+                    timeout.reschedule(asyncio.get_running_loop().time() + LEADER_REPLY_TIMEOUT_S)
+    except TimeoutError:
+        pass
+    finally:
+        for task in probes:
+            task.cancel()
+    return best

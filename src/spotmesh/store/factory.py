@@ -1,0 +1,16 @@
+"""Selects the backend that a configuration names."""
+
+from spotmesh.config.security import SecurityConfig
+from spotmesh.config.store import SqliteConfig, StoreConfig
+from spotmesh.store.base import Store
+from spotmesh.store.sqlite import SqliteStore
+
+
+def open_store(store_config: StoreConfig, security: SecurityConfig) -> Store:
+    """Return a store that connects on its first call."""
+    if isinstance(store_config, SqliteConfig):
+        return SqliteStore(store_config.database_file)
+    # grpc starts threads and is slow to import, so SQLite deployments do not load it.
+    from spotmesh.store.etcd import EtcdStore
+
+    return EtcdStore([member.client_address for member in store_config.members.values()], security.tls)

@@ -1,0 +1,202 @@
+"""The SQLite backend's schema and blocking transactions."""
+
+import contextlib
+import os
+import secrets
+import sqlite3
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from spotmesh.store.base import (
+    Change,
+    Compare,
+    Delete,
+    Entry,
+    Put,
+    RangeResult,
+    StoreUnavailableError,
+    WatchInterruptedError,
+    get_delete_end,
+)
+
+LOCK_TIMEOUT_S = 3.0
+LOCK_RETRY_INTERVAL_S = 0.002
+CHANGE_OVERHEAD_BYTES = 64
+
+# Keys are BLOBs, so that they sort by their UTF-8 bytes as in etcd and may contain NUL.
+# changes.end_offset is the cumulative size of the change log: it orders the rows and bounds the table.
+# leases.renewed_at is on the monotonic clock, which all processes of a machine share.
+_SCHEMA = (
+    "CREATE TABLE entries (key BLOB UNIQUE, revision INTEGER, lease_id INTEGER, value BLOB)",
+    "CREATE INDEX entries_by_lease ON entries (lease_id) WHERE lease_id IS NOT NULL",
+    "CREATE TABLE changes (end_offset INTEGER PRIMARY KEY, revision INTEGER, key BLOB, value BLOB)",
+    "CREATE INDEX changes_by_revision ON changes (revision)",
+    "CREATE TABLE leases (lease_id INTEGER PRIMARY KEY, ttl_s REAL, renewed_at REAL)",
+    "CREATE TABLE counters (revision INTEGER, compacted_revision INTEGER, end_offset INTEGER)",
+    "INSERT INTO counters VALUES (1, 0, 0)",
+    "PRAGMA user_version = 1",
+)
+
+_Modification = tuple[bytes, bytes | None]
+
+
+class Database:
+    def __init__(self, database_file: str, change_log_bytes: int) -> None:
+        self._change_log_bytes = change_log_bytes
+        path = Path(database_file)
+        if not path.exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            # mknod opens no descriptor: closing one would release this process's locks on the file.
+            with contextlib.suppress(FileExistsError):
+                os.mknod(path, 0o600)
+        self._connection = sqlite3.connect(path, timeout=0, isolation_level=None)
+        try:
+            self._execute("PRAGMA journal_mode = WAL")
+            self._execute("PRAGMA synchronous = FULL")
+            self._execute("PRAGMA secure_delete = OFF")
+            self._execute(f"PRAGMA journal_size_limit = {change_log_bytes}")
+            if not self._has_schema():
+                with self._transaction("IMMEDIATE"):
+                    for statement in () if self._has_schema() else _SCHEMA:
+                        self._execute(statement)
+        except sqlite3.Error:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def read_range(self, start_key: str, end_key: str, limit: int) -> RangeResult:
+        with self._read_transaction():
+            rows = self._execute(
+                "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
+                (start_key.encode(), end_key.encode(), limit or -1),
+            )
+            entries = [Entry(key.decode(), value, revision) for key, value, revision in rows]
+            return RangeResult(entries, self._get_revision())
+
+    def read_changes(self, start_key: str, end_key: str, after_revision: int) -> tuple[list[Change], int]:
+        """Return the changes after after_revision, and the revision up to which they are complete."""
+        with self._read_transaction():
+            revision, compacted_revision, _ = self._execute("SELECT * FROM counters").fetchone()
+            if not compacted_revision <= after_revision <= revision:
+                raise WatchInterruptedError(
+                    f"{after_revision=} is outside the change log, from {compacted_revision} to {revision}"
+                )
+            rows = self._execute(
+                "SELECT key, value, revision FROM changes WHERE revision > ? AND key >= ? AND key < ?"
+                " ORDER BY revision, end_offset",
+                (after_revision, start_key.encode(), end_key.encode()),
+            )
+            return [Change(row[0].decode(), row[1], row[2]) for row in rows], revision
+
+    def commit(self, compares: Sequence[Compare], writes: Sequence[Put | Delete]) -> int | None:
+        with self._write_transaction():
+            for compare in compares:
+                rows = self._execute("SELECT value FROM entries WHERE key = ?", (compare.key.encode(),))
+                if next(rows, (None,))[0] != compare.value:
+                    return None
+            revision = self._get_revision() + 1
+            modifications: list[_Modification] = []
+            for write in writes:
+                if isinstance(write, Put):
+                    modifications.append(self._put_entry(write, revision))
+                else:
+                    bounds = (write.key.encode(), get_delete_end(write).encode())
+                    modifications += self._delete_entries("key >= ? AND key < ?", bounds)
+            self._append_changes(modifications)
+            return self._get_revision()
+
+    def grant_lease(self, ttl_s: float) -> int:
+        lease_id = secrets.randbits(62) + 1
+        with self._write_transaction():
+            self._execute("INSERT INTO leases VALUES (?, ?, ?)", (lease_id, ttl_s, time.monotonic()))
+        return lease_id
+
+    def renew_lease(self, lease_id: int) -> bool:
+        with self._write_transaction():
+            statement = "UPDATE leases SET renewed_at = ? WHERE lease_id = ?"
+            return self._execute(statement, (time.monotonic(), lease_id)).rowcount == 1
+
+    def revoke_lease(self, lease_id: int) -> None:
+        with self._write_transaction():
+            self._delete_lease(lease_id)
+
+    def _execute(self, statement: str, parameters: Sequence[object] = ()) -> sqlite3.Cursor:
+        # SQLite's own busy handler backs off to 100 ms, which starves a writer behind a busy one.
+        deadline = time.monotonic() + LOCK_TIMEOUT_S
+        while True:
+            try:
+                return self._connection.execute(statement, parameters)
+            except sqlite3.OperationalError as error:
+                if not error.sqlite_errorname.startswith("SQLITE_BUSY") or time.monotonic() > deadline:
+                    raise
+            time.sleep(LOCK_RETRY_INTERVAL_S)
+
+    @contextlib.contextmanager
+    def _transaction(self, mode: str) -> Iterator[None]:
+        self._execute(f"BEGIN {mode}")
+        with self._connection:
+            yield
+
+    @contextlib.contextmanager
+    def _write_transaction(self) -> Iterator[None]:
+        with self._transaction("IMMEDIATE"):
+            for lease_id in self._find_expired_leases():
+                self._delete_lease(lease_id)
+            yield
+
+    @contextlib.contextmanager
+    def _read_transaction(self) -> Iterator[None]:
+        # No process runs a timer for leases: the first call after an expiry deletes the lease's keys.
+        with self._write_transaction() if self._find_expired_leases() else self._transaction("DEFERRED"):
+            yield
+
+    def _has_schema(self) -> bool:
+        return bool(self._execute("PRAGMA user_version").fetchone()[0])
+
+    def _get_revision(self) -> int:
+        return int(self._execute("SELECT revision FROM counters").fetchone()[0])
+
+    def _find_expired_leases(self) -> list[int]:
+        rows = self._execute("SELECT * FROM leases").fetchall()
+        now = time.monotonic()
+        # A renewal in the future was made before the machine restarted.
+        return [lease_id for lease_id, ttl_s, renewed_at in rows if not 0 <= now - renewed_at <= ttl_s]
+
+    def _put_entry(self, put: Put, revision: int) -> _Modification:
+        if put.lease_id is not None:
+            rows = self._execute("SELECT 1 FROM leases WHERE lease_id = ?", (put.lease_id,))
+            if rows.fetchone() is None:
+                raise StoreUnavailableError(f"lease {put.lease_id} of key {put.key!r} has expired")
+        key = put.key.encode()
+        self._execute("REPLACE INTO entries VALUES (?, ?, ?, ?)", (key, revision, put.lease_id, put.value))
+        return key, put.value
+
+    def _delete_entries(self, condition: str, parameters: Sequence[object]) -> list[_Modification]:
+        rows = self._execute(f"DELETE FROM entries WHERE {condition} RETURNING key", parameters)
+        return [(key, None) for (key,) in sorted(rows)]
+
+    def _delete_lease(self, lease_id: int) -> None:
+        self._execute("DELETE FROM leases WHERE lease_id = ?", (lease_id,))
+        self._append_changes(self._delete_entries("lease_id = ?", (lease_id,)))
+
+    def _append_changes(self, modifications: Sequence[_Modification]) -> None:
+        """Record modifications as one new revision, and trim the change log to its size limit."""
+        if not modifications:
+            return
+        revision, compacted_revision, end_offset = self._execute("SELECT * FROM counters").fetchone()
+        revision += 1
+        trimmed_rows = self._execute(
+            "DELETE FROM changes WHERE end_offset < ? RETURNING revision",
+            (end_offset - self._change_log_bytes,),
+        )
+        compacted_revision = max((row[0] for row in trimmed_rows), default=compacted_revision)
+        for key, value in modifications:
+            end_offset += len(key) + len(value or b"") + CHANGE_OVERHEAD_BYTES
+            self._execute("INSERT INTO changes VALUES (?, ?, ?, ?)", (end_offset, revision, key, value))
+        self._execute(
+            "UPDATE counters SET revision = ?, compacted_revision = ?, end_offset = ?",
+            (revision, compacted_revision, end_offset),
+        )

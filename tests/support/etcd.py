@@ -1,0 +1,122 @@
+"""Stock etcd clusters on loopback, without supervisors."""
+
+import json
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+from spotmesh.config.store import EtcdConfig, EtcdMemberConfig
+from spotmesh.store.etcd import EtcdStore
+
+_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+_reserved_sockets = []
+
+
+def reserve_address():
+    """Return a loopback address that the kernel gives to no other socket while this process lives.
+
+    The reserving socket never listens, so a server that sets SO_REUSEADDR can bind the same port.
+    """
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    _reserved_sockets.append(reservation)
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+def create_etcd_config(directory, member_count):
+    return EtcdConfig(
+        members={
+            f"member-{index}": EtcdMemberConfig(
+                client_address=reserve_address(),
+                peer_address=reserve_address(),
+                supervisor_address=reserve_address(),
+                admin_address=reserve_address(),
+                data_directory=str(Path(directory) / f"member-{index}"),
+            )
+            for index in range(member_count)
+        }
+    )
+
+
+class EtcdCluster:
+    """`with EtcdCluster(tmp_path, 3) as cluster:` starts the members and waits for a leader."""
+
+    def __init__(self, directory, member_count=1):
+        self.directory = Path(directory)
+        self.config = create_etcd_config(directory, member_count)
+        self.names = list(self.config.members)
+        self.processes = {}
+
+    def __enter__(self):
+        try:
+            for name in self.names:
+                self.start_member(name)
+            self.wait_for_leader()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        for name in list(self.processes):
+            self.kill_member(name)
+
+    def open_store(self, names=None):
+        return EtcdStore([self.config.members[name].client_address for name in names or self.names])
+
+    def start_member(self, name):
+        member = self.config.members[name]
+        peers = ",".join(f"{key}=http://{value.peer_address}" for key, value in self.config.members.items())
+        command = [
+            self.config.executable,
+            f"--name={name}",
+            f"--data-dir={member.data_directory}",
+            f"--listen-client-urls=http://{member.client_address}",
+            f"--advertise-client-urls=http://{member.client_address}",
+            f"--listen-peer-urls=http://{member.peer_address}",
+            f"--initial-advertise-peer-urls=http://{member.peer_address}",
+            f"--initial-cluster={peers}",
+            "--pre-vote=true",
+            "--heartbeat-interval=50",
+            "--election-timeout=650",
+            "--max-request-bytes=8388608",
+            "--grpc-keepalive-min-time=1s",
+        ]
+        self.directory.mkdir(parents=True, exist_ok=True)
+        with (self.directory / f"{name}.log").open("ab") as log_file:
+            self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+
+    def kill_member(self, name):
+        process = self.processes.pop(name)
+        process.kill()
+        process.wait()
+
+    def pause_member(self, name):
+        self.processes[name].send_signal(signal.SIGSTOP)
+
+    def resume_member(self, name):
+        self.processes[name].send_signal(signal.SIGCONT)
+
+    def call_member(self, name, path, body):
+        """Call etcd's JSON gateway."""
+        url = f"http://{self.config.members[name].client_address}/v3/{path}"
+        with _OPENER.open(url, json.dumps(body).encode(), timeout=2) as response:
+            return json.load(response)
+
+    def wait_for_leader(self, timeout_s=60):
+        """Return the leader's name."""
+        deadline = time.monotonic() + timeout_s
+        while time.monotonic() < deadline:
+            for name in self.processes:
+                try:
+                    status = self.call_member(name, "maintenance/status", {})
+                except OSError:
+                    continue
+                if status.get("leader") == status["header"]["member_id"]:
+                    return name
+            time.sleep(0.05)
+        raise TimeoutError(f"no etcd leader within {timeout_s=}; the logs are in {self.directory}")
