@@ -1,0 +1,134 @@
+"""Rules that relate several fields of the service configuration."""
+
+import ipaddress
+from collections.abc import Iterable, Iterator
+from itertools import combinations
+
+import msgspec
+
+from spotmesh.config.base import ConfigError, is_loopback, split_address
+from spotmesh.config.service import FleetConfig, ServiceConfig
+from spotmesh.config.store import EtcdConfig, StoreConfig
+
+
+def validate_fleet(fleet: FleetConfig) -> None:
+    if not fleet.regions:
+        raise ConfigError("regions is empty")
+    for name, region in fleet.regions.items():
+        if not region.zones:
+            raise ConfigError(f"regions.{name}.zones is empty")
+        _require_unique(f"regions.{name}.zones: zone", region.zones)
+    if fleet.min_regions > len(fleet.regions):
+        raise ConfigError(
+            f"min_regions ({fleet.min_regions}) exceeds the number of regions ({len(fleet.regions)})"
+        )
+    for name, minimum in ("min_ready_replicas", fleet.min_ready_replicas), ("min_regions", fleet.min_regions):
+        if minimum > fleet.max_replicas:
+            raise ConfigError(f"{name} ({minimum}) exceeds max_replicas ({fleet.max_replicas})")
+    if fleet.replica.first_token_s >= fleet.ttft_target_s:
+        raise ConfigError(
+            f"replica.first_token_s ({fleet.replica.first_token_s}) must be below "
+            f"ttft_target_s ({fleet.ttft_target_s})"
+        )
+    _validate_round_trips(fleet)
+
+
+def _validate_round_trips(fleet: FleetConfig) -> None:
+    round_trips_ms: dict[frozenset[str], float] = {}
+    for source, destinations in fleet.round_trip_ms.items():
+        for destination, round_trip_ms in destinations.items():
+            if round_trips_ms.setdefault(frozenset((source, destination)), round_trip_ms) != round_trip_ms:
+                raise ConfigError(f"round_trip_ms has two values between {source} and {destination}")
+    for pair in combinations(sorted({region.geography for region in fleet.regions.values()}), 2):
+        if frozenset(pair) not in round_trips_ms:
+            raise ConfigError(f"round_trip_ms has no value between the geographies {pair[0]} and {pair[1]}")
+
+
+def validate_service(config: ServiceConfig) -> None:
+    validate_fleet(config)
+    shards = config.ledger.shards
+    required_sections = {
+        "model": config.model,
+        "controllers": config.controllers,
+        "routers": config.routers,
+        "ledger.shards": shards,
+        **{f"ledger.shards[{index}].servers": shard.servers for index, shard in enumerate(shards)},
+    }
+    for path, section in required_sections.items():
+        if not section:
+            raise ConfigError(f"{path} is empty")
+    for name, router in config.routers.items():
+        if router.region not in config.regions:
+            raise ConfigError(
+                f"routers.{name}.region is {router.region!r}; expected one of {sorted(config.regions)}"
+            )
+    _require_unique("ledger server name", (name for shard in shards for name in shard.servers))
+    _validate_stores([config.control_store, *(shard.store for shard in shards)])
+    _validate_addresses(config)
+
+
+def _validate_stores(stores: list[StoreConfig]) -> None:
+    clusters = [store for store in stores if isinstance(store, EtcdConfig)]
+    if not all(cluster.members for cluster in clusters):
+        raise ConfigError("an etcd store has no members")
+    _require_unique("etcd member name", (name for cluster in clusters for name in cluster.members))
+    _require_unique(
+        "database_file", (store.database_file for store in stores if not isinstance(store, EtcdConfig))
+    )
+
+
+def _validate_addresses(config: ServiceConfig) -> None:
+    client_tls = {f"routers.{name}.address": router for name, router in config.routers.items()}
+    paths_by_address: dict[tuple[str, int], str] = {}
+    for path, address in _find_addresses(config, ""):
+        host, port = split_address(address)
+        if not 0 < port < 65536:
+            raise ConfigError(f"{path} has port {port}; expected 1 to 65535")
+        if router := client_tls.get(path):
+            if not (is_loopback(address) or router.tls or router.allow_plaintext):
+                raise ConfigError(
+                    f"{path} ({address}) is outside loopback, which requires the router's tls "
+                    "or allow_plaintext"
+                )
+        elif not is_loopback(address) and config.security.tls is None:
+            raise ConfigError(f"{path} ({address}) is outside loopback, which requires security.tls")
+        is_listen_only = router is not None or path.endswith("listen_address")
+        if _is_wildcard(host):
+            if not is_listen_only:
+                raise ConfigError(f"{path} ({address}) is a wildcard; peers connect to this address")
+        elif not path.endswith("listen_address"):
+            other_path = paths_by_address.setdefault((host, port), path)
+            if other_path != path:
+                raise ConfigError(f"{other_path} and {path} are both {address}")
+
+
+def _is_wildcard(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        return False
+
+
+def _find_addresses(value: object, path: str) -> Iterator[tuple[str, str]]:
+    """Yield the key path and value of every field whose name ends in `address`."""
+    if isinstance(value, msgspec.Struct):
+        for name, item in msgspec.structs.asdict(value).items():
+            item_path = f"{path}.{name}" if path else name
+            if name.endswith("address") and isinstance(item, str):
+                yield item_path, item
+            else:
+                yield from _find_addresses(item, item_path)
+    elif isinstance(value, dict):
+        for name, item in value.items():
+            yield from _find_addresses(item, f"{path}.{name}")
+    elif isinstance(value, list):
+        for index, item in enumerate(value):
+            yield from _find_addresses(item, f"{path}[{index}]")
+
+
+def _require_unique(description: str, values: Iterable[str]) -> None:
+    seen_values = set()
+    for value in values:
+        if value in seen_values:
+            raise ConfigError(f"{description} {value!r} appears twice")
+        seen_values.add(value)

@@ -1,0 +1,60 @@
+"""Offered load in each second, shared by the traffic generator, the checker and the offline simulator."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.sim.scenario.fleet import compute_mean_stream_s
+from spotmesh.sim.scenario.lengths import load_lengths
+from spotmesh.sim.scenario.schema import Scenario
+
+NOISE_STREAM = 0x6E6F6973
+"""Separates the noise from other random streams with the same seed."""
+
+
+@dataclass(frozen=True)
+class OfferedLoad:
+    """Index i describes the second from time i to i + 1. Each array has ceil(duration_s) entries."""
+
+    requests_per_s: NDArray[np.float64]
+    stream_counts: NDArray[np.float64]
+    """Net of hang-ups, in the steady state: as if traffic had also run before time 0."""
+    prompt_tokens_per_s: NDArray[np.float64]
+    needed_replicas: NDArray[np.float64]
+    """The largest of the need by streams, the need by prompt tokens, and min_ready_replicas."""
+
+
+def compute_request_rates(scenario: Scenario) -> NDArray[np.float64]:
+    """Return the Poisson rate of each second, including the seeded noise."""
+    midpoints_s = np.arange(math.ceil(scenario.duration_s)) + 0.5
+    times_s, rates = np.array(scenario.traffic.requests_per_s, dtype=np.float64).T
+    generator = np.random.default_rng([scenario.seed, NOISE_STREAM])
+    factors = generator.normal(1.0, scenario.traffic.rate_noise, len(midpoints_s))
+    return np.asarray(np.interp(midpoints_s, times_s, rates) * np.maximum(factors, 0.0))
+
+
+def compute_offered_load(scenario: Scenario) -> OfferedLoad:
+    lengths = load_lengths(scenario)
+    rates = compute_request_rates(scenario)
+    # The streams open at a moment are the arrivals of the last mean stream duration.
+    stream_s = compute_mean_stream_s(scenario, lengths)
+    boundaries_s = np.arange(len(rates) + 1.0)
+    arrival_counts = np.concatenate(([0.0], np.cumsum(rates)))
+    window_starts_s = boundaries_s[1:] - stream_s
+    earlier_counts = np.interp(window_starts_s, boundaries_s, arrival_counts)
+    earlier_counts += np.minimum(window_starts_s, 0.0) * scenario.traffic.get_request_rate(0)
+    stream_counts = arrival_counts[1:] - earlier_counts
+    prompt_tokens_per_s = rates * lengths.mean_prompt_tokens
+    needed_replicas = np.maximum(
+        stream_counts / scenario.replica.rated_streams,
+        prompt_tokens_per_s / scenario.replica.prefill_tokens_per_s,
+    ).clip(min=scenario.service.min_ready_replicas)
+    return OfferedLoad(rates, stream_counts, prompt_tokens_per_s, needed_replicas)
+
+
+def compute_reference_bill(scenario: Scenario, needed_replicas: NDArray[np.float64]) -> float:
+    """Return the denominator of relative cost: needed_replicas per second at the mean on-demand price."""
+    durations_s = np.clip(scenario.duration_s - np.arange(len(needed_replicas)), 0.0, 1.0)
+    return float(np.sum(needed_replicas * durations_s)) / 3600 * scenario.mean_on_demand_price

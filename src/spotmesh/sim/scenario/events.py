@@ -1,0 +1,85 @@
+"""The faults that a scenario schedules."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from spotmesh.config.base import NonNegativeFloat, PositiveInt
+
+Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
+Targets = Annotated[list[str], msgspec.Meta(min_length=1)]
+"""Regions, zones (REGION/ZONE), clouds, or `all`."""
+Role = Literal["controller", "router", "replica", "store", "ledger", "ledger_store"]
+Count = PositiveInt | Literal["all"]
+
+
+class BaseEvent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
+    at_s: NonNegativeFloat
+    for_s: NonNegativeFloat
+
+    @property
+    def type(self) -> str:
+        return str(self.__struct_config__.tag)
+
+    @property
+    def end_s(self) -> float:
+        return self.at_s + self.for_s
+
+
+class ReclaimEvent(BaseEvent, frozen=True, kw_only=True, tag="reclaim"):
+    targets: Targets
+    fraction: Share
+    over_s: NonNegativeFloat
+    notice_s: NonNegativeFloat | None = None
+    """Overrides the region's notice_s. With 0, machines are killed without a notice."""
+
+
+class StockoutEvent(BaseEvent, frozen=True, kw_only=True, tag="stockout"):
+    targets: Targets
+    on_demand: bool = False
+
+
+class ApiOutageEvent(BaseEvent, frozen=True, kw_only=True, tag="api_outage"):
+    targets: Targets
+    mode: Literal["error", "lost_reply"]
+
+
+class SlowReplicasEvent(BaseEvent, frozen=True, kw_only=True, tag="slow_replicas"):
+    targets: Targets
+    fraction: Share
+    speed: NonNegativeFloat
+
+
+class KillEvent(BaseEvent, frozen=True, kw_only=True, tag="kill"):
+    role: Role
+    count: Count
+    disk: Literal["keep", "empty", "old"] = "keep"
+
+
+class PauseEvent(BaseEvent, frozen=True, kw_only=True, tag="pause"):
+    role: Role
+    count: Count
+
+
+class PartitionEvent(BaseEvent, frozen=True, kw_only=True, tag="partition"):
+    targets: Targets | None = None
+    role: Role | None = None
+    count: Count | None = None
+    from_role: Role | Literal["market"] | None = msgspec.field(default=None, name="from")
+    one_way: bool = False
+
+    def __post_init__(self) -> None:
+        is_by_role = self.targets is None
+        if (self.role is not None) != is_by_role or (self.count is not None) != is_by_role:
+            raise ValueError("a partition takes either `targets`, or `role` and `count`")
+
+
+Event = (
+    ReclaimEvent
+    | StockoutEvent
+    | ApiOutageEvent
+    | SlowReplicasEvent
+    | KillEvent
+    | PauseEvent
+    | PartitionEvent
+)

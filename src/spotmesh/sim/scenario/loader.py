@@ -1,0 +1,117 @@
+"""Reads a scenario file and the files that it extends."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.document import convert_document, read_document
+from spotmesh.config.validation import validate_fleet
+from spotmesh.sim.scenario.fleet import derive_fleet_config
+from spotmesh.sim.scenario.scaling import scale_scenario
+from spotmesh.sim.scenario.schema import Scenario
+from spotmesh.sim.scenario.targets import resolve_targets
+from spotmesh.sim.scenario.traces import load_trace
+
+MAX_EXTENDS_DEPTH = 32
+
+
+def load_scenario(
+    path: str | Path, *, fleet_scale: float = 1, stream_scale: float = 1, seed: int | None = None
+) -> Scenario:
+    """Return the scaled scenario with absolute paths, or raise ConfigError. Checks the files it names."""
+    path = Path(path)
+    document = _read_with_bases(path, [])
+    for key in ("fleet_scale", "stream_scale"):
+        if key in document:
+            raise ConfigError(f"{path}: unknown key `{key}`; it is a command-line flag")
+    document.setdefault("name", path.stem)
+    if seed is not None:
+        document["seed"] = seed
+    _apply_cloud_defaults(document, path)
+    scenario = convert_document(document, Scenario, path)
+    try:
+        _validate_scenario(scenario)
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+    scenario = replace(scenario, events=sorted(scenario.events, key=lambda event: event.at_s))
+    return scale_scenario(scenario, fleet_scale, stream_scale)
+
+
+def _read_with_bases(path: Path, descendants: list[str]) -> dict[str, Any]:
+    document = read_document(path)
+    chain = [*descendants, os.path.realpath(path)]
+    if chain[-1] in descendants:
+        raise ConfigError(f"{path}: `extends` forms a cycle: {' -> '.join(chain)}")
+    if len(chain) > MAX_EXTENDS_DEPTH:
+        raise ConfigError(f"{path}: `extends` chains more than {MAX_EXTENDS_DEPTH} files")
+    _resolve_paths(document, path.absolute().parent)
+    base_name = document.pop("extends", None)
+    if base_name is None:
+        return _merge_mappings({}, document)
+    if not isinstance(base_name, str):
+        raise ConfigError(f"{path}: `extends` is {base_name!r}; expected one file name")
+    return _merge_mappings(_read_with_bases(path.parent / base_name, chain), document)
+
+
+def _merge_mappings(base: dict[str, Any], override: dict[str, Any]) -> dict[str, Any]:
+    merged = dict(base)
+    for key, value in override.items():
+        if value is None:
+            merged.pop(key, None)
+        elif isinstance(value, dict):
+            merged[key] = _merge_mappings(_get_mapping(merged, key), value)
+        else:
+            merged[key] = value
+    return merged
+
+
+def _get_mapping(parent: Any, key: str) -> dict[str, Any]:
+    """Return an empty mapping for a value of any other type, which the schema then reports."""
+    value = parent.get(key) if isinstance(parent, dict) else None
+    return value if isinstance(value, dict) else {}
+
+
+def _resolve_paths(document: dict[str, Any], base_directory: Path) -> None:
+    path_fields = [(_get_mapping(document, "traffic"), "lengths")]
+    for region in _get_mapping(document, "regions").values():
+        zones = _get_mapping(region, "zones")
+        path_fields += [(_get_mapping(zones, name), "trace") for name in zones]
+    for mapping, key in path_fields:
+        if isinstance(mapping.get(key), str):
+            mapping[key] = os.path.join(base_directory, mapping[key])
+
+
+def _apply_cloud_defaults(document: dict[str, Any], path: Path) -> None:
+    clouds, regions = _get_mapping(document, "clouds"), _get_mapping(document, "regions")
+    for name in regions:
+        cloud = _get_mapping(regions, name).get("cloud")
+        if not isinstance(cloud, str) or cloud not in clouds:
+            raise ConfigError(f"{path}: regions.{name}.cloud is {cloud!r}; expected one of {sorted(clouds)}")
+        regions[name] = _get_mapping(clouds, cloud) | regions[name]
+
+
+def _validate_scenario(scenario: Scenario) -> None:
+    validate_fleet(derive_fleet_config(scenario))
+    for name, region in scenario.regions.items():
+        if "all" in (name, region.cloud):
+            raise ConfigError(f"regions.{name}: the name `all` is reserved for event targets")
+        if name in scenario.clouds and resolve_targets(scenario, [name]) != {
+            (name, zone) for zone in region.zones
+        }:
+            raise ConfigError(f"{name!r} names both a region and the cloud of another region")
+        for zone in region.zones.values():
+            if zone.trace is not None:
+                load_trace(zone.trace)
+    for geography in scenario.traffic.origins:
+        if geography not in scenario.geographies:
+            raise ConfigError(
+                f"traffic.origins has {geography!r}, where no region is; expected {scenario.geographies}"
+            )
+    for index, event in enumerate(scenario.events):
+        try:
+            resolve_targets(scenario, getattr(event, "targets", None) or [])
+        except ConfigError as error:
+            raise ConfigError(f"events[{index}]: {error}") from None

@@ -1,0 +1,155 @@
+"""A scenario after `extends`, the clouds' defaults and the scaling flags have been applied."""
+
+import bisect
+from itertools import pairwise
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from spotmesh.config.base import Name, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
+from spotmesh.config.document import convert_document, read_document
+from spotmesh.sim.scenario.events import Event, Share
+
+MAX_DURATION_S = 366 * 86400
+
+Curve = Annotated[list[tuple[NonNegativeFloat, NonNegativeFloat]], msgspec.Meta(min_length=1)]
+"""[time_s, value] points joined by straight lines, and constant before the first and after the last."""
+
+
+class Spec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class ServiceSpec(Spec, frozen=True, kw_only=True):
+    ttft_target_s: PositiveFloat
+    min_ready_replicas: NonNegativeInt
+    min_regions: PositiveInt
+    max_replicas: PositiveInt
+
+
+class ReplicaSpec(Spec, frozen=True, kw_only=True):
+    load_time_s: PositiveFloat
+    load_time_jitter: Share = 0.0
+    """Load times are uniform within this share of load_time_s, either way."""
+    load_failure_rate: Share = 0.0
+    rated_streams: PositiveInt
+    tokens_per_s: PositiveFloat
+    first_token_s: NonNegativeFloat
+    prefill_tokens_per_s: PositiveFloat
+
+
+class CloudSpec(Spec, frozen=True, kw_only=True):
+    notice_s: NonNegativeFloat
+    reclaim_spread_s: NonNegativeFloat
+    spot_price: PositiveFloat
+    on_demand_price: PositiveFloat
+    on_demand_capacity: NonNegativeInt
+    api_calls_per_s: PositiveFloat
+    api_burst: PositiveInt
+    list_delay_s: NonNegativeFloat = 0.0
+    lost_reply_rate: Share = 0.0
+
+
+class ZoneSpec(Spec, frozen=True, kw_only=True):
+    spot_capacity: NonNegativeInt
+    trace: str | None = None
+    trace_offset_s: NonNegativeFloat = 0.0
+
+
+class RegionSpec(CloudSpec, frozen=True, kw_only=True):
+    """Has every key of its cloud, overridden or not."""
+
+    cloud: Name
+    geography: Name
+    zones: dict[Name, ZoneSpec]
+
+
+class TrafficSpec(Spec, frozen=True, kw_only=True):
+    requests_per_s: Curve
+    rate_noise: Share = 0.0
+    origins: dict[Name, NonNegativeFloat | Curve]
+    lengths: str | None = None
+    mean_output_tokens: Annotated[float, msgspec.Meta(ge=1, le=1e6)] | None = None
+    """None keeps the answers' own lengths."""
+    tenant_count: Annotated[int, msgspec.Meta(gt=0, le=10_000_000)] = 1
+    tenant_zipf_exponent: NonNegativeFloat = 0.0
+    max_retries: NonNegativeInt = 0
+    blind_retry_share: Share = 0.0
+    duplicate_share: Share = 0.0
+    disconnect_share: Share = 0.0
+    slow_reader_share: Share = 0.0
+
+    def __post_init__(self) -> None:
+        curves = {f"origins.{name}": curve for name, curve in self.get_origin_curves().items()}
+        for name, curve in {"requests_per_s": self.requests_per_s, **curves}.items():
+            for (previous_s, _), (time_s, _) in pairwise(curve):
+                if time_s < previous_s:
+                    raise ValueError(f"{name} has time {time_s:g} after time {previous_s:g}")
+        for time_s in {0.0, *(time_s for curve in curves.values() for time_s, _ in curve)}:
+            if not any(interpolate_curve(curve, time_s) for curve in curves.values()):
+                raise ValueError(f"origins has no positive weight at time {time_s:g}")
+
+    def get_origin_curves(self) -> dict[str, Curve]:
+        return {
+            geography: weight if isinstance(weight, list) else [(0.0, weight)]
+            for geography, weight in self.origins.items()
+        }
+
+    def get_request_rate(self, time_s: float) -> float:
+        """Return requests per second, without the noise."""
+        return interpolate_curve(self.requests_per_s, time_s)
+
+    def get_origin_shares(self, time_s: float) -> dict[str, float]:
+        """Return each geography's share of the requests. The shares sum to 1."""
+        weights = {name: interpolate_curve(curve, time_s) for name, curve in self.get_origin_curves().items()}
+        total_weight = sum(weights.values())
+        return {name: weight / total_weight for name, weight in weights.items()}
+
+
+class Scenario(Spec, frozen=True, kw_only=True):
+    name: Annotated[str, msgspec.Meta(min_length=1)]
+    seed: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
+    duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]
+    service: ServiceSpec
+    replica: ReplicaSpec
+    clouds: dict[Name, CloudSpec]
+    regions: dict[Name, RegionSpec]
+    round_trip_ms: dict[Name, dict[Name, NonNegativeFloat]] = {}  # noqa: RUF012 (msgspec copies it)
+    traffic: TrafficSpec
+    events: list[Event] = []  # noqa: RUF012
+    """Ordered by at_s, and by position in the file where at_s is equal."""
+    fleet_scale: PositiveFloat = 1.0
+    """The flag that was applied. Not a key of scenario files."""
+    stream_scale: PositiveFloat = 1.0
+    """The flag that was applied. Not a key of scenario files."""
+
+    @property
+    def geographies(self) -> list[str]:
+        return sorted({region.geography for region in self.regions.values()})
+
+    @property
+    def mean_on_demand_price(self) -> float:
+        """Per replica-hour, over regions."""
+        return sum(region.on_demand_price for region in self.regions.values()) / len(self.regions)
+
+
+def interpolate_curve(curve: Curve, time_s: float) -> float:
+    """Two points with the same time make a step; the later one applies from that time."""
+    index = bisect.bisect_right(curve, time_s, key=lambda point: point[0])
+    if index == 0:
+        return curve[0][1]
+    if index == len(curve):
+        return curve[-1][1]
+    (start_s, start_value), (end_s, end_value) = curve[index - 1], curve[index]
+    return start_value + (end_value - start_value) * (time_s - start_s) / (end_s - start_s)
+
+
+def write_scenario(scenario: Scenario, path: str | Path) -> None:
+    """Write a loaded scenario as JSON, for read_scenario() in other processes."""
+    Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(scenario)))
+
+
+def read_scenario(path: str | Path) -> Scenario:
+    """Read the output of write_scenario(). It is not scaled again, and its traces are not opened."""
+    return convert_document(read_document(Path(path)), Scenario, path)
