@@ -1,0 +1,57 @@
+"""The two simplest policies: all on-demand, and spot spread evenly with no fallback."""
+
+import math
+
+from spotmesh.policy.draft import FleetDraft
+from spotmesh.policy.forecast import Forecast
+from spotmesh.policy.planner import FleetSize, Planner
+
+
+def get_scale_in_margin(target: int) -> int:
+    """Return the surplus that is tolerated, so that noise in the forecast does not restart replicas."""
+    return round(0.01 * target)
+
+
+class OnDemandPolicy(Planner):
+    uses_spot = False
+
+    def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
+        extra_count = self._config.policy.extra_replicas
+        spare = 3 * forecast.deviation if extra_count is None else extra_count
+        target = min(math.ceil(forecast.replicas + spare), self._max_size)
+        reason = f"demand of {forecast.replicas:.1f} replicas"
+        pools = self._topology.on_demand_pools
+        draft.launch_replicas(target - draft.held.on_demand, pools, self._get_rank(draft), reason)
+        return FleetSize(target, target)
+
+    def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
+        reason = f"above the target of {size.target} on-demand replicas"
+        self._remove_surplus(draft, draft.held.spot, self._topology.spot_pools, size.minimum, reason)
+        surplus = draft.held.on_demand - size.target - get_scale_in_margin(size.target)
+        self._remove_surplus(draft, surplus, self._topology.on_demand_pools, size.minimum, reason)
+
+
+class EvenSpreadPolicy(Planner):
+    """Each zone has an equal quota. Only the floor makes up for what a zone refuses."""
+
+    def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
+        needed = math.ceil(forecast.replicas)
+        target = min(needed + (self._config.policy.extra_replicas or 0), self._max_size)
+        rank = self._get_rank(draft)
+        # Replicas that the floor placed above a zone's quota count towards the target.
+        for zone in sorted(self._topology.spot_pools, key=rank):
+            count = min(self._get_quota(zone, target) - draft.held.by_pool[zone], target - draft.held.spot)
+            draft.launch_replicas(count, [zone], rank, f"equal share of {target} replicas")
+        return FleetSize(target, min(needed, target))
+
+    def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
+        self._remove_surplus(
+            draft, draft.held.on_demand, self._topology.on_demand_pools, 0, "spot meets the floor"
+        )
+        tolerated_size = size.target + get_scale_in_margin(size.target)
+        for zone in self._topology.spot_pools:
+            surplus = draft.held.by_pool[zone] - self._get_quota(zone, tolerated_size)
+            self._remove_surplus(draft, surplus, range(zone, zone + 1), 0, "above the zone's equal share")
+
+    def _get_quota(self, zone: int, target: int) -> int:
+        return (target + zone) // self._topology.zone_count

@@ -1,0 +1,158 @@
+"""The fleet as it will be once the decisions taken so far in one planning pass are carried out."""
+
+import heapq
+import math
+from collections.abc import Callable, Iterable, Set
+
+from spotmesh.policy.base import Launch, Replica, Retire, Snapshot
+from spotmesh.policy.topology import Topology
+
+LAUNCH_TIMEOUT_S = 60.0
+"""A launch that is unresolved for this long no longer counts as capacity."""
+MAX_SURGE_SHARE = 0.25
+"""At most this share of the fleet has a successor loading beside it."""
+
+PoolRank = Callable[[int], float]
+"""Orders pools for the next launch: the lowest value is the best."""
+
+
+class Counts:
+    """Replicas per pool, with sums by region and by capacity type."""
+
+    __slots__ = ("_topology", "by_pool", "by_region", "spot", "spot_by_region", "total")
+
+    def __init__(self, topology: Topology, by_pool: list[int]) -> None:
+        self._topology = topology
+        self.by_pool = by_pool
+        self.spot_by_region = [sum(by_pool[zones[0] : zones[-1] + 1]) for zones in topology.zones_by_region]
+        self.by_region = self.spot_by_region.copy()
+        self.spot = sum(self.spot_by_region)
+        self.total = sum(by_pool)
+        if self.total > self.spot:
+            for pool in topology.on_demand_pools:
+                self.by_region[topology.region_by_pool[pool]] += by_pool[pool]
+
+    @property
+    def on_demand(self) -> int:
+        return self.total - self.spot
+
+    def add_replicas(self, pool: int, count: int) -> None:
+        region = self._topology.region_by_pool[pool]
+        self.by_pool[pool] += count
+        self.by_region[region] += count
+        self.total += count
+        if self._topology.is_spot(pool):
+            self.spot_by_region[region] += count
+            self.spot += count
+
+
+class FleetDraft:
+    """`held` counts the replicas expected to be ready one load time from now, and `ready` those ready now.
+
+    Neither counts a replica under notice. A launch in a pool whose last answer was a refusal is a probe:
+    there is one at a time, and it is not counted until it succeeds.
+    """
+
+    def __init__(self, topology: Topology, snapshot: Snapshot, refusing_pools: Set[int]) -> None:
+        self.topology = topology
+        self.now = snapshot.now
+        self.retirements: list[Retire] = []
+        self.ready_replicas: list[list[Replica]] = [[] for _ in topology.offerings]
+        self.starting_replicas: list[tuple[int, Replica]] = []
+        self.outdated_replicas: list[tuple[int, Replica]] = []
+        """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
+        self.unconfigured_replicas: list[Replica] = []
+        """In a zone that the configuration no longer lists. They count nowhere."""
+        self._refusing_pools = refusing_pools
+        self._launch_limit = snapshot.launch_limit
+        self._launch_counts: dict[tuple[int, str], int] = {}
+        pools = topology.pool_by_offering
+        self._closed_pools = {pools[item] for item in snapshot.unavailable_offerings if item in pools}
+        self._group_replicas(snapshot.replicas)
+
+        ready_counts = [len(replicas) for replicas in self.ready_replicas]
+        held_counts = ready_counts.copy()
+        for pool, _ in self.starting_replicas:
+            held_counts[pool] += 1
+        self.surge = math.ceil(MAX_SURGE_SHARE * (sum(ready_counts) + len(self.outdated_replicas)))
+        for index, (pool, _) in enumerate(self.outdated_replicas):
+            ready_counts[pool] += 1
+            held_counts[pool] += index >= self.surge
+        self.ready = Counts(topology, ready_counts)
+        self.held = Counts(topology, held_counts)
+
+    def _group_replicas(self, replicas: Iterable[Replica]) -> None:
+        get_pool, ready_replicas = self.topology.pool_by_offering.get, self.ready_replicas
+        probed_pools = set()
+        for replica in replicas:
+            if replica.notice_deadline is not None:
+                continue
+            pool = get_pool(replica.offering)
+            if pool is None:
+                self.unconfigured_replicas.append(replica)
+            elif replica.state == "ready":
+                if replica.needs_replacement:
+                    self.outdated_replicas.append((pool, replica))
+                else:
+                    ready_replicas[pool].append(replica)
+            elif replica.needs_replacement:
+                self.retirements.append(Retire(replica.slot_id, "needs replacement and is not serving yet"))
+            elif replica.state == "loading":
+                self.starting_replicas.append((pool, replica))
+            elif pool in self._refusing_pools:
+                probed_pools.add(pool)
+            elif pool not in self._closed_pools and self.now - replica.created_at < LAUNCH_TIMEOUT_S:
+                self.starting_replicas.append((pool, replica))
+        self._closed_pools |= probed_pools
+
+    def is_open(self, pool: int) -> bool:
+        return self._launch_limit > 0 and pool not in self._closed_pools
+
+    def is_refusing(self, pool: int) -> bool:
+        return pool in self._refusing_pools
+
+    def launch_replica(self, pool: int, reason: str) -> bool:
+        """Launch in an open pool. Return False if the launch is only a probe."""
+        self._launch_limit -= 1
+        self._launch_counts[pool, reason] = self._launch_counts.get((pool, reason), 0) + 1
+        if pool in self._refusing_pools:
+            self._closed_pools.add(pool)
+            return False
+        self.held.add_replicas(pool, 1)
+        return True
+
+    def launch_replicas(self, count: int, pools: Iterable[int], rank: PoolRank, reason: str) -> int:
+        """Launch up to `count` replicas, each in the best open pool, and return how many.
+
+        A launch must not lower the `rank` of any pool.
+        """
+        if count <= 0:
+            return 0
+        heap = [(rank(pool), pool) for pool in pools if self.is_open(pool)]
+        heapq.heapify(heap)
+        launched_count = 0
+        while heap and launched_count < count:
+            previous_rank, pool = heap[0]
+            if not self.is_open(pool):
+                heapq.heappop(heap)
+            elif (current_rank := rank(pool)) > previous_rank:
+                heapq.heapreplace(heap, (current_rank, pool))
+            else:
+                launched_count += self.launch_replica(pool, reason)
+        return launched_count
+
+    def retire_ready(self, pool: int, reason: str) -> None:
+        self.retirements.append(Retire(self.ready_replicas[pool].pop().slot_id, reason))
+        self.ready.add_replicas(pool, -1)
+        self.held.add_replicas(pool, -1)
+
+    def cancel_starting(self, pool: int, replica: Replica, reason: str) -> None:
+        self.retirements.append(Retire(replica.slot_id, reason))
+        self.starting_replicas.remove((pool, replica))
+        self.held.add_replicas(pool, -1)
+
+    def get_launches(self) -> list[Launch]:
+        offerings = self.topology.offerings
+        return [
+            Launch(offerings[pool], count, reason) for (pool, reason), count in self._launch_counts.items()
+        ]

@@ -1,0 +1,114 @@
+"""Minimum replica counts over sets of regions, which every policy obeys.
+
+The floor is one requirement over all regions, plus one per cloud over the regions outside that cloud.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.policy.draft import FleetDraft, PoolRank
+from spotmesh.policy.topology import Topology
+
+FLOOR_SLACK_SHARE = 0.025
+"""Covers machines that fail to load or crash while the fleet is at its floor."""
+
+
+class Requirement(NamedTuple):
+    regions: frozenset[int]
+    replica_count: int
+    region_count: int
+    reason: str
+
+    def get_deficit(self, counts_by_region: Sequence[int]) -> int:
+        """Return how many more replicas would meet the requirement."""
+        counts = [counts_by_region[region] for region in self.regions]
+        return max(self.replica_count - sum(counts), self.region_count - len(counts) + counts.count(0), 0)
+
+    def get_useful_regions(self, counts_by_region: Sequence[int]) -> Iterable[int]:
+        """Return the regions in which one more replica helps to meet the requirement."""
+        counts = [counts_by_region[region] for region in self.regions]
+        if sum(counts) < self.replica_count:
+            return self.regions
+        if len(counts) - counts.count(0) < self.region_count:
+            return [region for region in self.regions if not counts_by_region[region]]
+        return ()
+
+
+def build_floor_requirements(config: FleetConfig, topology: Topology) -> list[Requirement]:
+    """Return the floor itself first, then what lets it survive the loss of each cloud."""
+    floor = config.min_ready_replicas
+    region_count = min(config.min_regions, floor)
+    all_regions = frozenset(range(len(topology.regions)))
+    replica_count = floor + int(FLOOR_SLACK_SHARE * floor)
+    reason = f"floor: {floor} ready across {region_count} regions"
+    requirements = [Requirement(all_regions, replica_count, min(region_count, len(all_regions)), reason)]
+    for cloud, name in enumerate(topology.clouds):
+        regions = frozenset(region for region in all_regions if topology.cloud_by_region[region] != cloud)
+        if regions:
+            reason = f"floor: {floor} ready must survive the loss of {name}"
+            requirements.append(Requirement(regions, replica_count, min(region_count, len(regions)), reason))
+    return requirements
+
+
+def meet_requirements(
+    draft: FleetDraft,
+    requirements: Sequence[Requirement],
+    counts_by_region: Sequence[int],
+    pools: Iterable[int],
+    rank: PoolRank,
+) -> None:
+    """Launch in `pools` until `counts_by_region`, a live view of `draft.held`, meets `requirements`.
+
+    Filling the smallest cloud first gives the smallest fleet that survives the loss of any cloud.
+    """
+    topology = draft.topology
+    while requirements := [item for item in requirements if item.get_deficit(counts_by_region)]:
+        reasons = {
+            region: requirement.reason
+            for requirement in reversed(requirements)
+            for region in requirement.get_useful_regions(counts_by_region)
+        }
+        candidates = [
+            pool for pool in pools if topology.region_by_pool[pool] in reasons and draft.is_open(pool)
+        ]
+        if not candidates:
+            return
+        cloud_sizes = [0] * len(topology.clouds)
+        for region, count in enumerate(counts_by_region):
+            cloud_sizes[topology.cloud_by_region[region]] += count
+        lacks_regions = any(
+            sum(counts_by_region[region] > 0 for region in item.regions) < item.region_count
+            for item in requirements
+        )
+        priorities = [
+            (lacks_regions and count > 0, cloud_sizes[topology.cloud_by_region[region]])
+            for region, count in enumerate(counts_by_region)
+        ]
+        best_priority = min(priorities[topology.region_by_pool[pool]] for pool in candidates)
+        pool = min(
+            (pool for pool in candidates if priorities[topology.region_by_pool[pool]] == best_priority),
+            key=rank,
+        )
+        draft.launch_replica(pool, reasons[topology.region_by_pool[pool]])
+
+
+def get_deficits(requirements: Sequence[Requirement], counts_by_region: Sequence[int]) -> list[int]:
+    return [requirement.get_deficit(counts_by_region) for requirement in requirements]
+
+
+def can_remove_replica(
+    requirements: Sequence[Requirement],
+    counts_by_region: Sequence[int],
+    region: int,
+    allowed_deficits: Sequence[int] | None = None,
+) -> bool:
+    """Return True if one replica less in `region` raises no deficit above `allowed_deficits` (default 0)."""
+    reduced_counts = list(counts_by_region)
+    reduced_counts[region] -= 1
+    for index, requirement in enumerate(requirements):
+        if region in requirement.regions:
+            deficit = requirement.get_deficit(reduced_counts)
+            if deficit > (allowed_deficits[index] if allowed_deficits else 0):
+                return False
+    return True

@@ -1,0 +1,152 @@
+"""Demand one load time ahead, in replicas at rated load.
+
+Samples are averaged into buckets. Straight lines are fitted to the last quarter of a load time, the last
+load time and the last four. The longest window that agrees with all shorter ones gives the forecast
+(Lepski's method): a slow trend is estimated with little noise, and a sudden one is seen early.
+"""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.policy.base import Demand
+
+MIN_TIMESCALE_S = 20.0
+BUCKETS_PER_TIMESCALE = 36
+WINDOW_TIMESCALES = (0.25, 1.0, 4.0)
+MIN_BUCKETS_PER_FIT = 5
+AGREEMENT_STANDARD_ERRORS = 3.5
+MAX_GROWTH = 0.2
+"""Bounds the extrapolation, because a line through a step in demand overshoots several times."""
+MAX_DECLINE_PER_TIMESCALE = 0.25
+"""Applies for one timescale after a peak, so that a dip in demand reports retires few replicas."""
+WARMUP_S = 30.0
+"""Open streams approach their steady count for this long after traffic starts. That is not a trend."""
+
+
+class Forecast(NamedTuple):
+    replicas: float
+    """The larger of the demand now and one load time ahead."""
+    deviation: float
+    """Standard deviation of the demand around `replicas`."""
+
+
+class ForecastState(msgspec.Struct):
+    replicas: float
+    deviation: float = 0.0
+    first_sample_at: float | None = None
+    bucket_times: list[float] = []
+    bucket_demands: list[float] = []
+    recent_estimates: list[tuple[float, float]] = []
+    """(time, estimate) within the last timescale."""
+
+
+class _Fit(NamedTuple):
+    level: float
+    projection: float
+    error_factor: float
+    """Standard error of `projection` over the standard deviation of a bucket."""
+
+
+class DemandForecaster:
+    def __init__(self, config: FleetConfig) -> None:
+        self.state = ForecastState(replicas=config.initial_replicas)
+        self._replica = config.replica
+        self._timescale_s = max(config.replica.load_time_s, MIN_TIMESCALE_S)
+        self._bucket_s = max(self._timescale_s / BUCKETS_PER_TIMESCALE, 1.0)
+        self._samples: list[tuple[float, float]] = []
+
+    @property
+    def has_measurement(self) -> bool:
+        return self.state.first_sample_at is not None
+
+    def update_forecast(self, now: float, demand: Demand | None) -> Forecast:
+        """Add a sample and return the forecast. Without a sample, the last forecast stands."""
+        if demand is not None:
+            stream_replicas = demand.stream_count / self._replica.rated_streams
+            prefill_replicas = demand.prompt_tokens_per_s / self._replica.prefill_tokens_per_s
+            self._add_sample(now, max(stream_replicas, prefill_replicas))
+        return Forecast(self.state.replicas, self.state.deviation)
+
+    def _add_sample(self, now: float, replicas: float) -> None:
+        state = self.state
+        if state.first_sample_at is None:
+            if replicas <= 0:
+                return
+            state.first_sample_at = now
+            state.recent_estimates.append((now, state.replicas))
+        self._samples.append((now, replicas))
+        last_bucket_at = state.recent_estimates[-1][0]
+        if abs(now - last_bucket_at) < self._bucket_s:
+            return
+        times, demands = zip(*self._samples, strict=True)
+        self._samples.clear()
+        demand = sum(demands) / len(demands)
+        if now - state.first_sample_at < min(WARMUP_S, self._timescale_s / 2) + self._bucket_s:
+            state.replicas = max(state.replicas, demand)
+            state.recent_estimates.append((now, state.replicas))
+            return
+        state.bucket_times.append(sum(times) / len(times))
+        state.bucket_demands.append(demand)
+        while state.bucket_times[0] < now - WINDOW_TIMESCALES[-1] * self._timescale_s:
+            del state.bucket_times[0], state.bucket_demands[0]
+            if not state.bucket_times:
+                return
+        self._apply_estimate(now, self._estimate_demand(now))
+
+    def _estimate_demand(self, now: float) -> float:
+        ages = now - np.array(self.state.bucket_times)
+        demands = np.array(self.state.bucket_demands)
+        if len(demands) < MIN_BUCKETS_PER_FIT:
+            return float(demands.mean())
+        # Second differences cancel a trend, and their median ignores steps. 1.65 = 0.6745 * sqrt(6).
+        differences = np.sort(np.abs(demands[2:] - 2 * demands[1:-1] + demands[:-2]))
+        noise = self.state.deviation = float(differences[len(differences) // 2]) / 1.65
+        fits: list[_Fit] = []
+        for timescales in WINDOW_TIMESCALES:
+            count = max(int(np.count_nonzero(ages <= timescales * self._timescale_s)), MIN_BUCKETS_PER_FIT)
+            fit = _fit_line(ages[-count:], demands[-count:], self._replica.load_time_s, noise)
+            if any(
+                abs(fit.projection - shorter.projection)
+                > AGREEMENT_STANDARD_ERRORS * noise * shorter.error_factor
+                for shorter in fits
+            ):
+                break
+            fits.append(fit)
+        latest = float(demands[-1])
+        level = min(max(fits[-1].level, latest - 4 * noise), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
+        return max(level, min(fits[-1].projection, level * (1 + MAX_GROWTH)), 0.0)
+
+    def _apply_estimate(self, now: float, estimate: float) -> None:
+        """Follow a rise at once, and a fall at a bounded rate until it has lasted one timescale."""
+        state = self.state
+        elapsed_s = max(now - state.recent_estimates[-1][0], 0.0)
+        state.recent_estimates.append((now, estimate))
+        # After a gap in the reports, the first estimate must not count as a lasting fall.
+        if elapsed_s > self._timescale_s / 2:
+            state.recent_estimates[-2] = (now, state.replicas)
+            elapsed_s = self._bucket_s
+        while state.recent_estimates[0][0] < now - self._timescale_s:
+            del state.recent_estimates[0]
+        recent_peak = max(estimate for _, estimate in state.recent_estimates)
+        decayed = state.replicas * (1 - MAX_DECLINE_PER_TIMESCALE * elapsed_s / self._timescale_s)
+        state.replicas = max(estimate, min(decayed, recent_peak))
+
+
+def _fit_line(
+    ages: npt.NDArray[np.float64], demands: npt.NDArray[np.float64], horizon_s: float, noise: float
+) -> _Fit:
+    """Fit by least squares, and shrink a slope that `noise` could explain towards 0."""
+    count = len(ages)
+    mean_age, mean_demand = float(ages.sum()) / count, float(demands.sum()) / count
+    offsets = mean_age - ages
+    spread = max(float(offsets @ offsets), 1e-9)
+    slope = float(offsets @ demands) / spread
+    if slope:
+        slope *= max(0.0, 1 - 4 * noise**2 / spread / slope**2)
+    level = mean_demand + slope * mean_age
+    return _Fit(level, level + slope * horizon_s, math.sqrt(1 / count + (mean_age + horizon_s) ** 2 / spread))

@@ -1,0 +1,241 @@
+"""How likely each zone is to reclaim its spot replicas, learned from the fleet's own preemptions.
+
+A drop is a burst of preemptions in one zone. A zone's age is the time since its last drop or, if the
+drop emptied it, since it accepted a launch again. The hazard is a rate by age, pooled over all zones,
+times a factor per zone. Each estimate is a ratio of decayed counts that starts from a prior.
+"""
+
+import bisect
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from spotmesh.policy.base import MarketEvent
+from spotmesh.policy.topology import Topology
+
+AGE_BIN_EDGES_S = tuple(240.0 * 2**exponent for exponent in range(9))
+PRIOR_DROPS_PER_HOUR = (1.6, 1.4, 1.0, 0.7, 0.45, 0.3, 0.2, 0.12, 0.07, 0.04)
+"""By age bin; rounded from public traces of spot GPU capacity."""
+DROP_GAP_S = 100.0
+"""A preemption after this much silence in its zone starts a new drop."""
+ACCOUNTING_INTERVAL_S = 20.0
+MAX_EXPOSURE_GAP_S = 120.0
+"""No exposure is counted beyond this gap between passes, because its preemptions may have been missed."""
+
+
+class HazardPriors(NamedTuple):
+    """Each weight is the number of observed drops that count as much as the prior."""
+
+    age_weight: float = 8.0
+    zone_weight: float = 6.0
+    correlation_weight: float = 4.0
+    severity_weight: float = 3.0
+    correlation: float = 0.25
+    total_loss_share: float = 0.8
+    partial_loss_fraction: float = 0.4
+    drop_duration_s: float = 90.0
+    unknown_age_s: float = 4 * 3600.0
+    """Assumed for a zone that had capacity when it was first tried: such a zone is mostly in a long run."""
+    zone_memory_s: float = 3 * 86400.0
+    pooled_memory_s: float = 14 * 86400.0
+
+
+class Ratio(msgspec.Struct, array_like=True):
+    observed: float = 0.0
+    exposure: float = 0.0
+
+    def add_observation(self, observed: float, exposure: float, decay: float = 1.0) -> None:
+        self.observed = self.observed * decay + observed
+        self.exposure = self.exposure * decay + exposure
+
+    def estimate_ratio(self, prior: float, prior_exposure: float) -> float:
+        return (self.observed + prior * prior_exposure) / (self.exposure + prior_exposure)
+
+
+class Drop(msgspec.Struct):
+    started_at: float
+    last_preemption_at: float
+    held_count: int
+    preempted_count: int = 0
+    sibling_rates: dict[str, float] = {}
+    """For each sibling zone in use, the chance that it drops too if the two were fully correlated."""
+
+
+class ZoneState(msgspec.Struct):
+    stable_since: float | None = None
+    """None until the zone accepts a launch, and again after it refuses one with no replica in it."""
+    has_refused: bool = False
+    last_drop_at: float | None = None
+    drop: Drop | None = None
+    factor: Ratio = msgspec.field(default_factory=Ratio)
+
+
+class HazardState(msgspec.Struct):
+    zones: dict[str, ZoneState] = {}
+    correlations: dict[str, Ratio] = {}
+    age_rates: list[Ratio] = msgspec.field(default_factory=lambda: [Ratio() for _ in PRIOR_DROPS_PER_HOUR])
+    total_loss_share: Ratio = msgspec.field(default_factory=Ratio)
+    partial_loss_fraction: Ratio = msgspec.field(default_factory=Ratio)
+    drop_duration_s: Ratio = msgspec.field(default_factory=Ratio)
+
+
+class HazardModel:
+    def __init__(self, topology: Topology, priors: HazardPriors, state: HazardState | None = None) -> None:
+        self.state = state = state or HazardState()
+        self._topology = topology
+        self._priors = priors
+        offerings = topology.offerings[: topology.zone_count]
+        self._names = [f"{offering.region}/{offering.zone}" for offering in offerings]
+        self._zones = [state.zones.setdefault(name, ZoneState()) for name in self._names]
+        self._zone_by_name = dict(zip(self._names, self._zones, strict=True))
+        self._correlations = [
+            state.correlations.setdefault(offerings[zones[0]].region, Ratio())
+            for zones in topology.zones_by_region
+        ]
+        self._dropping_zones = {index for index, zone in enumerate(self._zones) if zone.drop}
+        self._accounted_at: float | None = None
+        self.rates_per_s = [0.0] * topology.zone_count
+        """Drops per second in each zone, as of the last call of observe_events()."""
+
+    def observe_events(self, now: float, events: Sequence[MarketEvent], held_counts: Sequence[int]) -> bool:
+        """Learn from one pass, and return True if `rates_per_s` changed."""
+        has_changed = False
+        preemption_times: dict[int, list[float]] = {}
+        for event in events:
+            index = self._topology.pool_by_offering.get(event.offering)
+            if index is None or not self._topology.is_spot(index):
+                continue
+            zone = self._zones[index]
+            if event.kind == "preempted":
+                preemption_times.setdefault(index, []).append(event.time)
+            elif event.kind == "refused" and not held_counts[index]:
+                has_changed |= zone.stable_since is not None or not zone.has_refused
+                zone.stable_since, zone.has_refused = None, True
+            elif event.kind == "launched" and zone.stable_since is None:
+                zone.stable_since = now - self._get_age_s(zone, now)
+        for index, times in preemption_times.items():
+            has_changed |= self._record_preemptions(index, times, held_counts)
+        for index in list(self._dropping_zones):
+            drop = self._zones[index].drop
+            if drop and now - drop.last_preemption_at > DROP_GAP_S:
+                self._finish_drop(index, drop)
+        if self._accounted_at is None or abs(now - self._accounted_at) >= ACCOUNTING_INTERVAL_S:
+            self._account_exposure(now, held_counts)
+            has_changed = True
+        if has_changed:
+            age_rates = self._get_age_rates()
+            self.rates_per_s = [
+                age_rates[self._get_age_bin(zone, now)]
+                * zone.factor.estimate_ratio(1, self._priors.zone_weight)
+                for zone in self._zones
+            ]
+        return has_changed
+
+    def get_correlation(self, region: int) -> float:
+        """Return the share of a zone's hazard that it has in common with its riskier siblings."""
+        priors = self._priors
+        return min(
+            self._correlations[region].estimate_ratio(priors.correlation, priors.correlation_weight), 0.95
+        )
+
+    def get_severity(self) -> tuple[float, float]:
+        """Return the share of drops that empty their zone, and the fraction that the others take."""
+        priors, state = self._priors, self.state
+        return (
+            state.total_loss_share.estimate_ratio(priors.total_loss_share, priors.severity_weight),
+            state.partial_loss_fraction.estimate_ratio(priors.partial_loss_fraction, priors.severity_weight),
+        )
+
+    def get_drop_duration_s(self) -> float:
+        return self.state.drop_duration_s.estimate_ratio(
+            self._priors.drop_duration_s, self._priors.severity_weight
+        )
+
+    def predict_preemptions(self, now: float, held_counts: Sequence[int]) -> dict[int, int]:
+        """Return, for each zone in a drop, how many more notices follow if its rate of notices continues."""
+        predictions = {}
+        for index in self._dropping_zones:
+            drop = self._zones[index].drop
+            assert drop is not None
+            predictions[index] = 0
+            elapsed_s = drop.last_preemption_at - drop.started_at
+            if elapsed_s <= 0:
+                continue
+            interval_s = elapsed_s / (drop.preempted_count - 1)
+            if now - drop.last_preemption_at <= 3 * interval_s + 1:
+                remaining_s = max(self.get_drop_duration_s() - elapsed_s, 0.0)
+                predictions[index] = min(round(remaining_s / interval_s), held_counts[index])
+        return predictions
+
+    def _get_age_s(self, zone: ZoneState, now: float) -> float:
+        if zone.stable_since is not None:
+            return now - zone.stable_since
+        return 0.0 if zone.has_refused else self._priors.unknown_age_s
+
+    def _get_age_bin(self, zone: ZoneState, now: float) -> int:
+        return bisect.bisect(AGE_BIN_EDGES_S, self._get_age_s(zone, now))
+
+    def _get_age_rates(self) -> list[float]:
+        return [
+            ratio.estimate_ratio(prior / 3600, self._priors.age_weight * 3600 / prior)
+            for ratio, prior in zip(self.state.age_rates, PRIOR_DROPS_PER_HOUR, strict=True)
+        ]
+
+    def _account_exposure(self, now: float, held_counts: Sequence[int]) -> None:
+        elapsed_s = (
+            0.0 if self._accounted_at is None else min(max(now - self._accounted_at, 0), MAX_EXPOSURE_GAP_S)
+        )
+        self._accounted_at = now
+        age_rates = self._get_age_rates()
+        zone_decay = 1 - elapsed_s / self._priors.zone_memory_s
+        for ratio in self.state.age_rates:
+            ratio.add_observation(0, 0, 1 - elapsed_s / self._priors.pooled_memory_s)
+        for zone, held_count in zip(self._zones, held_counts, strict=False):
+            if held_count and not zone.drop:
+                if zone.stable_since is None:
+                    zone.stable_since = now - self._get_age_s(zone, now)
+                age_bin = self._get_age_bin(zone, now)
+                self.state.age_rates[age_bin].exposure += elapsed_s
+                zone.factor.add_observation(0, age_rates[age_bin] * elapsed_s, zone_decay)
+
+    def _record_preemptions(self, index: int, times: list[float], held_counts: Sequence[int]) -> bool:
+        """Return True if `times` start a drop."""
+        zone = self._zones[index]
+        is_new_drop = zone.drop is None
+        if zone.drop is None:
+            started_at = min(times)
+            zone.drop = Drop(started_at, started_at, held_counts[index] + len(times))
+            zone.last_drop_at = started_at
+            self._dropping_zones.add(index)
+            self.state.age_rates[self._get_age_bin(zone, started_at)].observed += 1
+            zone.factor.observed += 1
+            for sibling in self._topology.zones_by_region[self._topology.region_by_pool[index]]:
+                if (
+                    sibling != index
+                    and (held_counts[sibling] or self._zones[sibling].drop)
+                    and self.rates_per_s[index]
+                ):
+                    rate_ratio = self.rates_per_s[sibling] / self.rates_per_s[index]
+                    zone.drop.sibling_rates[self._names[sibling]] = min(rate_ratio, 1.0)
+        zone.drop.preempted_count += len(times)
+        zone.stable_since = zone.drop.last_preemption_at = max(zone.drop.last_preemption_at, *times)
+        return is_new_drop
+
+    def _finish_drop(self, index: int, drop: Drop) -> None:
+        self._zones[index].drop = None
+        self._dropping_zones.discard(index)
+        state, decay = self.state, 0.99
+        # With a few replicas, the fraction and the duration say little about the market.
+        if drop.held_count >= 4:
+            fraction = drop.preempted_count / drop.held_count
+            state.total_loss_share.add_observation(fraction >= 0.9, 1, decay)
+            if fraction < 0.9:
+                state.partial_loss_fraction.add_observation(fraction, 1, decay)
+        if drop.preempted_count >= 4:
+            state.drop_duration_s.add_observation(drop.last_preemption_at - drop.started_at, 1, decay)
+        correlation = self._correlations[self._topology.region_by_pool[index]]
+        for name, expected in drop.sibling_rates.items():
+            last_drop_at = self._zone_by_name.get(name, ZoneState()).last_drop_at
+            has_dropped = last_drop_at is not None and last_drop_at >= drop.started_at - DROP_GAP_S
+            correlation.add_observation(has_dropped, expected, decay)

@@ -1,0 +1,204 @@
+"""The steps that all policies share: forecast, floor, replacement of outdated replicas and scale-in."""
+
+import abc
+import logging
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.policy.base import Plan, Retire, Snapshot
+from spotmesh.policy.draft import FleetDraft, PoolRank
+from spotmesh.policy.floor import (
+    Requirement,
+    build_floor_requirements,
+    can_remove_replica,
+    get_deficits,
+    meet_requirements,
+)
+from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
+from spotmesh.policy.hazard import HazardState
+from spotmesh.policy.topology import Topology
+from spotmesh.protocol.slots import Offering
+
+logger = logging.getLogger(__name__)
+
+ROLLOUT_RESERVE_SHARE = 0.05
+"""Share of max_replicas that is kept free for successors while replicas need replacement."""
+
+
+class PolicyState(msgspec.Struct):
+    forecast: ForecastState
+    refusing_offerings: list[Offering]
+    hazard: HazardState | None = None
+
+
+class FleetSize(NamedTuple):
+    target: int
+    minimum: int
+    """Below this count, on-demand is bought, and no ready replica is retired."""
+
+
+class Planner(abc.ABC):
+    """Implements `Policy`. A subclass says how large the fleet is and where it runs."""
+
+    uses_spot = True
+
+    def __init__(self, config: FleetConfig) -> None:
+        self._config = config
+        self._topology = Topology(config)
+        self._forecaster = DemandForecaster(config)
+        self._floor = build_floor_requirements(config, self._topology)
+        self._requirements: list[Requirement] = self._floor
+        self._spot_pools: Iterable[int] = self._topology.spot_pools if self.uses_spot else ()
+        self._refusing_pools: set[int] = set()
+        self._max_size = config.max_replicas
+        self._has_inherited_fleet: bool | None = None
+
+    def plan(self, snapshot: Snapshot) -> Plan:
+        if self._has_inherited_fleet is None:
+            self._has_inherited_fleet = bool(snapshot.replicas)
+        for event in snapshot.events:
+            pool = self._topology.pool_by_offering.get(event.offering)
+            if pool is not None and event.kind == "refused":
+                self._refusing_pools.add(pool)
+            elif pool is not None and event.kind == "launched":
+                self._refusing_pools.discard(pool)
+        forecast = self._forecaster.update_forecast(snapshot.now, snapshot.demand)
+        draft = FleetDraft(self._topology, snapshot, self._refusing_pools)
+        self._max_size = self._config.max_replicas
+        if draft.outdated_replicas:
+            self._max_size -= max(1, int(ROLLOUT_RESERVE_SHARE * self._max_size))
+
+        self._observe_snapshot(snapshot, draft, forecast)
+        held = draft.held
+        # Spot alone should meet the floor, so that on-demand bought for the floor is replaced too.
+        rank = self._get_rank(draft)
+        if self.uses_spot:
+            meet_requirements(draft, self._requirements, held.spot_by_region, self._spot_pools, rank)
+        meet_requirements(draft, self._requirements, held.by_region, self._topology.on_demand_pools, rank)
+        size = self._scale_out(draft, forecast)
+        self._retire_outdated(draft, size)
+        # An inherited fleet was sized for a demand that this policy has not seen yet.
+        if self._forecaster.has_measurement or not self._has_inherited_fleet:
+            self._scale_in(draft, size)
+        target = min(max(size.target, self._get_floor_size(draft)), self._config.max_replicas)
+        return Plan(draft.get_launches(), draft.retirements, forecast.replicas, target)
+
+    def export_state(self) -> bytes:
+        return msgspec.json.encode(self._get_state())
+
+    def restore_state(self, state: bytes) -> None:
+        try:
+            self._set_state(msgspec.json.decode(state, type=PolicyState))
+        except msgspec.DecodeError as error:
+            logger.warning("starting from priors, because the stored policy state is invalid: %s", error)
+
+    def _get_state(self) -> PolicyState:
+        refusing_offerings = [self._topology.offerings[pool] for pool in sorted(self._refusing_pools)]
+        return PolicyState(self._forecaster.state, refusing_offerings)
+
+    def _set_state(self, state: PolicyState) -> None:
+        if state.forecast.first_sample_at is not None:
+            self._forecaster.state = state.forecast
+        pools = self._topology.pool_by_offering
+        self._refusing_pools = {pools[item] for item in state.refusing_offerings if item in pools}
+        self._has_inherited_fleet = False
+
+    def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:  # noqa: B027
+        """Learn from `snapshot`, before any decision."""
+
+    @abc.abstractmethod
+    def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
+        """Launch what demand requires, and return the size that was aimed for."""
+
+    @abc.abstractmethod
+    def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None: ...
+
+    def _get_rank(self, draft: FleetDraft) -> PoolRank:
+        """Prefer the emptiest spot zone, and the cheapest on-demand pool in the emptiest region."""
+        topology, held = self._topology, draft.held
+
+        def get_pool_rank(pool: int) -> float:
+            if topology.is_spot(pool):
+                return held.by_pool[pool]
+            region = topology.region_by_pool[pool]
+            on_demand_count = held.by_region[region] - held.spot_by_region[region]
+            return topology.prices[pool] * (1 + 1e-3 * on_demand_count + 1e-6 * held.by_pool[pool])
+
+        return get_pool_rank
+
+    def _get_floor_size(self, draft: FleetDraft) -> int:
+        """Return the size of the smallest fleet that meets the floor."""
+        floor = self._floor[0].replica_count
+        cloud_count = len(self._topology.clouds)
+        return floor if cloud_count == 1 else floor - (-floor // (cloud_count - 1))
+
+    def _retire_outdated(self, draft: FleetDraft, size: FleetSize) -> None:
+        """Retire replicas that need replacement, as far as their successors are ready."""
+        if draft.ready.total >= size.minimum:
+            for replica in draft.unconfigured_replicas:
+                draft.retirements.append(Retire(replica.slot_id, "its zone is no longer configured"))
+        if not draft.outdated_replicas:
+            return
+        # A cordon may leave no way to survive the loss of a cloud. The floor itself still holds.
+        allowed_deficits = [0, *get_deficits(self._requirements[1:], draft.held.by_region)]
+        for pool, replica in draft.outdated_replicas[: draft.surge]:
+            if draft.ready.total <= size.minimum:
+                return
+            region = self._topology.region_by_pool[pool]
+            if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_deficits):
+                draft.retirements.append(Retire(replica.slot_id, "its successor is ready"))
+                draft.ready.add_replicas(pool, -1)
+
+    def _can_release(self, draft: FleetDraft, pool: int) -> bool:
+        """Return True if the next pass would not have to launch a replica for the floor instead."""
+        is_spot = self._topology.is_spot(pool) and self.uses_spot
+        counts = draft.held.spot_by_region if is_spot else draft.held.by_region
+        return can_remove_replica(self._requirements, counts, self._topology.region_by_pool[pool])
+
+    def _cancel_newest(
+        self, draft: FleetDraft, count: int, pools: range, reason: str, max_age_s: float = float("inf")
+    ) -> int:
+        """Cancel up to `count` replicas that are not ready yet, and return how many."""
+        cancelled_count = 0
+        if count > 0:
+            for pool, replica in sorted(draft.starting_replicas, key=lambda item: -item[1].created_at):
+                if cancelled_count == count or draft.now - replica.created_at > max_age_s:
+                    break
+                if pool in pools and replica.state == "loading" and self._can_release(draft, pool):
+                    draft.cancel_starting(pool, replica, reason)
+                    cancelled_count += 1
+        return cancelled_count
+
+    def _retire_worst(
+        self, draft: FleetDraft, count: int, pools: Iterable[int], rank: Callable[[int], float], reason: str
+    ) -> int:
+        """Retire up to `count` ready replicas, each from the pool of highest `rank`, and return how many."""
+        if count <= 0:
+            return 0
+        candidates = [pool for pool in pools if draft.ready_replicas[pool]]
+        retired_count = 0
+        while candidates and retired_count < count:
+            pool = max(candidates, key=rank)
+            region = self._topology.region_by_pool[pool]
+            if (
+                draft.ready_replicas[pool]
+                and self._can_release(draft, pool)
+                and can_remove_replica(self._requirements, draft.ready.by_region, region)
+            ):
+                draft.retire_ready(pool, reason)
+                retired_count += 1
+            else:
+                candidates.remove(pool)
+        return retired_count
+
+    def _remove_surplus(
+        self, draft: FleetDraft, count: int, pools: range, minimum_ready: int, reason: str
+    ) -> None:
+        """Remove up to `count` replicas from `pools`, those not ready first."""
+        count -= self._cancel_newest(draft, count, pools, reason)
+        self._retire_worst(
+            draft, min(count, draft.ready.total - minimum_ready), pools, self._get_rank(draft), reason
+        )
