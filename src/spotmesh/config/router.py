@@ -34,3 +34,7 @@ class LimitsConfig(Section, frozen=True):
     request_timeout_s: PositiveFloat = 10.0
     """Time allowed for the TLS handshake, and for a request from its first byte to its last."""
     idle_timeout_s: PositiveFloat = 120.0
+    stall_timeout_s: PositiveFloat = 8.0
+    """A plain-text stream without a token for half this time is resumed; after all of it, it fails."""
+    opaque_timeout_s: PositiveFloat = 600.0
+    """The same for answers that an engine may withhold: tool calls, structured or non-streaming output."""

@@ -71,3 +71,5 @@ class ServiceConfig(FleetConfig, frozen=True, kw_only=True):
     routers: dict[Name, RouterConfig]
     limits: LimitsConfig = LimitsConfig()
     engine: EngineConfig = EngineConfig()
+    agent_admin_port: PositiveInt | None = None
+    """If set, every agent serves metrics and probes on this port of its machine."""

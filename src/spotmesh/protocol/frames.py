@@ -13,6 +13,8 @@ from spotmesh.protocol.control import AgentState
 
 Endpoint = Literal["chat", "completions"]
 CHUNK_TERMINATOR = b"\n"
+STATUS_INTERVAL_S = 0.2
+"""An idle agent repeats its Status after this time, so silence on a link is a failure."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):
@@ -34,6 +36,9 @@ class Start(Message, tag=0):
     prefix: str = ""
     """The answer so far. The engine continues after it and does not repeat it."""
     prefix_token_count: int = 0
+    is_streaming: bool = True
+    is_plain_text: bool = True
+    """The answer is one choice of text that the engine emits token by token."""
 
 
 class Cancel(Message, tag=1):
@@ -97,7 +102,7 @@ class Status(Message):
     received_start_count: int
     received_prompt_token_count: int
     start_limit: int
-    """Credit: the link may send new requests until its total of them reaches this number."""
+    """Credit: the agent accepts new requests until the link's total of Starts reaches this number."""
     prompt_token_limit: int
 
 

@@ -1,0 +1,69 @@
+"""Passes one answer from the engine to the outbox of the worker that asked for it."""
+
+import time
+from collections.abc import Callable, Sequence
+from typing import Literal
+
+from spotmesh.agent.outbox import Outbox
+from spotmesh.agent.progress import ProgressMeter
+from spotmesh.protocol.frames import Cut, Event, Finish, Response, Start, TokenSurplus
+
+
+class ForwardedGeneration:
+    __slots__ = ("_has_output", "_meter", "_on_end", "_outbox", "_stream_id", "request")
+
+    def __init__(
+        self,
+        request: Start,
+        outbox: Outbox,
+        meter: ProgressMeter,
+        on_end: Callable[["ForwardedGeneration"], None],
+    ) -> None:
+        self.request = request
+        self._stream_id = request.stream_id
+        self._outbox = outbox
+        self._meter = meter
+        self._on_end = on_end
+        self._has_output = False
+
+    def add_chunks(self, chunks: bytes, token_count: int) -> None:
+        self._meter.token_count += token_count
+        outbox = self._outbox
+        if self._has_output:
+            pending = outbox.chunks
+            pending[self._stream_id] = pending.get(self._stream_id, b"") + chunks
+            if outbox.flush_handle is None:
+                outbox.schedule_flush()
+        else:
+            self._has_output = True
+            self._meter.record_first_token(self, time.monotonic())
+            outbox.add_first_chunks(self._stream_id, chunks)
+
+    def add_token_surplus(self, token_count: int) -> None:
+        self._outbox.add_message(TokenSurplus(self._stream_id, token_count))
+
+    def add_event(self, payload: bytes) -> None:
+        # Events are not tokens, so this answer no longer says anything about the engine's speed.
+        self._meter.record_end(self, time.monotonic())
+        self._outbox.add_message(Event(self._stream_id, payload), is_urgent=not self._has_output)
+        self._has_output = True
+
+    def finish(
+        self,
+        finish_reason: str,
+        prompt_tokens: int,
+        completion_tokens: int,
+        marker_events: Sequence[bytes] = (),
+    ) -> None:
+        self._on_end(self)
+        self._outbox.add_message(
+            Finish(self._stream_id, finish_reason, prompt_tokens, completion_tokens, tuple(marker_events))
+        )
+
+    def respond(self, status: int, body: bytes) -> None:
+        self._on_end(self)
+        self._outbox.add_message(Response(self._stream_id, status, body))
+
+    def cut(self, cause: Literal["handover", "engine_failure", "not_resumable"]) -> None:
+        self._on_end(self)
+        self._outbox.add_message(Cut(self._stream_id, cause), is_urgent=True)

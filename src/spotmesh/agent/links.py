@@ -1,0 +1,57 @@
+"""The agent's ends of its links to router workers and to controllers."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from spotmesh.agent.replica import Replica, WorkerSession
+from spotmesh.protocol.control import AgentReport, SlotDirective
+from spotmesh.protocol.frames import Cancel, RouterMessage, Start
+from spotmesh.runtime.link import Link
+
+
+class WorkerLink(Link[RouterMessage]):
+    decoder = msgspec.msgpack.Decoder(RouterMessage)
+
+    def __init__(self, replica: Replica) -> None:
+        super().__init__()
+        self._replica = replica
+
+    def handle_open(self) -> None:
+        self._session = WorkerSession(self._replica, self.send)
+
+    def handle_message(self, message: RouterMessage) -> None:
+        if isinstance(message, Start):
+            self._session.start_stream(message)
+        elif isinstance(message, Cancel):
+            self._session.cancel_stream(message.stream_id)
+        else:
+            self._session.outbox.flush_interval_s = message.interval_s
+
+    def handle_close(self) -> None:
+        self._session.close()
+
+
+class ControllerLink(Link[SlotDirective]):
+    decoder = msgspec.msgpack.Decoder(SlotDirective)
+
+    def __init__(
+        self,
+        open_links: set["ControllerLink"],
+        build_report: Callable[[], AgentReport],
+        on_directive: Callable[[SlotDirective], None],
+    ) -> None:
+        super().__init__()
+        self._open_links = open_links
+        self._build_report = build_report
+        self._on_directive = on_directive
+
+    def handle_open(self) -> None:
+        self._open_links.add(self)
+        self.send(self._build_report())
+
+    def handle_message(self, message: SlotDirective) -> None:
+        self._on_directive(message)
+
+    def handle_close(self) -> None:
+        self._open_links.remove(self)

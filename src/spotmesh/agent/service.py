@@ -1,0 +1,177 @@
+"""The agent process: loading, confirmation by a controller, notices and shutdown."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from spotmesh.agent.credit import CREDIT_LIFETIME_S
+from spotmesh.agent.engine import Engine
+from spotmesh.agent.links import ControllerLink, WorkerLink
+from spotmesh.agent.probe import probe_engine
+from spotmesh.agent.replica import Replica
+from spotmesh.config.base import split_address
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.control import AgentReport, SlotDirective
+from spotmesh.providers.base import LocalMachine
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.link import accept_links, maintain_link
+
+CONFIRMATION_TIMEOUT_S = 45.0
+"""Leaves 15 s for the termination, so that no machine runs untracked for 60 s."""
+HANDOVER_MARGIN_S = 2.0
+"""How long before the machine's death the remaining streams move. Covers a notice that was read late."""
+SHUTDOWN_TIMEOUT_S = 20.0
+TICK_INTERVAL_S = 0.125
+
+logger = logging.getLogger(__name__)
+
+
+class Agent:
+    def __init__(self, config: ServiceConfig, machine: LocalMachine, replica: Replica) -> None:
+        self._config = config
+        self._machine = machine
+        self._replica = replica
+        self._address = machine.address
+        self._controller_links: set[ControllerLink] = set()
+        self._confirmed = asyncio.Event()
+        self._notice_deadline: float | None = None
+
+    async def run(self) -> None:
+        """Serve until cancelled, then let the open streams finish."""
+        serving = asyncio.create_task(self._serve())
+        try:
+            await asyncio.shield(serving)
+        finally:
+            try:
+                if not serving.done():
+                    await self._drain_for_shutdown()
+            finally:
+                serving.cancel()
+                await asyncio.wait([serving])
+                await self._replica.engine.close()
+
+    async def _serve(self) -> None:
+        credentials = load_credentials(self._config.security)
+        server = await accept_links(self._address, credentials, lambda: WorkerLink(self._replica))
+        host, _ = split_address(self._address)
+        self._address = f"{host}:{server.sockets[0].getsockname()[1]}"
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(server.close)
+            if self._config.agent_admin_port is not None:
+                await stack.enter_async_context(self._serve_admin(f"{host}:{self._config.agent_admin_port}"))
+            tasks = await stack.enter_async_context(asyncio.TaskGroup())
+            for controller in self._config.controllers.values():
+                tasks.create_task(
+                    maintain_link(controller.address, credentials, self._create_controller_link)
+                )
+            tasks.create_task(self._await_confirmation())
+            tasks.create_task(self._supervise_engine())
+            tasks.create_task(self._await_notice())
+            tasks.create_task(self._run_timers())
+            tasks.create_task(probe_engine(self._replica, self._config.model))
+
+    def _serve_admin(self, address: str) -> contextlib.AbstractAsyncContextManager[None]:
+        # Imported here because aiohttp and prometheus_client add about 20 MB to the process.
+        from spotmesh.agent.metrics import collect_agent_metrics
+        from spotmesh.runtime.admin import serve_admin
+
+        replica = self._replica
+        return serve_admin(
+            address,
+            self._config.security,
+            get_unready_reason=lambda: None if replica.state == "ready" else replica.state,
+            collect_metrics=lambda: collect_agent_metrics(replica),
+        )
+
+    def _create_controller_link(self) -> ControllerLink:
+        return ControllerLink(self._controller_links, self._build_report, self._apply_directive)
+
+    def _build_report(self) -> AgentReport:
+        replica, deadline = self._replica, self._notice_deadline
+        return AgentReport(
+            identity=replica.identity,
+            address=self._address,
+            state=replica.state,
+            stream_count=replica.stream_count,
+            speed=replica.meter.speed,
+            notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
+        )
+
+    def _report_to_controllers(self) -> None:
+        for link in self._controller_links:
+            link.send(self._build_report())
+
+    def _announce_change(self) -> None:
+        self._report_to_controllers()
+        for session in self._replica.sessions:
+            session.outbox.schedule_status()
+
+    def _apply_directive(self, directive: SlotDirective) -> None:
+        self._confirmed.set()
+        if directive.is_draining and not self._replica.is_draining:
+            logger.info("draining at the controller's request")
+            self._replica.is_draining = True
+            self._announce_change()
+
+    async def _await_confirmation(self) -> None:
+        try:
+            await asyncio.wait_for(self._confirmed.wait(), CONFIRMATION_TIMEOUT_S)
+        except TimeoutError:
+            logger.error("no controller confirmed the slot within %g s; terminating", CONFIRMATION_TIMEOUT_S)
+            await self._machine.terminate()
+
+    async def _supervise_engine(self) -> None:
+        replica = self._replica
+        while True:
+            await replica.engine.wait_until_ready()
+            logger.info("engine is ready")
+            replica.is_engine_ready = True
+            replica.meter.speed = 1.0
+            self._announce_change()
+            logger.error("engine failed: %s", await replica.engine.wait_until_failed())
+            replica.is_engine_ready = False
+            replica.cut_streams("engine_failure")
+            self._announce_change()
+
+    async def _await_notice(self) -> None:
+        remaining_s = await self._machine.wait_for_notice()
+        logger.warning("preemption notice: %.1f s remain", remaining_s)
+        serving_s = max(0.0, remaining_s - HANDOVER_MARGIN_S)
+        self._notice_deadline = time.monotonic() + remaining_s
+        self._replica.handover_at = time.monotonic() + serving_s
+        self._announce_change()
+        await asyncio.sleep(serving_s)
+        self._hand_over_streams()
+
+    def _hand_over_streams(self) -> None:
+        self._replica.has_handed_over = True
+        self._replica.cut_streams("handover")
+
+    async def _drain_for_shutdown(self) -> None:
+        self._replica.is_draining = True
+        self._announce_change()
+        deadline = time.monotonic() + SHUTDOWN_TIMEOUT_S
+        while self._replica.stream_count and time.monotonic() < deadline:
+            await asyncio.sleep(TICK_INTERVAL_S)
+        self._hand_over_streams()
+        for session in self._replica.sessions:
+            session.outbox.flush()
+        await asyncio.sleep(TICK_INTERVAL_S)
+
+    async def _run_timers(self) -> None:
+        replica = self._replica
+        while True:
+            for _ in range(round(CREDIT_LIFETIME_S / TICK_INTERVAL_S)):
+                await asyncio.sleep(TICK_INTERVAL_S)
+                now = time.monotonic()
+                replica.meter.update_speed(replica.stream_count, now)
+                for session in replica.sessions:
+                    session.outbox.send_heartbeat_if_due(now)
+            replica.stream_credit.expire_grants()
+            replica.prompt_credit.expire_grants()
+            self._report_to_controllers()
+
+
+async def serve_agent(config: ServiceConfig, machine: LocalMachine, engine: Engine) -> None:
+    await Agent(config, machine, Replica(config, machine.identity, engine)).run()
