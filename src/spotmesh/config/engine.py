@@ -1,9 +1,28 @@
 """The OpenAI-compatible server that an agent starts or attaches to."""
 
-from spotmesh.config.base import Section
+from typing import Annotated
+from urllib.parse import urlsplit
+
+import msgspec
+
+from spotmesh.config.base import Section, is_loopback
 
 
 class EngineConfig(Section, frozen=True):
     url: str = "http://127.0.0.1:8000"
+    """The server's root, without /v1."""
     command: tuple[str, ...] = ()
-    """Starts the server. If empty, the agent attaches to a server that something else starts."""
+    """Starts the server; `{revision}` is replaced. If empty, the agent attaches to a running server."""
+    health_path: Annotated[str, msgspec.Meta(pattern=r"^/\S*\Z")] = "/v1/models"
+    """Polled for liveness. It must stay cheap under load, which SGLang's /health does not."""
+    api_key_file: str | None = None
+    """The bearer token that the server requires, if any."""
+
+    def __post_init__(self) -> None:
+        parts = urlsplit(self.url)
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
+            raise ValueError(f"url {self.url!r} is not of the form http://HOST:PORT")
+        if parts.scheme == "http" and not is_loopback(f"{parts.hostname}:0"):
+            raise ValueError(f"url {self.url!r} is outside loopback, which requires https")
+        if parts.path.rstrip("/").endswith("/v1"):
+            raise ValueError(f"url {self.url!r} must not end in /v1")

@@ -1,0 +1,117 @@
+"""Turns a client's request, and the answer so far, into the request that the server receives."""
+
+from dataclasses import dataclass
+
+import msgspec
+
+from spotmesh.agent.http_engine.errors import NotResumableError
+from spotmesh.agent.http_engine.replies import JsonObject, create_status_error
+from spotmesh.protocol.frames import Endpoint, Start
+
+ENDPOINT_PATHS: dict[Endpoint, str] = {"chat": "/v1/chat/completions", "completions": "/v1/completions"}
+CONTINUATION_FIELDS = {"continue_final_message": True, "add_generation_prompt": False, "echo": False}
+TOKEN_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens", "n_predict")
+
+DEFAULT_COMPLETIONS_MAX_TOKENS = 16
+"""OpenAI's, vLLM's and SGLang's default. It is made explicit so that a resume can subtract from it."""
+
+
+@dataclass(frozen=True)
+class ChatContinuation:
+    """How a server treats a trailing assistant message."""
+
+    is_supported: bool = False
+    echoes_prefix: bool = False
+    keeps_trailing_whitespace: bool = False
+
+
+@dataclass
+class UpstreamRequest:
+    fields: JsonObject
+    is_streaming: bool
+    includes_usage: bool = False
+    """The client asked for the usage event."""
+    includes_continuous_usage: bool = False
+    """The client asked for usage in every event."""
+    remaining_token_count: int | None = None
+    """For a resume: the client's limit, less the prefix."""
+    echoed_text: str = ""
+    """The server repeats this first, without generating it."""
+    regenerated_text: str = ""
+    """The end of the prefix that the server was not given. The model must generate it again."""
+
+
+def build_request(start: Start, continuation: ChatContinuation) -> UpstreamRequest:
+    try:
+        fields = msgspec.json.decode(start.body, type=JsonObject)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise create_status_error(400, b"The request body is not a valid JSON object.") from None
+    request = UpstreamRequest(fields, is_streaming=fields.get("stream") is True)
+    if start.endpoint == "completions" and not fields.keys() & set(TOKEN_LIMIT_FIELDS):
+        fields["max_tokens"] = DEFAULT_COMPLETIONS_MAX_TOKENS
+    if request.is_streaming:
+        _request_usage(request)
+    if start.prefix:
+        if not request.is_streaming:
+            raise NotResumableError("a non-streaming request has a prefix")
+        if start.endpoint == "chat":
+            _continue_chat(request, start.prefix, continuation)
+        else:
+            _continue_completion(request, start.prefix)
+        _reduce_token_limits(request, start.prefix_token_count)
+    return request
+
+
+def _request_usage(request: UpstreamRequest) -> None:
+    """Ask for a count in every event, because one event may hold several tokens."""
+    options = request.fields.get("stream_options") or {}
+    if not isinstance(options, dict):
+        raise create_status_error(400, b"stream_options must be an object.")
+    request.includes_usage = bool(options.get("include_usage"))
+    request.includes_continuous_usage = request.includes_usage and bool(options.get("continuous_usage_stats"))
+    request.fields["stream_options"] = options | {"include_usage": True, "continuous_usage_stats": True}
+
+
+def _continue_completion(request: UpstreamRequest, prefix: str) -> None:
+    match request.fields.get("prompt"):
+        case str(prompt) | [str(prompt)]:
+            request.fields["prompt"] = prompt + prefix
+        case _:
+            raise NotResumableError("prompt is not a single string")
+
+
+def _continue_chat(request: UpstreamRequest, prefix: str, continuation: ChatContinuation) -> None:
+    if not continuation.is_supported:
+        raise NotResumableError("the server cannot continue an assistant message")
+    content = prefix if continuation.keeps_trailing_whitespace else prefix.rstrip()
+    request.regenerated_text = prefix[len(content) :]
+    fields = request.fields
+    match fields.get("messages"):
+        case [*history, {"role": "assistant"} as last]:
+            # Without the flag, some servers continue the client's assistant message and others answer it.
+            prefill = last.get("content")
+            if fields.get("continue_final_message") is not True or not isinstance(prefill, str):
+                raise NotResumableError("messages ends with an assistant message that is not being continued")
+            if continuation.echoes_prefix:
+                raise NotResumableError("the prefix contains the server's echo of the client's message")
+            content = (prefill if continuation.keeps_trailing_whitespace else prefill.rstrip()) + content
+        case [*history] if fields.get("add_generation_prompt") is not False:
+            last = {"role": "assistant"}
+        case _:
+            raise NotResumableError("the answer is not an assistant message")
+    if content:
+        fields.update(CONTINUATION_FIELDS, messages=[*history, last | {"content": content}])
+        request.echoed_text = content if continuation.echoes_prefix else ""
+
+
+def _reduce_token_limits(request: UpstreamRequest, prefix_token_count: int) -> None:
+    fields = request.fields
+    for name in TOKEN_LIMIT_FIELDS:
+        if isinstance(limit := fields.get(name), int) and limit > 0:
+            remaining_count = max(0, limit - prefix_token_count)
+            if request.remaining_token_count is None:
+                request.remaining_token_count = remaining_count
+            # The relay discards the excess. One token is the least that makes a server report usage.
+            fields[name] = max(1, remaining_count + len(request.regenerated_text))
+    if isinstance(minimum := fields.get("min_tokens"), int):
+        fields["min_tokens"] = max(0, minimum - prefix_token_count)
