@@ -29,7 +29,7 @@ class _Composer(yaml.BaseLoader):
     def resolve(self, kind: Any, value: Any, implicit: Any) -> Any:
         if kind is yaml.ScalarNode and implicit[0]:
             return _PLAIN_TAG
-        return super().resolve(kind, value, implicit)  # type: ignore[no-untyped-call]
+        return super().resolve(kind, value, implicit)
 
 
 def _create_error(node: yaml.Node, message: str) -> ValueError:
@@ -99,7 +99,7 @@ class _Dumper(yaml.SafeDumper):
     """Also quotes the strings that only YAML 1.2 reads as numbers, such as `1e3` and `09`."""
 
 
-_Dumper.add_implicit_resolver(  # type: ignore[no-untyped-call]
+_Dumper.add_implicit_resolver(
     "tag:yaml.org,2002:float", re.compile(rf"(?:{_FLOAT.pattern}|(?i:{_NON_FINITE.pattern}))\Z"), None
 )
 

@@ -115,9 +115,9 @@ class Scenario(Spec, frozen=True, kw_only=True):
     replica: ReplicaSpec
     clouds: dict[Name, CloudSpec]
     regions: dict[Name, RegionSpec]
-    round_trip_ms: dict[Name, dict[Name, NonNegativeFloat]] = {}  # noqa: RUF012 (msgspec copies it)
+    round_trip_ms: dict[Name, dict[Name, NonNegativeFloat]] = {}
     traffic: TrafficSpec
-    events: list[Event] = []  # noqa: RUF012
+    events: list[Event] = []
     """Ordered by at_s, and by position in the file where at_s is equal."""
     fleet_scale: PositiveFloat = 1.0
     """The flag that was applied. Not a key of scenario files."""
