@@ -237,7 +237,8 @@ class SleepingEngine:
                 stream.remaining_count -= len(tokens)
                 self._log.add_tokens(len(tokens))
                 stream.add_chunks(CHUNK_TERMINATOR.join(tokens) + CHUNK_TERMINATOR, len(tokens))
-                if not stream.remaining_count and self._streams.pop(stream.generation, None):
+                if not stream.remaining_count and stream.generation in self._streams:
+                    del self._streams[stream.generation]
                     stream.generation.finish("length", stream.prompt_tokens, stream.max_tokens)
         self._log.add_tokens(token_count)
 

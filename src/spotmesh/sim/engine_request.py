@@ -51,8 +51,8 @@ def parse_body(endpoint: Endpoint, body: bytes) -> tuple[bytes, int]:
         else:
             request = _COMPLETIONS_DECODER.decode(body)
             prompt = request.prompt
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise ValueError(str(error)) from None
+    except RecursionError:
+        raise ValueError("the body is nested too deeply") from None
     return prompt.encode(), request.max_completion_tokens or request.max_tokens or DEFAULT_MAX_TOKENS
 
 

@@ -57,6 +57,10 @@ class RunDirectory:
     def engines_directory(self) -> Path:
         return self.path / "engines"
 
+    @property
+    def clients_directory(self) -> Path:
+        return self.path / "clients"
+
     def get_audit_file(self, region: str) -> Path:
         return self.path / "markets" / f"{region}.jsonl"
 
@@ -64,10 +68,10 @@ class RunDirectory:
         return self.engines_directory / f"{machine_id}.{pid}.bin"
 
     def get_history_file(self, generator_index: int) -> Path:
-        return self.path / "clients" / f"{generator_index}.bin"
+        return self.clients_directory / f"{generator_index}.bin"
 
     def get_progress_file(self, generator_index: int) -> Path:
-        return self.path / "clients" / f"{generator_index}.json"
+        return self.clients_directory / f"{generator_index}.json"
 
 
 class JsonLinesWriter:

@@ -37,6 +37,10 @@ class RunMetadata(Record, frozen=True, kw_only=True):
     store: str = ""
     ca_file: str | None = None
     """Verifies routers whose url is https."""
+    is_streaming: bool = True
+    """False, for benchmarks: clients make non-streaming calls, which have only the end deadline."""
+    reuses_connections: bool = True
+    """False, for benchmarks: clients open a connection per attempt."""
 
 
 class RunEnd(Record, frozen=True):

@@ -1,0 +1,101 @@
+"""One generator's history: a fixed-width record per attempt, in the order in which attempts ended.
+
+All attempts of a request ID, its duplicate included, are in one file.
+"""
+
+import enum
+import struct
+from pathlib import Path
+from typing import NamedTuple
+
+from spotmesh.sim.records.types import Record
+
+
+class Outcome(enum.IntEnum):
+    COMPLETE = 1
+    """The response carried the whole completion marker."""
+    HTTP_ERROR = 2
+    ERROR_EVENT = 3
+    CLEAN_END = 4
+    """A 200 response ended normally, with neither the whole marker nor an error."""
+    BROKEN = 5
+    TIMEOUT = 6
+    HANG_UP = 7
+    CONNECT_FAILED = 8
+    MALFORMED = 9
+    """The bytes were not HTTP, or not events of the endpoint."""
+
+
+class Flag(enum.IntEnum):
+    DUPLICATE = 1
+    SLOW_READER = 2
+    MARKED_COMPLETE = 4
+    """Some part of the marker arrived. A client may take any part as success."""
+    WRONG_TEXT = 8
+    """The text is not the answer or, if the response was not marked complete, not a prefix of it."""
+    WRONG_USAGE = 16
+    HAS_RETRY_AFTER = 32
+    REPLICA_FAILED = 64
+    """The error's code was `replica_failed`."""
+
+
+class AttemptRecord(NamedTuple):
+    request_key: int
+    due_s: float
+    """When the request was first due, from time 0. The next three fields count from here."""
+    send_s: float
+    first_content_s: float
+    """NaN if no content arrived."""
+    end_s: float
+    max_gap_s: float
+    lag_s: float
+    """How late the generator began this attempt."""
+    round_trip_s: float
+    prompt_tokens: int
+    output_tokens: int
+    hang_up_tokens: int
+    """The client hangs up after this many tokens. 0: never."""
+    received_tokens: int
+    tenant: int
+    router_index: int
+    status: int
+    """0 if no response head arrived."""
+    outcome: int
+    flags: int
+
+
+_FIELD_CODES = "QdffffffIIIIIHHBB"
+RECORD = struct.Struct("<" + _FIELD_CODES)
+RECORD_FIELDS = [(name, "<" + code) for name, code in zip(AttemptRecord._fields, _FIELD_CODES, strict=True)]
+
+
+class TrafficProgress(Record, frozen=True, kw_only=True):
+    """A generator's totals. The checker uses them only to verify that the history is whole."""
+
+    request_count: int = 0
+    attempt_count: int = 0
+    """Attempts in the history."""
+    good_count: int = 0
+    bad_count: int = 0
+    open_stream_count: int = 0
+    local_error_count: int = 0
+    """Connections that failed because the generator's host ran out of descriptors, ports or memory."""
+    cpu_s: float = 0.0
+    is_finished: bool = False
+
+
+class HistoryWriter:
+    def __init__(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._file = path.open("wb")
+        self.record_count = 0
+
+    def write(self, record: AttemptRecord) -> None:
+        self._file.write(RECORD.pack(*record))
+        self.record_count += 1
+
+    def flush(self) -> None:
+        self._file.flush()
+
+    def close(self) -> None:
+        self._file.close()

@@ -1,0 +1,22 @@
+"""The timing rule of a good request, for one attempt or for arrays of them."""
+
+from typing import Any
+
+from spotmesh.sim.records.history import Flag
+from spotmesh.sim.scenario import Scenario
+
+END_SLACK_S = 2.0
+
+
+def check_deadlines(attempt: Any, scenario: Scenario, *, is_streaming: bool) -> tuple[Any, Any]:
+    """Return whether the first content, and the end marker, were on time.
+
+    attempt is an AttemptRecord, or a numpy record array with the same fields.
+    """
+    target_s = scenario.service.ttft_target_s
+    end_deadline_s = target_s + attempt.output_tokens / scenario.replica.tokens_per_s + END_SLACK_S
+    is_slow_reader = attempt.flags & int(Flag.SLOW_READER) != 0
+    return (
+        (attempt.first_content_s <= target_s) | (not is_streaming),
+        (attempt.end_s <= end_deadline_s) | is_slow_reader,
+    )

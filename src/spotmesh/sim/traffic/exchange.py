@@ -1,0 +1,147 @@
+"""One HTTP request and its response, as the protocol of a connection while it lasts.
+
+A read only notes the time and appends the bytes. spotmesh.sim.traffic.judge parses them at the end.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from time import monotonic
+from typing import cast
+
+import httptools
+
+from spotmesh.sim.records.history import Outcome
+
+TOKEN_START = b'":" '
+"""Every token begins with a space, and no other JSON string of an event does."""
+SLOW_READER_PAUSE_S = 5.0
+
+
+class Exchange(asyncio.Protocol):
+    """Calls on_end exactly once. `ending` is then CLEAN_END if the HTTP message was whole."""
+
+    __slots__ = (
+        "_is_message_complete",
+        "_on_end",
+        "_parser",
+        "_request",
+        "_trigger_count",
+        "_trigger_pauses",
+        "body",
+        "end_time",
+        "ending",
+        "first_token_time",
+        "headers",
+        "is_reusable",
+        "last_read_time",
+        "last_token_time",
+        "max_gap_s",
+        "status",
+        "transport",
+    )
+
+    def __init__(
+        self,
+        request: bytes,
+        on_end: Callable[["Exchange"], None],
+        *,
+        hang_up_tokens: int = 0,
+        pause_tokens: int = 0,
+    ) -> None:
+        self._request = request
+        self._on_end = on_end
+        self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
+        self._trigger_count = hang_up_tokens or pause_tokens
+        self._trigger_pauses = not hang_up_tokens
+        self._is_message_complete = False
+        self.transport: asyncio.Transport | None = None
+        self.status = 0
+        self.headers: dict[bytes, bytes] = {}
+        self.body = bytearray()
+        self.last_read_time = monotonic()
+        """In the future while a slow reader pauses."""
+        self.first_token_time = math.nan
+        self.last_token_time = -math.inf
+        self.max_gap_s = 0.0
+        self.end_time = math.nan
+        self.ending: Outcome | None = None
+        self.is_reusable = False
+
+    def end(self, ending: Outcome) -> None:
+        if self.ending is not None:
+            return
+        self.ending = ending
+        self.end_time = monotonic()
+        self._parser = None
+        if self.transport is not None and not self.is_reusable:
+            self.transport.abort()
+        self._on_end(self)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if self.ending is None:
+            self.transport.write(self._request)
+        else:
+            self.transport.abort()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        has_framing = b"transfer-encoding" in self.headers or b"content-length" in self.headers
+        is_clean = error is None and self.status != 0 and not has_framing
+        self.end(Outcome.CLEAN_END if is_clean else Outcome.BROKEN)
+
+    def data_received(self, data: bytes) -> None:
+        parser = self._parser
+        if parser is None:
+            return
+        self.last_read_time = monotonic()
+        try:
+            parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            self.is_reusable = False
+            self.end(Outcome.MALFORMED)
+        if self._is_message_complete:
+            self.end(Outcome.CLEAN_END)
+        elif self._trigger_count < 0:
+            self._run_trigger()
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.headers[name.lower()] = value
+
+    def on_headers_complete(self) -> None:
+        assert self._parser is not None
+        self.status = self._parser.get_status_code()
+
+    def on_body(self, data: bytes) -> None:
+        self.body += data
+        # bytes.find() is faster than the `in` operator, which first tries an integer.
+        if data.find(TOKEN_START) < 0:
+            return
+        gap_s = self.last_read_time - self.last_token_time
+        self.last_token_time = self.last_read_time
+        if gap_s > self.max_gap_s:
+            if gap_s == math.inf:
+                self.first_token_time = self.last_read_time
+            else:
+                self.max_gap_s = gap_s
+        if self._trigger_count:
+            self._trigger_count = (self._trigger_count - data.count(TOKEN_START)) or -1
+
+    def on_message_complete(self) -> None:
+        assert self._parser is not None
+        self._is_message_complete = True
+        self.is_reusable = self._parser.should_keep_alive()
+
+    def _run_trigger(self) -> None:
+        assert self.transport is not None
+        self._trigger_count = 0
+        if not self._trigger_pauses:
+            self.end(Outcome.HANG_UP)
+        elif self.ending is None:
+            self.transport.pause_reading()
+            self.last_read_time += SLOW_READER_PAUSE_S
+            asyncio.get_running_loop().call_later(SLOW_READER_PAUSE_S, self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        if self.ending is None and self.transport is not None:
+            self.transport.resume_reading()

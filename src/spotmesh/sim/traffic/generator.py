@@ -1,0 +1,99 @@
+"""One generator: plays its share of the schedule and records what happened."""
+
+import asyncio
+import gc
+import math
+import time
+from time import monotonic
+
+import msgspec
+
+from spotmesh.sim.records import RunDirectory, RunMetadata, read_json, write_json
+from spotmesh.sim.records.history import HistoryWriter, TrafficProgress
+from spotmesh.sim.scenario import Scenario, read_scenario
+from spotmesh.sim.scenario.lengths import load_lengths
+from spotmesh.sim.traffic.arrivals import SLICES_PER_S, ArrivalSchedule, GeneratorShare
+from spotmesh.sim.traffic.clients import Clients
+
+TOKENS_PER_GENERATOR_S = 75_000
+"""What one process receives within its schedule when every token arrives in a read of its own."""
+REQUEST_COST_TOKENS = 20
+"""Sending and recording an attempt takes as much CPU as receiving this many tokens."""
+POLL_INTERVAL_S = 0.05
+HOUSEKEEPING_INTERVAL_S = 0.25
+_TIMER_RESOLUTION_S = 0.001
+
+
+def count_generators(scenario: Scenario) -> int:
+    """Return the number of processes, of one core each, that the scenario's peak rate needs."""
+    traffic = scenario.traffic
+    rates = [rate for time_s, rate in traffic.requests_per_s if time_s <= scenario.duration_s]
+    peak_rate = max([*rates, traffic.get_request_rate(scenario.duration_s)])
+    cost_tokens = load_lengths(scenario).mean_output_tokens + REQUEST_COST_TOKENS
+    return max(1, math.ceil(peak_rate * cost_tokens / TOKENS_PER_GENERATOR_S))
+
+
+def read_progress(directory: RunDirectory) -> TrafficProgress:
+    """Return the totals of this host's generators so far."""
+    parts = [read_json(path, TrafficProgress) for path in directory.clients_directory.glob("*.json")]
+    totals = {name: sum(getattr(part, name) for part in parts) for name in TrafficProgress.__struct_fields__}
+    return msgspec.convert(totals | {"is_finished": 0 < len(parts) == totals["is_finished"]}, TrafficProgress)
+
+
+async def run_generator(directory: RunDirectory, generator_index: int) -> None:
+    """Wait for run.json, send the traffic, and return when the last request has ended."""
+    scenario = read_scenario(directory.scenario_file)
+    schedule = ArrivalSchedule(scenario)
+    while not directory.metadata_file.exists():
+        await asyncio.sleep(POLL_INTERVAL_S)
+    metadata = read_json(directory.metadata_file, RunMetadata)
+    share = GeneratorShare(scenario, metadata, generator_index)
+    zero_time = monotonic() + metadata.start_time - time.time()
+    history = HistoryWriter(directory.get_history_file(generator_index))
+    clients = Clients(scenario, metadata, history, zero_time)
+    gc.freeze()
+    start_cpu_s = time.process_time()
+
+    def write_progress(*, is_finished: bool) -> None:
+        history.flush()
+        progress = TrafficProgress(
+            request_count=clients.request_count,
+            attempt_count=history.record_count,
+            good_count=clients.good_count,
+            bad_count=clients.bad_count,
+            open_stream_count=clients.open_stream_count,
+            local_error_count=clients.local_error_count,
+            cpu_s=time.process_time() - start_cpu_s,
+            is_finished=is_finished,
+        )
+        write_json(directory.get_progress_file(generator_index), progress)
+
+    sender = asyncio.create_task(_send_requests(schedule, share, clients, zero_time))
+    is_finished = False
+    try:
+        while not sender.done() or (sender.exception() is None and clients.open_request_count):
+            await asyncio.sleep(HOUSEKEEPING_INTERVAL_S)
+            clients.expire_timeouts()
+            write_progress(is_finished=False)
+        await sender
+        is_finished = True
+    finally:
+        sender.cancel()
+        clients.close()
+        write_progress(is_finished=is_finished)
+        history.close()
+
+
+async def _send_requests(
+    schedule: ArrivalSchedule, share: GeneratorShare, clients: Clients, zero_time: float
+) -> None:
+    for slice_index in range(schedule.slice_count):
+        await _sleep_until(zero_time + (slice_index - 1) / SLICES_PER_S)
+        for arrival in schedule.draw_slice(slice_index, share):
+            await _sleep_until(zero_time + arrival.due_s)
+            clients.start_request(arrival)
+
+
+async def _sleep_until(due_time: float) -> None:
+    while (delay_s := due_time - monotonic()) > 0:
+        await asyncio.sleep(max(delay_s, _TIMER_RESOLUTION_S))
