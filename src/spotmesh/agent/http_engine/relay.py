@@ -115,7 +115,7 @@ class StreamRelay:
             self._accounted_token_count += token_count
             self._deliver_text(text, token_count)
         if choice.finish_reason:
-            fields["choices"][0].update({"delta": {}} if self._start.endpoint == "chat" else {"text": ""})
+            fields["choices"][0] |= {"delta": {}} if self._start.endpoint == "chat" else {"text": ""}
             self._finish_events.append(fields)
         elif choice.delta and choice.delta.get("role") and not choice.get_text():
             self._role_event = fields

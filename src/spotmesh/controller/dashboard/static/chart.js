@@ -1,0 +1,58 @@
+// A line chart over time.
+
+const MARGIN = { top: 8, right: 8, bottom: 20, left: 44 };
+const MIN_SPAN_S = 30;
+const GRID_STEP_COUNT = 4;
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
+
+export function formatTime(unixSeconds) {
+  return new Date(unixSeconds * 1000).toLocaleTimeString("en-GB");
+}
+
+function createShape(tag, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
+  shape.textContent = text;
+  return shape;
+}
+
+function chooseGridStep(maxValue) {
+  const minStep = Math.max(1, (maxValue * 1.05) / GRID_STEP_COUNT);
+  const magnitude = 10 ** Math.floor(Math.log10(minStep));
+  const steps = [1, 1.5, 2, 3, 4, 5, 6, 8, 10].map((factor) => Math.ceil(factor * magnitude));
+  return steps.find((step) => step >= minStep);
+}
+
+// Each entry of series is {key, className, isFilled}. A sample whose value is null is skipped.
+export function drawChart(svg, samples, series) {
+  const { width, height } = svg.getBoundingClientRect();
+  const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
+  const endTime = samples.at(-1).time;
+  const spanS = Math.max(MIN_SPAN_S, endTime - samples[0].time);
+  const step = chooseGridStep(Math.max(...series.flatMap(({ key }) => samples.map((sample) => sample[key]))));
+  const getX = (time) => right - ((endTime - time) / spanS) * (right - MARGIN.left);
+  const getY = (value) => bottom - (value / (step * GRID_STEP_COUNT)) * (bottom - MARGIN.top);
+
+  const shapes = [];
+  for (let index = 0; index <= GRID_STEP_COUNT; index++) {
+    const y = getY(index * step);
+    const label = compactFormat.format(index * step);
+    shapes.push(createShape("line", { x1: MARGIN.left, x2: right, y1: y, y2: y }));
+    shapes.push(createShape("text", { x: MARGIN.left - 8, y: y + 4, "text-anchor": "end" }, label));
+  }
+  ["end", "middle", "start"].forEach((anchor, index) => {
+    const time = endTime - (index * spanS) / 2;
+    shapes.push(createShape("text", { x: getX(time), y: height - 3, "text-anchor": anchor }, formatTime(time)));
+  });
+  for (const { key, className, isFilled } of series) {
+    const points = samples
+      .filter((sample) => sample[key] !== null)
+      .map((sample) => [getX(sample.time), getY(sample[key])]);
+    if (isFilled && points.length) {
+      const outline = [[points[0][0], bottom], ...points, [points.at(-1)[0], bottom]];
+      shapes.push(createShape("polygon", { class: className, points: outline.join(" ") }));
+    }
+    shapes.push(createShape("polyline", { class: className, points: points.join(" ") }));
+  }
+  svg.replaceChildren(...shapes);
+}
