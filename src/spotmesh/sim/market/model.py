@@ -56,13 +56,14 @@ class _Zone:
 
 
 class RegionMarket:
-    def __init__(self, scenario: Scenario, region: str) -> None:
+    def __init__(self, scenario: Scenario, region: str, machine_id_prefix: str | None = None) -> None:
         self.region = region
         self.spec = scenario.regions[region]
         self.machines: dict[str, MarketMachine] = {}
         """Every machine ever launched, by ID."""
         self.running_machines: dict[str, MarketMachine] = {}
         self._scenario = scenario
+        self._machine_id_prefix = machine_id_prefix or region
         self._time_zero = math.inf
         self._zones: dict[str, _Zone] = {}
         for name, zone in self.spec.zones.items():
@@ -123,7 +124,7 @@ class RegionMarket:
             return self._machines_by_token[token]
         if self.count_available(now, offering) == 0:
             raise StockoutError(f"no {offering.capacity_type} capacity in {self.region}/{offering.zone}")
-        machine_id = f"{self.region}-{len(self.machines) + 1:06d}"
+        machine_id = f"{self._machine_id_prefix}-{len(self.machines) + 1:06d}"
         machine = MarketMachine(machine_id, token, *parameters, now, self._draw_load_time_s(now))
         self.machines[machine_id] = self.running_machines[machine_id] = machine
         self._machines_by_token[token] = machine

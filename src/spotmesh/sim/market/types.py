@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 
 from spotmesh.protocol.slots import Offering
 
-TerminationCause = Literal["api", "reclaim", "shutdown", "exit"]
+TerminationCause = Literal["api", "reclaim", "shutdown", "exit", "market_stop"]
 """`shutdown` is the machine's own request; `exit` is the end of its process."""
 
 
@@ -15,26 +15,32 @@ class MarketError(Exception):
     """The call had no effect on any machine. `code` is its name in the API and in the audit log."""
 
     code: str
+    http_status: int
 
 
 class StockoutError(MarketError):
     code = "stockout"
+    http_status = 409
 
 
 class RateLimitError(MarketError):
     code = "throttled"
+    http_status = 429
 
 
 class OutageError(MarketError):
     code = "unavailable"
+    http_status = 503
 
 
 class TokenMismatchError(MarketError):
     code = "token_mismatch"
+    http_status = 409
 
 
 class InvalidParameterError(MarketError):
     code = "invalid_parameter"
+    http_status = 400
 
 
 @dataclass(slots=True, eq=False)

@@ -1,0 +1,46 @@
+"""The JSON bodies of a simulated market's HTTP API. docs/providers.md lists the routes."""
+
+from typing import Annotated
+
+import msgspec
+
+from spotmesh.protocol.slots import Offering
+from spotmesh.providers.base import Machine
+from spotmesh.providers.tags import create_identity
+
+MACHINES_PATH = "/v1/machines"
+METADATA_PATH = "/v1/metadata"
+NOTICE_POLL_S = 20.0
+"""A notice request without a notice is answered with status 204 after this time."""
+
+
+class LaunchRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    token: Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
+    offering: Offering
+    tags: dict[str, str]
+
+
+class MachineDescription(msgspec.Struct, frozen=True):
+    machine_id: str
+    offering: Offering
+    tags: dict[str, str]
+    launched_at: float
+    is_terminated: bool
+
+    def to_machine(self) -> Machine:
+        identity = create_identity(self.machine_id, self.offering, self.tags)
+        return Machine(identity, self.launched_at, self.is_terminated)
+
+
+class MachinePage(msgspec.Struct, frozen=True):
+    machines: list[MachineDescription]
+    next_page_token: str | None
+
+
+class Notice(msgspec.Struct, frozen=True):
+    remaining_s: float
+
+
+class ErrorReply(msgspec.Struct, frozen=True):
+    code: str
+    message: str

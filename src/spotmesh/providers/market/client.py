@@ -1,0 +1,105 @@
+"""The controller's client for one simulated market."""
+
+from collections.abc import Mapping
+from typing import TypeVar
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from spotmesh.protocol.slots import Offering
+from spotmesh.providers.base import (
+    InsufficientCapacityError,
+    LaunchRefusedError,
+    Machine,
+    ProviderError,
+    ThrottledError,
+    UnknownOutcomeError,
+)
+from spotmesh.providers.market.api import (
+    MACHINES_PATH,
+    ErrorReply,
+    LaunchRequest,
+    MachineDescription,
+    MachinePage,
+)
+from spotmesh.providers.tags import SERVICE_TAG, create_tags
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
+
+CALL_TIMEOUT_S = 4.0
+
+_ERROR_TYPES: dict[str, type[ProviderError]] = {
+    "stockout": InsufficientCapacityError,
+    "invalid_parameter": LaunchRefusedError,
+    "throttled": ThrottledError,
+}
+"""Any other code, such as an outage or a token mismatch, says nothing about the token's earlier calls."""
+
+Reply = TypeVar("Reply")
+
+
+class MarketProvider:
+    def __init__(
+        self, address: str, service_name: str, credentials: Credentials, timeout_s: float = CALL_TIMEOUT_S
+    ) -> None:
+        self._address = address
+        self._service_name = service_name
+        self._credentials = credentials
+        self._timeout_s = timeout_s
+        self._session: aiohttp.ClientSession | None = None
+
+    async def launch_machine(self, slot_id: str, offering: Offering, revision: str) -> Machine:
+        request = LaunchRequest(slot_id, offering, create_tags(self._service_name, slot_id, revision))
+        description = await self._call("POST", "", MachineDescription, body=msgspec.json.encode(request))
+        return description.to_machine()
+
+    async def list_machines(self) -> list[Machine]:
+        machines = []
+        query = {"tag": f"{SERVICE_TAG}={self._service_name}"}
+        while True:
+            page = await self._call("GET", "", MachinePage, query=query)
+            machines += [description.to_machine() for description in page.machines]
+            if page.next_page_token is None:
+                return machines
+            query["page_token"] = page.next_page_token
+
+    async def terminate_machine(self, machine_id: str) -> bool:
+        return await self._call("POST", f"/{quote(machine_id, safe='')}/terminate", bool)
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    async def _call(
+        self,
+        method: str,
+        suffix: str,
+        reply_type: type[Reply],
+        *,
+        query: Mapping[str, str] | None = None,
+        body: bytes | None = None,
+    ) -> Reply:
+        tls_context = self._credentials.client_context
+        if self._session is None:
+            # Calls whose replies are lost hold their connections, and must not delay other calls.
+            self._session = aiohttp.ClientSession(
+                f"{'https' if tls_context else 'http'}://{self._address}",
+                connector=aiohttp.TCPConnector(limit=0, ssl=tls_context or True, keepalive_timeout=60),
+                headers={"Authorization": f"Bearer {self._credentials.cluster_token.decode()}"},
+                timeout=aiohttp.ClientTimeout(total=self._timeout_s),
+            )
+        try:
+            async with self._session.request(
+                method,
+                MACHINES_PATH + suffix,
+                params=query,
+                data=body,
+                server_hostname=INTERNAL_SERVER_NAME if tls_context else None,
+            ) as response:
+                content = await response.read()
+            if response.ok:
+                return msgspec.json.decode(content, type=reply_type)
+            reply = msgspec.json.decode(content, type=ErrorReply)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnknownOutcomeError(f"market {self._address}: {str(error) or 'timeout'}") from None
+        raise _ERROR_TYPES.get(reply.code, UnknownOutcomeError)(f"{reply.code}: {reply.message}")
