@@ -1,0 +1,204 @@
+"""Plays a scenario's kill, pause, partition and slow_replicas events. Markets play the other types."""
+
+import asyncio
+import logging
+import signal
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from spotmesh.protocol.slots import SlotRecord
+from spotmesh.sim.cluster.disks import DISKS_BY_SEVERITY, Disk, replace_disk, save_disk
+from spotmesh.sim.cluster.host import HostProcesses
+from spotmesh.sim.cluster.plan import STORE_ROLES
+from spotmesh.sim.cluster.victims import (
+    LEADER_TIMEOUT_S,
+    ROLES_WITH_LEADER,
+    find_leader,
+    list_ready_replicas,
+    order_victims,
+    take_victims,
+)
+from spotmesh.sim.network.topology import Partition
+from spotmesh.sim.records import FaultRecord, JsonLinesWriter
+from spotmesh.sim.scenario import resolve_targets
+from spotmesh.sim.scenario.events import KillEvent, PartitionEvent, PauseEvent, SlowReplicasEvent
+from spotmesh.sim.scenario.scaling import scale_count
+
+SELECTION_LEAD_S = LEADER_TIMEOUT_S + 0.5
+"""Victims are chosen this early, so that no host kills the leader before another has asked who leads."""
+
+FaultEvent = KillEvent | PauseEvent | PartitionEvent | SlowReplicasEvent
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, eq=False)
+class Fault:
+    event: FaultEvent
+    names: list[str]
+    """Instance names, or machine IDs."""
+    partition: Partition | None = None
+
+
+async def sleep_until(unix_time: float) -> None:
+    await asyncio.sleep(unix_time - time.time())
+
+
+class FaultInjector:
+    def __init__(self, host: HostProcesses, get_slots: Callable[[], Iterable[SlotRecord]]) -> None:
+        self._host = host
+        self._plan = host.plan
+        self._scenario = host.plan.scenario
+        self._get_slots = get_slots
+        self._faults: list[Fault] = []
+        self._killed_disks: dict[str, Disk] = {}
+        self._paused_names: set[str] = set()
+        self._apply_lock = asyncio.Lock()
+
+    async def save_disks(self) -> None:
+        """Copy the data directories that an event will restore."""
+        events = self._scenario.events
+        roles = {event.role for event in events if isinstance(event, KillEvent) and event.disk == "old"}
+        for instance in self._plan.local_instances:
+            if instance.endpoint.role in roles and instance.endpoint.role in STORE_ROLES:
+                self._host.table.send_signal(instance.name, signal.SIGSTOP)
+                await asyncio.to_thread(save_disk, self._plan.data_directory / instance.name)
+                self._host.table.send_signal(instance.name, signal.SIGCONT)
+
+    async def play_events(self, time_zero: float) -> None:
+        writer = JsonLinesWriter(self._plan.directory.faults_file)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for index, event in enumerate(self._scenario.events):
+                    if isinstance(event, FaultEvent):
+                        tasks.create_task(
+                            self._play_event(event, f"{self._scenario.seed}/{index}", time_zero, writer)
+                        )
+        finally:
+            writer.close()
+
+    async def _play_event(
+        self, event: FaultEvent, salt: str, time_zero: float, writer: JsonLinesWriter
+    ) -> None:
+        start_time, end_time = time_zero + event.at_s, time_zero + event.end_s
+        # A host that rejoins cannot learn which victims the others chose, but it knows a partition's targets.
+        has_fixed_victims = isinstance(event, PartitionEvent) and event.targets is not None
+        if self._plan.is_rejoining and time.time() > (end_time if has_fixed_victims else start_time):
+            return
+        await sleep_until(start_time - SELECTION_LEAD_S)
+        fault = await self._create_fault(event, salt)
+        await sleep_until(start_time)
+        logger.info(
+            "at %g s: %s %s",
+            event.at_s,
+            event.type,
+            ", ".join(getattr(event, "targets", None) or fault.names),
+        )
+        writer.write(self._create_record(fault, end_time))
+        self._faults.append(fault)
+        await self._apply_faults()
+        await sleep_until(end_time)
+        self._faults.remove(fault)
+        await self._apply_faults()
+
+    async def _create_fault(self, event: FaultEvent, salt: str) -> Fault:
+        zones = resolve_targets(self._scenario, getattr(event, "targets", None) or ["all"])
+        replicas = list_ready_replicas(self._get_slots(), zones)
+        if isinstance(event, SlowReplicasEvent):
+            return Fault(event, order_victims(replicas, salt)[: scale_count(len(replicas), event.fraction)])
+        if event.role is None or event.count is None:
+            assert isinstance(event, PartitionEvent)
+            return Fault(event, [], self._create_zone_partition(event, zones))
+        faulted_names = {name for fault in self._faults for name in fault.names}
+        if event.role == "replica":
+            names = take_victims(order_victims(replicas, salt, last_names=faulted_names), event.count)
+            endpoint_names = [replicas[name].address or "" for name in names]
+        else:
+            instances = self._plan.layout.list_instances(event.role)
+            leader = None
+            if event.role in ROLES_WITH_LEADER and event.count != "all":
+                leader = await find_leader(instances, self._plan.config.security)
+                if leader is None:
+                    logger.warning("the event at %g s found no leader of role %s", event.at_s, event.role)
+            names = order_victims(
+                (item.name for item in instances), salt, leader=leader, last_names=faulted_names
+            )
+            names = endpoint_names = take_victims(names, event.count)
+        if not isinstance(event, PartitionEvent):
+            return Fault(event, names)
+        partition = Partition(
+            names=frozenset(endpoint_names), peer_role=event.from_role, is_one_way=event.one_way
+        )
+        return Fault(event, names, partition)
+
+    def _create_zone_partition(self, event: PartitionEvent, zones: set[tuple[str, str]]) -> Partition:
+        """Select every process of a region whose zones are all targets, and otherwise only the replicas."""
+        regions = frozenset(
+            name
+            for name, region in self._scenario.regions.items()
+            if all((name, zone) in zones for zone in region.zones)
+        )
+        addresses = frozenset(
+            slot.address
+            for slot in self._get_slots()
+            if slot.address and (slot.offering.region, slot.offering.zone) in zones
+        )
+        return Partition(
+            names=addresses, regions=regions, peer_role=event.from_role, is_one_way=event.one_way
+        )
+
+    def _create_record(self, fault: Fault, end_time: float) -> FaultRecord:
+        event = fault.event
+        targets = set()
+        if isinstance(event, PartitionEvent) and fault.partition:
+            for region, zone in resolve_targets(self._scenario, event.targets or []):
+                targets.add(region if region in fault.partition.regions else f"{region}/{zone}")
+        return FaultRecord(
+            type=event.type,  # type: ignore[arg-type]
+            time=time.time(),
+            end_time=end_time,
+            role=getattr(event, "role", "replica"),
+            names=fault.names,
+            targets=sorted(targets),
+            peer=getattr(event, "from_role", None),
+            speed=getattr(event, "speed", None),
+        )
+
+    async def _apply_faults(self) -> None:
+        """Bring the processes to the harshest state that any fault in force requires."""
+        async with self._apply_lock:
+            disks: dict[str, Disk] = {}
+            paused_names: set[str] = set()
+            speeds: dict[str, float] = {}
+            for fault in self._faults:
+                for name in fault.names:
+                    if isinstance(fault.event, KillEvent):
+                        candidates = (
+                            fault.event.disk,
+                            disks.get(name, "keep"),
+                            self._killed_disks.get(name, "keep"),
+                        )
+                        disks[name] = max(candidates, key=DISKS_BY_SEVERITY.index)
+                    elif isinstance(fault.event, PauseEvent):
+                        paused_names.add(name)
+                    elif isinstance(fault.event, SlowReplicasEvent):
+                        speeds[name] = min(fault.event.speed, speeds.get(name, fault.event.speed))
+            self._host.update_state(
+                partitions=tuple(fault.partition for fault in self._faults if fault.partition),
+                killed_machines=frozenset(disks),
+                paused_machines=frozenset(paused_names),
+                machine_speeds=speeds,
+            )
+            await self._apply_instance_faults(disks, paused_names)
+
+    async def _apply_instance_faults(self, disks: dict[str, Disk], paused_names: set[str]) -> None:
+        table = self._host.table
+        local_names = {instance.name for instance in self._plan.local_instances}
+        for name in disks:
+            table.kill_process(name)
+        for name in (self._killed_disks.keys() - disks.keys()) & local_names:
+            await asyncio.to_thread(replace_disk, self._plan.data_directory / name, self._killed_disks[name])
+            self._host.restart_instance(name)
+        for name in paused_names | self._paused_names:
+            table.send_signal(name, signal.SIGSTOP if name in paused_names else signal.SIGCONT)
+        self._killed_disks, self._paused_names = disks, paused_names

@@ -1,0 +1,126 @@
+"""Which host runs which processes: a hosts file, or the default placement on one machine."""
+
+import socket
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from spotmesh.config.base import ConfigError, Name, PositiveInt, Section
+from spotmesh.config.document import convert_document, read_document
+from spotmesh.config.service import FleetConfig
+from spotmesh.sim.cluster.ports import LOOPBACK_HOST, MAX_HOST_PORT
+from spotmesh.sim.cluster.settings import HarnessSettings
+from spotmesh.sim.scenario import Scenario
+
+LOCAL_HOST_NAME = "local"
+CONTROLLER_COUNT = 3
+SMALL_FLEET_REPLICAS = 50
+"""Below this, a run has two ledger servers and three control store members instead of three and five."""
+
+
+class Host(Section, frozen=True):
+    """Each list has one region per process: the region in which that process counts as running."""
+
+    address: str
+    markets: tuple[Name, ...] = ()
+    """A market's replicas run on its host."""
+    routers: tuple[Name, ...] = ()
+    controllers: tuple[Name, ...] = ()
+    ledgers: tuple[Name, ...] = ()
+    store_members: tuple[Name, ...] = ()
+    ledger_store_members: tuple[Name, ...] = ()
+    workers_per_router: PositiveInt | None = None
+    """By default, the offered load decides."""
+
+
+class HostsFile(Section, frozen=True):
+    hosts: dict[Name, Host]
+    first_port: Annotated[int, msgspec.Meta(ge=1024, le=MAX_HOST_PORT)] = 7000
+
+
+REQUIRED_PROCESS_FIELDS = (
+    "markets",
+    "routers",
+    "controllers",
+    "ledgers",
+    "store_members",
+    "ledger_store_members",
+)
+
+
+def load_hosts(path: Path, scenario: Scenario) -> HostsFile:
+    """Return the validated file, with each address resolved to an IPv4 address."""
+    hosts_file = convert_document(read_document(path), HostsFile, path)
+    hosts = {}
+    try:
+        _validate_placement(hosts_file.hosts, scenario)
+        for name, host in hosts_file.hosts.items():
+            try:
+                hosts[name] = msgspec.structs.replace(host, address=socket.gethostbyname(host.address))
+            except (OSError, UnicodeError) as error:
+                raise ConfigError(f"hosts.{name}: cannot resolve {host.address!r}: {error}") from None
+        for address, host_count in Counter(host.address for host in hosts.values()).items():
+            if host_count > 1:
+                raise ConfigError(f"{host_count} hosts have the address {address}")
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+    return HostsFile(hosts, hosts_file.first_port)
+
+
+def _validate_placement(hosts: dict[str, Host], scenario: Scenario) -> None:
+    for field in REQUIRED_PROCESS_FIELDS:
+        if not any(getattr(host, field) for host in hosts.values()):
+            raise ConfigError(f"no host has {field}")
+        for name, host in hosts.items():
+            for region in getattr(host, field):
+                if region not in scenario.regions:
+                    raise ConfigError(f"hosts.{name}.{field}: the scenario has no region {region!r}")
+    market_counts = Counter(region for host in hosts.values() for region in host.markets)
+    for region in scenario.regions:
+        if market_counts[region] != 1:
+            raise ConfigError(f"region {region} has {market_counts[region]} markets; expected 1")
+    geographies = {scenario.regions[region].geography for host in hosts.values() for region in host.routers}
+    for geography in scenario.traffic.origins:
+        if geography not in geographies:
+            raise ConfigError(f"geography {geography} has clients but no router")
+
+
+def create_local_host(
+    scenario: Scenario, fleet: FleetConfig, settings: HarnessSettings, *, has_etcd: bool
+) -> Host:
+    regions = _order_regions_for_quorum(scenario, fleet)
+    is_small = max(fleet.initial_replicas, fleet.min_ready_replicas) < SMALL_FLEET_REPLICAS
+
+    def select_regions(count: int) -> tuple[str, ...]:
+        return tuple(regions[index % len(regions)] for index in range(count))
+
+    return Host(
+        address=LOOPBACK_HOST,
+        markets=tuple(scenario.regions),
+        routers=tuple(scenario.regions),
+        controllers=select_regions(CONTROLLER_COUNT),
+        ledgers=select_regions(2 if is_small else 3),
+        store_members=select_regions(settings.store_members or (3 if is_small else 5)) if has_etcd else (),
+        ledger_store_members=select_regions(settings.ledger_store_members) if has_etcd else (),
+    )
+
+
+def _order_regions_for_quorum(scenario: Scenario, fleet: FleetConfig) -> list[str]:
+    """Alternate between clouds, and within each cloud start nearest to the most central geography."""
+    shares = scenario.traffic.get_origin_shares(0)
+    center = min(
+        scenario.geographies,
+        key=lambda geography: sum(
+            share * fleet.get_round_trip_s(origin, geography) for origin, share in shares.items()
+        ),
+    )
+    cloud_counts: Counter[str] = Counter()
+    ranks = {}
+    for name in sorted(
+        fleet.regions, key=lambda name: fleet.get_round_trip_s(center, fleet.regions[name].geography)
+    ):
+        ranks[name] = cloud_counts[fleet.regions[name].cloud]
+        cloud_counts[fleet.regions[name].cloud] += 1
+    return sorted(ranks, key=ranks.__getitem__)

@@ -1,0 +1,134 @@
+"""A market's process, and the replica processes of its machines.
+
+Replicas fork from a server that has already imported their modules, so they start in milliseconds and share
+those pages.
+"""
+
+import asyncio
+import itertools
+import logging
+import multiprocessing
+import multiprocessing.forkserver
+import os
+import signal
+from dataclasses import dataclass
+from functools import partial
+from multiprocessing.process import BaseProcess
+
+from msgspec.structs import asdict, replace
+
+from spotmesh.protocol.control import MachineIdentity
+from spotmesh.sim.cluster.child import run_role
+from spotmesh.sim.cluster.processes import ClusterError
+from spotmesh.sim.cluster.replica import ReplicaProcessSpec
+from spotmesh.sim.cluster.spec import MarketArguments, ProcessSpec
+from spotmesh.sim.cluster.state import HostState, subscribe_to_state, wait_for_time_zero
+from spotmesh.sim.market.service import serve_market
+from spotmesh.sim.network.topology import Endpoint
+from spotmesh.sim.scenario import read_scenario
+from spotmesh.sim.scenario.schema import ReplicaSpec
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Machine:
+    spec: ReplicaProcessSpec
+    process: BaseProcess | None = None
+    """None while a `kill` event is in force."""
+    is_paused: bool = False
+
+
+class ReplicaLauncher:
+    def __init__(self, spec: ProcessSpec, arguments: MarketArguments, replica: ReplicaSpec) -> None:
+        self._spec = replace(spec, config=replace(spec.config, security=arguments.replica_security))
+        self._replica = replica
+        self._machines: dict[str, _Machine] = {}
+        listener = arguments.replica_listener
+        ports = range(listener.first_port, listener.first_port + listener.port_count)
+        self._addresses = [f"{listener.host}:{port}" for port in ports]
+        # Round robin, so that a router rarely finds a new replica at the address of a dead one.
+        self._address_cycle = itertools.cycle(self._addresses)
+        self.failure: asyncio.Future[None] = asyncio.Future()
+        self._context = multiprocessing.get_context("forkserver")
+        entry_module = spec.entry_points["replica"].partition(":")[0]
+        self._context.set_forkserver_preload([run_role.__module__, entry_module])
+        multiprocessing.forkserver.ensure_running()
+
+    def start_machine(self, identity: MachineIdentity, load_time_s: float) -> int:
+        endpoint = Endpoint("replica", self._select_address(), self._spec.endpoint.region)
+        fields = asdict(replace(self._spec, endpoint=endpoint))
+        machine = _Machine(
+            ReplicaProcessSpec(**fields, identity=identity, replica=self._replica, load_time_s=load_time_s)
+        )
+        self._machines[identity.machine_id] = machine
+        return self._start_process(machine)
+
+    def stop_machine(self, machine_id: str) -> None:
+        if machine := self._machines.pop(machine_id, None):
+            _kill_process(machine)
+
+    def has_machine_exited(self, machine_id: str) -> bool:
+        process = self._machines[machine_id].process
+        if process is None or process.exitcode is None:
+            return False
+        if process.exitcode != 0:
+            message = f"the replica of {machine_id} exited unexpectedly with code {process.exitcode}"
+            logger.error(message)
+            if self._spec.is_strict and not self.failure.done():
+                self.failure.set_exception(ClusterError(message))
+        return True
+
+    def apply_faults(self, state: HostState) -> None:
+        for machine_id, machine in self._machines.items():
+            if machine_id in state.killed_machines:
+                _kill_process(machine)
+                continue
+            if machine.process is None:
+                machine.spec = replace(machine.spec, load_time_s=self._replica.load_time_s)
+                self._start_process(machine)
+            if machine.is_paused != (machine_id in state.paused_machines):
+                machine.is_paused = not machine.is_paused
+                if machine.process and machine.process.pid and machine.process.is_alive():
+                    os.kill(machine.process.pid, signal.SIGSTOP if machine.is_paused else signal.SIGCONT)
+
+    def _select_address(self) -> str:
+        used_addresses = {machine.spec.endpoint.name for machine in self._machines.values()}
+        for address in itertools.islice(self._address_cycle, len(self._addresses)):
+            if address not in used_addresses:
+                return address
+        raise ClusterError(f"all {len(self._addresses)} replica ports of the region are in use")
+
+    def _start_process(self, machine: _Machine) -> int:
+        machine.is_paused = False
+        machine.process = self._context.Process(target=run_role, args=(machine.spec,), daemon=True)
+        machine.process.start()
+        assert machine.process.pid is not None
+        return machine.process.pid
+
+
+def _kill_process(machine: _Machine) -> None:
+    if machine.process is not None:
+        machine.process.kill()
+        machine.process = None
+
+
+async def serve_market_role(spec: ProcessSpec) -> None:
+    assert spec.market is not None
+    scenario = read_scenario(spec.run_directory.scenario_file)
+    launcher = ReplicaLauncher(spec, spec.market, scenario.replica)
+    subscribe_to_state(spec.state_directory, launcher.apply_faults)
+    await asyncio.gather(
+        launcher.failure,
+        serve_market(
+            scenario,
+            spec.endpoint.region,
+            spec.config.regions[spec.endpoint.region].provider_options["address"],
+            spec.run_directory.path,
+            spec.config.security,
+            wait_for_time_zero=partial(wait_for_time_zero, spec.state_directory),
+            start_machine=launcher.start_machine,
+            stop_machine=launcher.stop_machine,
+            has_machine_exited=launcher.has_machine_exited,
+        ),
+    )

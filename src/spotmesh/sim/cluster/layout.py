@@ -1,0 +1,188 @@
+"""Names and ports of all processes of a run. Every host computes the same layout from the same inputs."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.sim.cluster.hosts import Host
+from spotmesh.sim.network.topology import Endpoint, Listener, Role, Route, Topology
+from spotmesh.sim.scenario import Scenario
+from spotmesh.sim.scenario.fleet import compute_mean_stream_s
+from spotmesh.sim.scenario.lengths import load_lengths
+from spotmesh.sim.scenario.scaling import scale_count
+
+STREAMS_PER_WORKER = 3000
+REQUESTS_PER_S_PER_WORKER = 400
+SPARE_REPLICA_PORTS = 16
+"""For machines that outlive their zone's capacity while under notice."""
+
+PortName = Literal["main", "admin", "peer", "peer_proxy", "supervisor"]
+PORT_NAMES: tuple[PortName, ...] = ("main", "admin", "peer", "peer_proxy", "supervisor")
+STORE_CLIENT_ROLES: dict[Role, tuple[Role, ...]] = {
+    "store": ("store", "controller", "router"),
+    "ledger_store": ("ledger_store", "ledger"),
+}
+
+
+@dataclass(frozen=True)
+class Instance:
+    endpoint: Endpoint
+    host_name: str
+    host_address: str
+    first_port: int
+
+    @property
+    def name(self) -> str:
+        return self.endpoint.name
+
+    def get_address(self, port_name: PortName = "main") -> str:
+        return f"{self.host_address}:{self.first_port + PORT_NAMES.index(port_name)}"
+
+
+@dataclass(frozen=True)
+class Layout:
+    hosts: Mapping[str, Host]
+    instances: list[Instance]
+    replica_listeners: dict[str, Listener]
+    """By region."""
+    routes: dict[tuple[str, Role], list[Route]]
+    """By host name and store role. Each entry is one proxy process."""
+    topology: Topology
+
+    def list_instances(self, role: Role) -> list[Instance]:
+        return [instance for instance in self.instances if instance.endpoint.role == role]
+
+
+def create_layout(
+    scenario: Scenario,
+    fleet: FleetConfig,
+    hosts: Mapping[str, Host],
+    port_allocators: Mapping[str, Callable[[int], int]],
+    *,
+    emulate_delays: bool,
+) -> Layout:
+    instances = []
+    replica_listeners = {}
+    name_counts: Counter[str] = Counter()
+    for host_name, host in hosts.items():
+        allocate_ports = port_allocators[host_name]
+        regions_by_role: dict[Role, tuple[str, ...]] = {
+            "store": host.store_members,
+            "ledger_store": host.ledger_store_members,
+            "market": host.markets,
+            "ledger": host.ledgers,
+            "controller": host.controllers,
+            "router": host.routers,
+        }
+        for role, regions in regions_by_role.items():
+            for region in regions:
+                prefix = f"{role}-{region}" if role in ("market", "router") else role.replace("_", "-")
+                name_counts[prefix] += 1
+                endpoint = Endpoint(
+                    role, prefix if role == "market" else f"{prefix}-{name_counts[prefix]}", region
+                )
+                instances.append(Instance(endpoint, host_name, host.address, allocate_ports(len(PORT_NAMES))))
+        for region in host.markets:
+            port_count = _count_replica_ports(scenario, region)
+            endpoint = Endpoint("replica", "", region)
+            replica_listeners[region] = Listener(
+                endpoint, host.address, allocate_ports(port_count), port_count
+            )
+
+    listeners = [
+        Listener(item.endpoint, item.host_address, item.first_port, len(PORT_NAMES)) for item in instances
+    ]
+    geographies = scenario.geographies if emulate_delays else []
+    topology = Topology(
+        listeners=[*replica_listeners.values(), *listeners],
+        geographies={name: region.geography for name, region in fleet.regions.items()},
+        round_trips_s={
+            first: {second: fleet.get_round_trip_s(first, second) for second in geographies}
+            for first in geographies
+        },
+        has_partitions=any(event.type == "partition" for event in scenario.events),
+    )
+    routes = _create_routes(instances, port_allocators) if topology.is_emulated else {}
+    return Layout(hosts, instances, replica_listeners, routes, topology)
+
+
+def _count_replica_ports(scenario: Scenario, region: str) -> int:
+    spec = scenario.regions[region]
+    capacity = spec.on_demand_capacity + sum(zone.spot_capacity for zone in spec.zones.values())
+    return min(capacity, scenario.service.max_replicas) + SPARE_REPLICA_PORTS
+
+
+def _create_routes(
+    instances: list[Instance], port_allocators: Mapping[str, Callable[[int], int]]
+) -> dict[tuple[str, Role], list[Route]]:
+    """Give each member a proxy for its peers, and each of its clients a proxy port of its own."""
+    routes: dict[tuple[str, Role], list[Route]] = {}
+    for member in instances:
+        role = member.endpoint.role
+        if role not in STORE_CLIENT_ROLES:
+            continue
+        routes.setdefault((member.host_name, role), []).append(
+            Route(
+                listen_address=member.get_address("peer_proxy"),
+                target_address=member.get_address("peer"),
+                destination=member.endpoint,
+                source=None,
+            )
+        )
+        for client in instances:
+            if client.endpoint.role in STORE_CLIENT_ROLES[role] and client != member:
+                routes.setdefault((client.host_name, role), []).append(
+                    Route(
+                        listen_address=f"{client.host_address}:{port_allocators[client.host_name](1)}",
+                        target_address=member.get_address(),
+                        destination=member.endpoint,
+                        source=client.endpoint,
+                    )
+                )
+    return routes
+
+
+def count_router_workers(scenario: Scenario, layout: Layout) -> dict[str, int]:
+    """Size each router, by name, for its peak load."""
+    stream_s = compute_mean_stream_s(scenario, load_lengths(scenario))
+    workers_per_request_rate = max(stream_s / STREAMS_PER_WORKER, 1 / REQUESTS_PER_S_PER_WORKER)
+    return {
+        router.name: layout.hosts[router.host_name].workers_per_router
+        or max(1, math.ceil(rate * workers_per_request_rate))
+        for router, rate in _compute_peak_rates(scenario, layout).items()
+    }
+
+
+def assign_generators(scenario: Scenario, layout: Layout, generator_count: int) -> list[str]:
+    """Return the host of each traffic generator. Hosts get shares that follow their routers' load."""
+    host_rates: defaultdict[str, float] = defaultdict(float)
+    for router, rate in _compute_peak_rates(scenario, layout).items():
+        host_rates[router.host_name] += rate
+    total_rate = sum(host_rates.values())
+    hosts = []
+    for name, rate in host_rates.items():
+        hosts += [name] * scale_count(generator_count, rate / total_rate if total_rate else 1)
+    return hosts
+
+
+def _compute_peak_rates(scenario: Scenario, layout: Layout) -> dict[Instance, float]:
+    """Split each geography's peak request rate over its routers, by workers_per_router where it is given."""
+    traffic = scenario.traffic
+    curves = [traffic.requests_per_s, *traffic.get_origin_curves().values()]
+    times_s = {0.0, *(min(time_s, scenario.duration_s) for curve in curves for time_s, _ in curve)}
+    rates: dict[Instance, float] = {}
+    for geography in scenario.geographies:
+        peak_rate = max(
+            traffic.get_request_rate(time_s) * traffic.get_origin_shares(time_s).get(geography, 0.0)
+            for time_s in times_s
+        )
+        weights = {
+            router: layout.hosts[router.host_name].workers_per_router or 1
+            for router in layout.list_instances("router")
+            if scenario.regions[router.endpoint.region].geography == geography
+        }
+        rates |= {router: peak_rate * weight / sum(weights.values()) for router, weight in weights.items()}
+    return rates
