@@ -7,6 +7,9 @@ import msgspec
 
 from spotmesh.config.base import Section, is_loopback
 
+PORT_PLACEHOLDER = "{port}"
+"""In url and command: a free port, for hosts that run several replicas."""
+
 
 class EngineConfig(Section, frozen=True):
     url: str = "http://127.0.0.1:8000"
@@ -19,7 +22,9 @@ class EngineConfig(Section, frozen=True):
     """The bearer token that the server requires, if any."""
 
     def __post_init__(self) -> None:
-        parts = urlsplit(self.url)
+        if PORT_PLACEHOLDER in self.url and not any(PORT_PLACEHOLDER in word for word in self.command):
+            raise ValueError(f"url contains {PORT_PLACEHOLDER}, so command must too")
+        parts = urlsplit(self.url.replace(PORT_PLACEHOLDER, "1"))
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
             raise ValueError(f"url {self.url!r} is not of the form http://HOST:PORT")
         if parts.scheme == "http" and not is_loopback(f"{parts.hostname}:0"):

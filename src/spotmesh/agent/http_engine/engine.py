@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import socket
 
 import aiohttp
 import msgspec
@@ -20,7 +21,7 @@ from spotmesh.agent.http_engine.request import (
 )
 from spotmesh.agent.http_engine.server_process import ServerProcess
 from spotmesh.agent.http_engine.sse import EventParser
-from spotmesh.config.engine import EngineConfig
+from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.runtime.credentials import read_secrets
 
@@ -32,6 +33,11 @@ MAX_CONSECUTIVE_HEALTH_ERRORS = 3
 MAX_REPLY_BYTES = 32 << 20
 
 logger = logging.getLogger(__name__)
+
+
+def _find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
 
 
 async def _read_body(response: aiohttp.ClientResponse) -> bytes:
@@ -56,8 +62,11 @@ class HttpEngine:
     def __init__(self, config: EngineConfig, model: str, revision: str) -> None:
         self._config = config
         self._model = model
-        self._url = config.url.rstrip("/")
-        self._process = ServerProcess([word.replace("{revision}", revision) for word in config.command])
+        port = str(_find_free_port())
+        self._url = config.url.rstrip("/").replace(PORT_PLACEHOLDER, port)
+        self._process = ServerProcess(
+            [word.replace("{revision}", revision).replace(PORT_PLACEHOLDER, port) for word in config.command]
+        )
         self._continuation = ChatContinuation()
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}

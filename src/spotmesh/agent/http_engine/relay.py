@@ -150,7 +150,7 @@ class StreamRelay:
         return max(0, usage.prompt_tokens - given_token_count), completion_tokens
 
     def _finish_answer(self) -> None:
-        reasons = [reason for reason in self._finish_reasons.values() if reason]
+        reasons = [reason for _, reason in sorted(self._finish_reasons.items()) if reason]
         if not reasons or len(reasons) < len(self._finish_reasons):
             raise UpstreamError("the server sent [DONE] before a finish_reason for every choice")
         if self._echoed_text or self._regenerated_text:

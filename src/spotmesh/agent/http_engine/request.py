@@ -73,34 +73,23 @@ def _request_usage(request: UpstreamRequest) -> None:
 
 
 def _continue_completion(request: UpstreamRequest, prefix: str) -> None:
-    match request.fields.get("prompt"):
-        case str(prompt) | [str(prompt)]:
-            request.fields["prompt"] = prompt + prefix
-        case _:
-            raise NotResumableError("prompt is not a single string")
+    if not isinstance(request.fields.get("prompt"), str):
+        raise NotResumableError("prompt is not a string")
+    request.fields["prompt"] += prefix
 
 
 def _continue_chat(request: UpstreamRequest, prefix: str, continuation: ChatContinuation) -> None:
     if not continuation.is_supported:
         raise NotResumableError("the server cannot continue an assistant message")
+    messages = request.fields["messages"]
+    if messages[-1]["role"] == "assistant":
+        # llama.cpp continues such a message, vLLM answers it, and SGLang makes it a user message.
+        raise NotResumableError("the client's last message is an assistant message")
     content = prefix if continuation.keeps_trailing_whitespace else prefix.rstrip()
     request.regenerated_text = prefix[len(content) :]
-    fields = request.fields
-    match fields.get("messages"):
-        case [*history, {"role": "assistant"} as last]:
-            # Without the flag, some servers continue the client's assistant message and others answer it.
-            prefill = last.get("content")
-            if fields.get("continue_final_message") is not True or not isinstance(prefill, str):
-                raise NotResumableError("messages ends with an assistant message that is not being continued")
-            if continuation.echoes_prefix:
-                raise NotResumableError("the prefix contains the server's echo of the client's message")
-            content = (prefill if continuation.keeps_trailing_whitespace else prefill.rstrip()) + content
-        case [*history] if fields.get("add_generation_prompt") is not False:
-            last = {"role": "assistant"}
-        case _:
-            raise NotResumableError("the answer is not an assistant message")
     if content:
-        fields.update(CONTINUATION_FIELDS, messages=[*history, last | {"content": content}])
+        messages.append({"role": "assistant", "content": content})
+        request.fields.update(CONTINUATION_FIELDS)
         request.echoed_text = content if continuation.echoes_prefix else ""
 
 

@@ -7,6 +7,7 @@ import signal
 from collections.abc import Sequence
 
 from spotmesh.config.base import ConfigError
+from spotmesh.runtime.launcher import bind_command_to_parent
 
 STOP_TIMEOUT_S = 10.0
 
@@ -28,10 +29,12 @@ class ServerProcess:
         try:
             # Its own session keeps a terminal's SIGINT from aborting answers while the agent drains.
             self._process = await asyncio.create_subprocess_exec(
-                *self._command, stdin=asyncio.subprocess.DEVNULL, start_new_session=True
+                *bind_command_to_parent(self._command),
+                stdin=asyncio.subprocess.DEVNULL,
+                start_new_session=True,
             )
         except OSError as error:
-            raise ConfigError(f"engine.command: cannot run {self._command[0]}: {error.strerror}") from None
+            raise ConfigError(f"engine.command: {error}") from None
 
     async def stop(self) -> None:
         process, self._process = self._process, None

@@ -1,0 +1,91 @@
+"""The commands that edit the API keys file, which running routers reload."""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import stat
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from spotmesh.cli.options import ConfigOption, read_config
+from spotmesh.config.base import ConfigError
+from spotmesh.runtime.credentials import read_secrets
+
+KEY_SUFFIX_LENGTH = 6
+
+
+def generate_api_key() -> str:
+    return f"sk-{secrets.token_hex(24)}"
+
+
+@contextlib.contextmanager
+def _edit_lines(keys_file: str) -> Iterator[list[str]]:
+    """Yield the file's lines, then replace the file atomically, with the same owner and mode."""
+    path = Path(keys_file).resolve()
+    try:
+        with contextlib.ExitStack() as stack:
+            # The directory is locked, because the file's inode changes.
+            directory = os.open(path.parent, os.O_RDONLY)
+            stack.callback(os.close, directory)
+            fcntl.flock(directory, fcntl.LOCK_EX)
+            read_secrets(keys_file)
+            lines = path.read_text(encoding="utf-8-sig").splitlines()
+            yield lines
+            original = path.stat()
+            descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+            stack.callback(Path(temporary_path).unlink, missing_ok=True)
+            with open(descriptor, "w", encoding="utf-8") as file:
+                os.fchown(descriptor, original.st_uid, original.st_gid)
+                os.fchmod(descriptor, stat.S_IMODE(original.st_mode))
+                file.writelines(f"{line}\n" for line in lines)
+                file.flush()
+                os.fsync(descriptor)
+            os.replace(temporary_path, path)
+            os.fsync(directory)
+    except OSError as error:
+        raise ConfigError(f"cannot update {keys_file}: {error.strerror}") from None
+
+
+def add_key(config_file: ConfigOption) -> None:
+    """Generate a key, append it to the file and print it."""
+    key = generate_api_key()
+    with _edit_lines(read_config(config_file).security.api_keys_file) as lines:
+        lines.append(key)
+    typer.echo(key)
+
+
+def list_keys(config_file: ConfigOption) -> None:
+    """Print the last characters of each key, oldest first."""
+    for key in read_secrets(read_config(config_file).security.api_keys_file):
+        typer.echo(key[-KEY_SUFFIX_LENGTH:])
+
+
+def remove_key(
+    suffix: Annotated[str, typer.Argument(help="The key's last characters, as `keys list` prints them.")],
+    config_file: ConfigOption,
+) -> None:
+    """Remove one key. Its open streams finish."""
+    if len(suffix) < KEY_SUFFIX_LENGTH:
+        raise ConfigError(f"SUFFIX must have at least {KEY_SUFFIX_LENGTH} characters")
+    keys_file = read_config(config_file).security.api_keys_file
+    with _edit_lines(keys_file) as lines:
+        keys = set(read_secrets(keys_file))
+        matches = {key for key in keys if key.endswith(suffix)}
+        if len(matches) != 1:
+            raise ConfigError(f"{len(matches)} keys in {keys_file} end with that suffix; expected 1")
+        if matches == keys:
+            raise ConfigError(f"that is the last key in {keys_file}; add another first")
+        lines[:] = [line for line in lines if line.strip() not in matches]
+
+
+def register_commands(app: typer.Typer) -> None:
+    keys_app = typer.Typer(help="Add, list and remove client API keys on this host.", no_args_is_help=True)
+    keys_app.command("add")(add_key)
+    keys_app.command("list")(list_keys)
+    keys_app.command("remove")(remove_key)
+    app.add_typer(keys_app, name="keys")

@@ -1,0 +1,80 @@
+"""What `spotmesh validate` checks beyond the schema, and the plan that it prints."""
+
+import asyncio
+import time
+from collections import Counter
+
+import msgspec
+from rich.console import Console
+from rich.table import Column, Table
+
+from spotmesh.config.service import FleetConfig, ServiceConfig
+from spotmesh.policy.base import Snapshot
+from spotmesh.policy.factory import create_policy
+from spotmesh.providers.base import load_provider_module
+from spotmesh.runtime.credentials import load_credentials, read_secrets
+
+
+async def _check_provider_options(config: ServiceConfig) -> None:
+    for name, region in config.regions.items():
+        await load_provider_module(region.provider).create_cloud_provider(config, name).close()
+
+
+def check_service(config: ServiceConfig) -> None:
+    """Raise ConfigError if a shared secret or a provider's options are unusable. Makes no network call."""
+    load_credentials(config.security)
+    read_secrets(config.security.admin_token_file)
+    read_secrets(config.security.api_keys_file)
+    asyncio.run(_check_provider_options(config))
+
+
+def find_warnings(config: FleetConfig, target_replicas: int) -> list[str]:
+    warnings = []
+    if len({region.cloud for region in config.regions.values()}) == 1:
+        warnings.append("all regions are in one cloud, so min_ready_replicas cannot survive its loss")
+    if target_replicas >= config.max_replicas:
+        warnings.append(f"max_replicas ({config.max_replicas}) leaves no room for replacements or rollouts")
+    for name, region in config.regions.items():
+        if region.spot_price >= region.on_demand_price:
+            warnings.append(f"regions.{name}.spot_price is not below its on_demand_price")
+    return warnings
+
+
+def print_priced_plan(config: FleetConfig, stream_count: int | None) -> None:
+    """Print what the policy would launch into an empty fleet if every market had capacity."""
+    if stream_count is not None:
+        config = msgspec.structs.replace(config, initial_replicas=stream_count / config.replica.rated_streams)
+    snapshot = Snapshot(time.time(), [], None, [], frozenset(), config.max_replicas)
+    plan = create_policy(config, seed=0).plan(snapshot)
+    counts: Counter[tuple[str, str]] = Counter()
+    for launch in plan.launches:
+        counts[launch.offering.region, launch.offering.capacity_type] += launch.count
+
+    numeric_columns = (Column(title, justify="right") for title in ("spot", "on-demand", "cost/h"))
+    table = Table("region", "cloud", *numeric_columns, box=None, pad_edge=False)
+    total_cost = 0.0
+    for name, region in config.regions.items():
+        spot_count, on_demand_count = counts[name, "spot"], counts[name, "on-demand"]
+        cost = spot_count * region.spot_price + on_demand_count * region.on_demand_price
+        total_cost += cost
+        table.add_row(name, region.cloud, str(spot_count), str(on_demand_count), f"{cost:,.2f}")
+
+    prices = [region.on_demand_price for region in config.regions.values()]
+    baseline_count = max(plan.needed_replicas, config.min_ready_replicas)
+    console = Console(markup=False, highlight=False, soft_wrap=True)
+    console.print(
+        f"Policy {config.policy.name}, for {plan.needed_replicas * config.replica.rated_streams:,.0f} streams "
+        f"({plan.needed_replicas:,.1f} replicas at rated load):"
+    )
+    console.print(table)
+    console.print(f"\nPlan: {counts.total():,} replicas, {total_cost:,.2f} per hour.")
+    console.print(
+        f"On-demand without spares: {baseline_count:,.1f} replicas, "
+        f"{baseline_count * sum(prices) / len(prices):,.2f} per hour."
+    )
+    console.print(
+        f"Upper bound: {config.max_replicas:,} on-demand replicas (max_replicas), "
+        f"{config.max_replicas * max(prices):,.2f} per hour."
+    )
+    for warning in find_warnings(config, plan.target_replicas):
+        console.print(f"warning: {warning}")
