@@ -109,5 +109,5 @@ class HostProcesses:
         write_json(spec_file, spec)
         self.roles[endpoint.name] = endpoint.role
         self.table.start_process(
-            endpoint.name, [sys.executable, "-m", "spotmesh.sim.cluster.child", str(spec_file)]
+            endpoint.name, [sys.executable, "-m", "spotmesh.sim.cluster", str(spec_file)]
         )

@@ -18,10 +18,9 @@ from multiprocessing.process import BaseProcess
 from msgspec.structs import asdict, replace
 
 from spotmesh.protocol.control import MachineIdentity
-from spotmesh.sim.cluster.child import run_role
 from spotmesh.sim.cluster.processes import ClusterError
 from spotmesh.sim.cluster.replica import ReplicaProcessSpec
-from spotmesh.sim.cluster.spec import MarketArguments, ProcessSpec
+from spotmesh.sim.cluster.spec import MarketArguments, ProcessSpec, run_role
 from spotmesh.sim.cluster.state import HostState, subscribe_to_state, wait_for_time_zero
 from spotmesh.sim.market.service import serve_market
 from spotmesh.sim.network.topology import Endpoint
@@ -52,7 +51,7 @@ class ReplicaLauncher:
         self.failure: asyncio.Future[None] = asyncio.Future()
         self._context = multiprocessing.get_context("forkserver")
         entry_module = spec.entry_points["replica"].partition(":")[0]
-        self._context.set_forkserver_preload([run_role.__module__, entry_module])
+        self._context.set_forkserver_preload([ReplicaProcessSpec.__module__, entry_module])
         multiprocessing.forkserver.ensure_running()
 
     def start_machine(self, identity: MachineIdentity, load_time_s: float) -> int:

@@ -1,5 +1,6 @@
 """What the harness passes to a process that it starts."""
 
+import pkgutil
 from functools import partial
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import msgspec
 
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import ServiceConfig
-from spotmesh.runtime.process import LoopFactory
+from spotmesh.runtime.process import LoopFactory, run_process
 from spotmesh.sim.cluster.state import StateDirectory, create_event_loop
 from spotmesh.sim.network.topology import Endpoint, Listener, Role, Route
 from spotmesh.sim.records import RunDirectory
@@ -53,3 +54,8 @@ class ProcessSpec(msgspec.Struct, frozen=True, kw_only=True):
     def loop_factory(self) -> LoopFactory:
         """Picklable, for a router's workers."""
         return partial(create_event_loop, self.state_directory, self.endpoint)
+
+
+def run_role(spec: ProcessSpec) -> None:
+    serve = pkgutil.resolve_name(spec.entry_points[spec.endpoint.role])
+    run_process(partial(serve, spec), spec.loop_factory)

@@ -26,11 +26,18 @@ class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
         self._outgoing = outgoing
         self._incoming = incoming
         self._on_finished = on_finished
+        self._is_connected = False
         self._is_closing = False
         self._is_incoming_cut = False
         self._is_reading_paused = False
         self._is_socket_full = False
+        self._is_socket_lost = False
         self._is_writing_paused = False
+
+    def abandon(self) -> None:
+        """End a cancelled connection attempt, whose socket uvloop closes without a callback."""
+        if self._is_connected:
+            self.connection_lost(None)
 
     def set_cuts(self, *, is_outgoing_cut: bool, is_incoming_cut: bool) -> None:
         self._outgoing.is_blocked = is_outgoing_cut
@@ -43,6 +50,7 @@ class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
+        self._is_connected = True
         self._protocol.connection_made(self)
 
     def data_received(self, data: bytes) -> None:
@@ -52,6 +60,7 @@ class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
         self._incoming.send(self._deliver_eof, None)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._is_socket_lost = True
         self._incoming.send(self._deliver_loss, exc)
 
     def pause_writing(self) -> None:
@@ -95,7 +104,7 @@ class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
 
     def get_write_buffer_size(self) -> int:
         excess_byte_count = max(0, self._outgoing.held_byte_count - SEND_BUFFER_BYTES)
-        return excess_byte_count + (0 if self._socket.is_closing() else self._socket.get_write_buffer_size())
+        return excess_byte_count + (0 if self._is_socket_closed() else self._socket.get_write_buffer_size())
 
     def get_write_buffer_limits(self) -> tuple[int, int]:
         return self._socket.get_write_buffer_limits()
@@ -115,15 +124,13 @@ class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
     # The far ends of the channels.
 
     def _write_to_socket(self, data: bytes) -> None:
-        if not self._socket.is_closing():
+        if not self._is_socket_closed():
             self._socket.write(data)
 
     def _close_socket(self, is_abort: bool) -> None:
-        if is_abort:
-            self._socket.abort()
-        else:
-            self._socket.close()
         self._on_finished(self)
+        if not self._is_socket_lost:
+            (self._socket.abort if is_abort else self._socket.close)()
 
     def _deliver_data(self, data: bytes) -> None:
         if self._is_closing:
@@ -149,6 +156,9 @@ class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
             self._outgoing.send(self._close_socket, is_abort)
             self._loop.call_soon(self._protocol.connection_lost, error)
 
+    def _is_socket_closed(self) -> bool:
+        return self._is_socket_lost or self._socket.is_closing()
+
     def _update_reading(self) -> None:
         is_blocked = self._is_incoming_cut or self._is_reading_paused
         if is_blocked == self._incoming.is_blocked:
@@ -156,7 +166,7 @@ class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
         self._incoming.is_blocked = is_blocked
         if not is_blocked:
             self._loop.call_soon(self._incoming.flush)
-        if self._socket.is_closing():
+        if self._is_socket_closed():
             return
         if is_blocked:
             self._socket.pause_reading()

@@ -67,15 +67,17 @@ class EmulatedLoop(uvloop.Loop):
                 options["sock"].close()
             raise
 
-        def create_emulated_connection() -> EmulatedConnection:
-            if delay_s and delay_s not in self._delay_queues:
-                self._delay_queues[delay_s] = DelayQueue(self, delay_s)
-            queue = self._delay_queues.get(delay_s)
-            return EmulatedConnection(
-                protocol_factory(), Channel(queue), Channel(queue), self._forget_connection
-            )
-
-        _, connection = await super().create_connection(create_emulated_connection, host, port, **options)
+        if delay_s and delay_s not in self._delay_queues:
+            self._delay_queues[delay_s] = DelayQueue(self, delay_s)
+        queue = self._delay_queues.get(delay_s)
+        connection = EmulatedConnection(
+            protocol_factory(), Channel(queue), Channel(queue), self._forget_connection
+        )
+        try:
+            await super().create_connection(lambda: connection, host, port, **options)
+        except asyncio.CancelledError:
+            connection.abandon()
+            raise
         if self._topology.has_partitions and not connection.is_closing():
             self._connections[connection] = source, destination
             self._apply_partitions(connection, source, destination)

@@ -1,0 +1,104 @@
+"""Whole runs, scored by the checker."""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import build_command, read_json_lines, wait_until, write_scenario_file
+
+SHORT_SCENARIOS = Path(__file__).parents[2] / "examples" / "short"
+
+pytestmark = [pytest.mark.scenario, pytest.mark.timeout(600)]
+
+
+def run_and_read_report(run_directory, *arguments):
+    result = subprocess.run(build_command(*arguments), capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((run_directory / "report.json").read_text())
+    assert report["valid"]
+    assert report["requests"] > 0
+    assert all(report["promises"].values())
+    return report, result.stdout
+
+
+def run_short_scenario(name, run_directory):
+    arguments = "run", SHORT_SCENARIOS / f"{name}.yaml", "--run-dir", run_directory, "--store", "etcd"
+    return run_and_read_report(run_directory, *arguments)[0]
+
+
+def test_overload_is_refused_without_extra_work(tmp_path):
+    report = run_short_scenario("overload", tmp_path)
+    assert report["bad_per_million"] > 10_000
+    assert report["work_amplification"] <= 1.03
+
+
+def test_controller_faults_leak_no_machine(tmp_path):
+    run_short_scenario("controller-faults", tmp_path)
+    assert len(read_json_lines(tmp_path / "faults.jsonl")) == 6
+
+
+def test_stream_faults_complete_each_request_at_most_once(tmp_path):
+    report = run_short_scenario("stream-faults", tmp_path)
+    assert report["work_amplification"] <= 1.05
+
+
+def test_missed_floor_is_reported_and_restored(tmp_path):
+    run_short_scenario("floor", tmp_path)
+    healths = [sample["health"] for sample in read_json_lines(tmp_path / "status.jsonl")]
+    assert "degraded" in healths
+    assert healths[-1] == "healthy"
+
+
+def test_demo_shows_the_wave_and_the_verdicts_without_a_terminal(tmp_path):
+    _, output = run_and_read_report(tmp_path, "demo", "--run-dir", tmp_path)
+    assert "Dashboard: http://127.0.0.1:" in output
+    assert "!]" in output or "!." in output
+    assert "one_completion" in output
+    assert "\x1b" not in output
+
+
+def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_path):
+    # Addresses that depend on the pid keep concurrent test runs apart.
+    network = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}"
+    quorum_roles = ("controllers", "ledgers", "store_members", "ledger_store_members")
+    hosts = {region: {"markets": [region], "routers": [region]} for region in ("aws-us", "gcp-eu")}
+    hosts |= {f"control-{index}": dict.fromkeys(quorum_roles, ("aws-us",)) for index in range(3)}
+    for index, host in enumerate(hosts.values()):
+        host["address"] = f"{network}.{index + 1}"
+    (tmp_path / "hosts.yaml").write_text(json.dumps({"hosts": hosts}))
+    subprocess.run(build_command("create-secrets", tmp_path / "secrets"), check=True)
+    event = {"at_s": 5, "type": "kill", "role": "controller", "count": 1, "for_s": 3}
+    scenario_file = write_scenario_file(tmp_path, {"duration_s": 45, "events": [event]})
+    start_time = round(time.time() + 50)
+
+    def start_host(name):
+        return subprocess.Popen(
+            build_command(
+                *("run", scenario_file, "--store", "etcd", "--run-dir", tmp_path / name, "--host", name),
+                *("--hosts", tmp_path / "hosts.yaml", "--secrets", tmp_path / "secrets"),
+                *("--start-time", start_time, "--data-dir", tmp_path / "disks"),
+            )
+        )
+
+    processes = {name: start_host(name) for name in hosts}
+    try:
+        wait_until(lambda: time.time() > start_time + 15, "15 s of traffic", timeout_s=120)
+        processes["control-0"].kill()
+        processes["control-0"].wait()
+        time.sleep(3)
+        processes["control-0"] = start_host("control-0")
+        assert [process.wait(200) for process in processes.values()] == [0] * len(hosts)
+    finally:
+        for process in processes.values():
+            process.kill()
+
+    directories = [tmp_path / name for name in hosts]
+    run_and_read_report(directories[0], "check", *directories)
+    victims = {fault["names"][0] for path in directories for fault in read_json_lines(path / "faults.jsonl")}
+    assert len(victims) == 1
+    store_log = (tmp_path / "control-0" / "logs" / "store-1.log").read_text()
+    assert store_log.count("voting as member") >= 2
