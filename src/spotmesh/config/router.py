@@ -32,7 +32,7 @@ class LimitsConfig(Section, frozen=True):
     max_unread_bytes: PositiveInt = 256 << 10
     """A stream whose client leaves more than this unread, beyond the socket's buffer, is ended."""
     request_timeout_s: PositiveFloat = 10.0
-    """Time allowed for the TLS handshake, and for a request from its first byte to its last."""
+    """Time allowed for a request, from its first byte to its last."""
     idle_timeout_s: PositiveFloat = 120.0
     stall_timeout_s: PositiveFloat = 8.0
     """A plain-text stream without a token for half this time is resumed; after all of it, it fails."""

@@ -7,6 +7,7 @@ import asyncio
 import hmac
 import logging
 import random
+import socket
 import struct
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar, cast
@@ -174,6 +175,15 @@ async def open_link(address: str, credentials: Credentials, link: Link[Any]) -> 
             ssl=credentials.client_context,
             server_hostname=INTERNAL_SERVER_NAME if credentials.client_context else None,
         )
+
+
+async def attach_link(
+    connected: socket.socket, credentials: Credentials, link: Link[Any], *, is_dialer: bool
+) -> None:
+    """Run the link over one end of a socket pair."""
+    await asyncio.get_running_loop().create_unix_connection(
+        lambda: prepare_link(link, credentials, is_dialer=is_dialer), sock=connected
+    )
 
 
 async def maintain_link(

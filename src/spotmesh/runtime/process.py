@@ -46,8 +46,14 @@ def run_process(
 
     async def serve_until_signal() -> None:
         task = asyncio.create_task(serve())
+
+        def cancel_once() -> None:
+            # A service manager signals a whole process group while a parent also signals its children.
+            if not task.cancelling():
+                task.cancel()
+
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
         with contextlib.suppress(asyncio.CancelledError):
             await task
 

@@ -1,0 +1,98 @@
+"""A client's socket, driven directly: a send() per token is most of the router's CPU time, and an asyncio
+transport would add its own buffering to each one."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+
+RECEIVE_BYTES = 128 << 10
+WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+class ClientSocket:
+    """Subclasses override handle_data() and handle_close()."""
+
+    __slots__ = ("_descriptor", "_loop", "_socket", "is_closed", "is_closing", "send", "unsent")
+
+    def __init__(self, accepted: socket.socket, tls_context: ssl.SSLContext | None) -> None:
+        accepted.setblocking(False)
+        if tls_context is not None:
+            # The first recv() calls perform the handshake.
+            accepted = tls_context.wrap_socket(accepted, server_side=True, do_handshake_on_connect=False)
+        self.send = accepted.send
+        """May be called while `unsent` is empty, if what it does not take goes to buffer_unsent()."""
+        self.unsent = bytearray()
+        self.is_closing = False
+        self.is_closed = False
+        self._socket = accepted
+        self._descriptor = accepted.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._descriptor, self._receive)
+
+    def handle_data(self, data: bytes) -> None:
+        raise NotImplementedError
+
+    def handle_close(self) -> None:
+        raise NotImplementedError
+
+    def write(self, data: bytes) -> None:
+        """Send or buffer data. A failed send closes the socket later, never during this call."""
+        sent_size = 0
+        if not self.unsent:
+            try:  # noqa: SIM105 (contextlib.suppress costs as much as the rest of this method)
+                sent_size = self.send(data)
+            except OSError:
+                pass
+        if sent_size < len(data):
+            self.buffer_unsent(data[sent_size:])
+
+    def buffer_unsent(self, data: bytes) -> None:
+        if not self.is_closed:
+            if not self.unsent:
+                self._loop.add_writer(self._descriptor, self._send_unsent)
+            self.unsent += data
+
+    def close_after_writes(self) -> None:
+        """End our side, then discard input until the client closes.
+
+        Closing with unread input would reset the connection, and the client could lose the last response.
+        """
+        self.is_closing = True
+        if not self.unsent:
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_WR)
+
+    def close(self) -> None:
+        if not self.is_closed:
+            self.is_closed = self.is_closing = True
+            self._loop.remove_reader(self._descriptor)
+            if self.unsent:
+                self._loop.remove_writer(self._descriptor)
+            self._socket.close()
+            self.handle_close()
+
+    def _receive(self) -> None:
+        try:
+            data = self._socket.recv(RECEIVE_BYTES)
+        except WOULD_BLOCK:
+            return
+        except OSError:
+            data = b""
+        if not data:
+            self.close()
+        elif not self.is_closing:
+            self.handle_data(data)
+
+    def _send_unsent(self) -> None:
+        try:
+            del self.unsent[: self.send(self.unsent)]
+        except WOULD_BLOCK:
+            return
+        except OSError:
+            self.close()
+            return
+        if not self.unsent:
+            self._loop.remove_writer(self._descriptor)
+            if self.is_closing:
+                self.close_after_writes()

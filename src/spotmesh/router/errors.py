@@ -1,0 +1,33 @@
+"""The errors with which a valid request can end. docs/api.md lists them."""
+
+from spotmesh.protocol.ledger import Verdict
+from spotmesh.protocol.openai import ApiError
+
+OVER_CAPACITY = ApiError(429, "over_capacity", "All replicas are at capacity. Retry after the given delay.")
+OVER_FAIR_SHARE = ApiError(
+    429,
+    "over_fair_share",
+    "Capacity is short and this user holds the most streams. Retry after the given delay.",
+)
+ROUTER_OVERLOADED = ApiError(
+    503, "router_overloaded", "This router is at its limit. Retry after the given delay."
+)
+NO_REPLICAS = ApiError(503, "no_replicas", "This router can reach no ready replica.")
+LEDGER_UNAVAILABLE = ApiError(
+    503, "ledger_unavailable", "The request ID ledger is unavailable, so no request with an ID can complete."
+)
+REPLICA_FAILED = ApiError(503, "replica_failed", "The replica failed and the answer could not be resumed.")
+STREAM_STALLED = ApiError(503, "replica_failed", "The replica stopped producing tokens.")
+CLIENT_TOO_SLOW = ApiError(400, "client_too_slow", "The client left more than max_unread_bytes unread.")
+ROUTER_STOPPED = ApiError(503, "router_stopped", "The router stopped before the answer was complete.")
+
+VERDICT_ERRORS = {
+    Verdict.COMPLETED: ApiError(409, "request_completed", "A request with this ID has already completed."),
+    Verdict.IN_PROGRESS: ApiError(409, "request_in_progress", "A request with this ID is in progress."),
+    Verdict.EXPIRED: ApiError(
+        400,
+        "request_id_expired",
+        "The time in this UUIDv7 is before the retention period or over 60 s ahead.",
+    ),
+    Verdict.UNAVAILABLE: LEDGER_UNAVAILABLE,
+}

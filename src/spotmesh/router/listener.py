@@ -1,0 +1,97 @@
+"""Accepts client connections for one worker."""
+
+import asyncio
+import contextlib
+import logging
+import resource
+import socket
+import ssl
+
+from spotmesh.config.base import split_address
+from spotmesh.protocol.openai import ApiError
+from spotmesh.router.connection import Application, HttpConnection
+from spotmesh.router.responses import format_error_headers, format_response
+
+ACCEPT_BATCH_SIZE = 64
+ACCEPT_RETRY_S = 0.1
+KERNEL_UNSENT_BYTES = 64 << 10
+"""Without this bound, the kernel would buffer megabytes for each client that does not read."""
+
+logger = logging.getLogger(__name__)
+
+
+def bind_socket(address: str) -> socket.socket:
+    """Bind with SO_REUSEPORT, so that all workers, and a router's successor, share the port."""
+    family, _, _, _, socket_address = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+    bound = socket.socket(family, socket.SOCK_STREAM)
+    try:
+        bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        bound.bind(socket_address)
+    except OSError:
+        bound.close()
+        raise
+    return bound
+
+
+class Listener:
+    def __init__(self, address: str, tls_context: ssl.SSLContext | None, application: Application) -> None:
+        self._tls_context = tls_context
+        self._application = application
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._max_connections = min(application.limits.max_connections_per_worker, descriptor_limit * 9 // 10)
+        self._socket = bind_socket(address)
+        # Accepted sockets inherit these options.
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+        self._socket.setblocking(False)
+        self._socket.listen(8192)
+        self._loop = asyncio.get_running_loop()
+        self._is_closed = False
+        self._resume_accepting()
+
+    def close(self) -> None:
+        """Accept the connections that already wait, since closing the socket would reset them."""
+        while self._accept_connection():
+            pass
+        self._is_closed = True
+        self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+
+    def _resume_accepting(self) -> None:
+        if not self._is_closed:
+            self._loop.add_reader(self._socket.fileno(), self._accept_batch)
+
+    def _accept_batch(self) -> None:
+        for _ in range(ACCEPT_BATCH_SIZE):
+            if not self._accept_connection():
+                return
+
+    def _accept_connection(self) -> bool:
+        try:
+            accepted, _ = self._socket.accept()
+        except BlockingIOError:
+            return False
+        except OSError as error:
+            logger.warning("accept failed: %s", error)
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.call_later(ACCEPT_RETRY_S, self._resume_accepting)
+            return False
+        if len(self._application.connections) >= self._max_connections:
+            self._refuse_connection(accepted)
+            return True
+        try:
+            HttpConnection(accepted, self._tls_context, self._application)
+        except OSError:
+            accepted.close()
+        return True
+
+    def _refuse_connection(self, accepted: socket.socket) -> None:
+        error = ApiError(503, "too_many_connections", f"This worker has {self._max_connections} connections.")
+        self._application.count_error(error)
+        with accepted, contextlib.suppress(OSError):
+            if self._tls_context is None:
+                accepted.setblocking(False)
+                headers = format_error_headers(error) + b"Connection: close\r\n"
+                accepted.send(format_response(error.status, error.encode(), headers))
+                accepted.recv(self._application.limits.max_body_bytes)

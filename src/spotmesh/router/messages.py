@@ -1,0 +1,28 @@
+"""Messages between a router's supervisor and its workers."""
+
+import msgspec
+
+from spotmesh.router.counters import Counters
+from spotmesh.router.directory import DirectoryUpdate
+
+
+class ApiKeys(msgspec.Struct, tag=True):
+    keys: frozenset[bytes]
+
+
+class WorkerReport(msgspec.Struct):
+    counters: Counters
+    """Since the previous report."""
+    unready_reason: str | None
+    stream_count: int
+    connection_count: int
+    ready_link_count: int
+    ready_region_count: int
+    ejected_link_count: int
+    backlog_s: float
+    pressure: float
+    flush_interval_s: float
+    cpu_s: float
+
+
+SupervisorMessage = ApiKeys | DirectoryUpdate

@@ -1,0 +1,55 @@
+"""Decides whose requests are refused while capacity is short: the tenants with the most open streams.
+
+Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold open_streams ** (1 - pressure)
+streams, so load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no
+estimate of any tenant's rate, which retries would distort.
+"""
+
+from collections import deque
+
+STREAM_UTILIZATION_RANGE = (0.995, 1.045)
+PREFILL_UTILIZATION_RANGE = (0.5, 0.95)
+BACKLOG_RANGE_S = (0.06, 0.11)
+"""A round of the send queue adds to the gap between a stream's tokens, which must stay under 250 ms."""
+BACKLOG_SAMPLE_COUNT = 3
+"""Only a backlog that persists counts, so that one scheduling delay refuses nothing."""
+
+
+def _scale(value: float, value_range: tuple[float, float]) -> float:
+    low, high = value_range
+    return min(1.0, max(0.0, (value - low) / (high - low)))
+
+
+class LoadShedder:
+    def __init__(self) -> None:
+        self.is_worker_overloaded = False
+        self.pressure = 0.0
+        self._stream_counts: dict[int, int] = {}
+        self._open_count = 0
+        self._backlogs_s = deque([0.0], maxlen=BACKLOG_SAMPLE_COUNT)
+
+    def update_pressure(
+        self, stream_utilization: float, prefill_utilization: float, backlog_s: float
+    ) -> None:
+        self._backlogs_s.append(backlog_s)
+        worker_pressure = _scale(min(self._backlogs_s), BACKLOG_RANGE_S)
+        self.is_worker_overloaded = worker_pressure == 1
+        self.pressure = max(
+            worker_pressure,
+            _scale(stream_utilization, STREAM_UTILIZATION_RANGE),
+            _scale(prefill_utilization, PREFILL_UTILIZATION_RANGE),
+        )
+
+    def is_over_fair_share(self, tenant: int) -> bool:
+        if not self.pressure or tenant not in self._stream_counts:
+            return False
+        return bool(self._stream_counts[tenant] >= self._open_count ** (1 - self.pressure))
+
+    def add_stream(self, tenant: int) -> None:
+        self._open_count += 1
+        self._stream_counts[tenant] = self._stream_counts.get(tenant, 0) + 1
+
+    def remove_stream(self, tenant: int) -> None:
+        self._open_count -= 1
+        if remaining_count := self._stream_counts.pop(tenant) - 1:
+            self._stream_counts[tenant] = remaining_count

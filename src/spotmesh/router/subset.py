@@ -1,0 +1,153 @@
+"""Keeps a worker linked to a subset of the replicas, whose size follows the worker's load.
+
+Every worker ranks the replicas in its own random order, weighted toward nearby ones, and links to the first
+few. Sized in proportion to load, the subsets give each replica about LINKS_PER_REPLICA links however many
+workers there are. They overlap at random, so load that moves along them reaches free capacity anywhere.
+"""
+
+import asyncio
+import random
+import time
+from dataclasses import dataclass
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.service import ServiceConfig
+from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
+from spotmesh.router.dispatcher import Dispatcher
+from spotmesh.router.replica_link import NO_NOTICE, ReplicaLink
+from spotmesh.runtime.credentials import Credentials
+from spotmesh.runtime.link import open_link
+
+MIN_LINK_COUNT = 32
+LINKS_PER_REPLICA = 8
+SHORTAGE_UTILIZATION = 0.95
+"""Above this the subsets double, which leaves about 1 replica in 10,000 without a link."""
+SIZE_DECAY_PER_UPDATE = 0.998
+RETIREMENT_MARGIN = 1.25
+MAX_DIALS_PER_UPDATE = 32
+HALF_WEIGHT_ROUND_TRIP_S = 0.1
+RETRY_DELAY_RANGE_S = (0.25, 4.0)
+
+
+@dataclass(eq=False, slots=True)
+class _Candidate:
+    entry: ReplicaEntry
+    round_trip_s: float
+    rank: float
+    is_listed: bool = True
+    link: ReplicaLink | None = None
+    failure_count: int = 0
+    retry_at: float = 0.0
+
+    def is_promising(self) -> bool:
+        """Return whether the replica takes new requests, or is expected to once it is linked."""
+        link = self.link
+        if link is None or not link.revision:
+            return self.failure_count == 0
+        return link.is_ready and not link.is_ejected and link.remaining_s == NO_NOTICE
+
+
+class LinkSubset:
+    def __init__(
+        self,
+        config: ServiceConfig,
+        region: str,
+        credentials: Credentials,
+        dispatcher: Dispatcher,
+        min_link_count: int,
+    ) -> None:
+        geography = config.regions[region].geography
+        self._round_trips_s = {
+            name: config.get_round_trip_s(geography, other.geography)
+            for name, other in config.regions.items()
+        }
+        self._credentials = credentials
+        self._dispatcher = dispatcher
+        self._min_link_count = max(MIN_LINK_COUNT, min_link_count)
+        self._size = 0.0
+        self._candidates: dict[str, _Candidate] = {}
+        self._ranking: list[_Candidate] = []
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def apply_update(self, update: DirectoryUpdate) -> None:
+        # A missing record closes no link: the store may have been lost, and the agent states its own state.
+        for slot_id in update.removed_slot_ids:
+            if candidate := self._candidates.get(slot_id):
+                candidate.is_listed = False
+        for entry in update.added:
+            if candidate := self._candidates.get(entry.slot_id):
+                candidate.entry, candidate.is_listed = entry, True
+            else:
+                round_trip_s = self._round_trips_s.get(entry.region, max(self._round_trips_s.values()))
+                rank = random.expovariate(1 / (1 + round_trip_s / HALF_WEIGHT_ROUND_TRIP_S))
+                self._candidates[entry.slot_id] = _Candidate(entry, round_trip_s, rank)
+        self._candidates = {
+            slot_id: candidate
+            for slot_id, candidate in self._candidates.items()
+            if candidate.is_listed or candidate.link
+        }
+        self._ranking = sorted(self._candidates.values(), key=lambda candidate: candidate.rank)
+
+    def update_links(self) -> None:
+        size = self._update_size()
+        now, dial_count, promising_count = time.monotonic(), 0, 0
+        regions: set[str] = set()
+        for candidate in self._ranking:
+            link = candidate.link
+            if link is None and not candidate.is_listed:
+                continue
+            # One link into every region lets the router verify the floor's regions.
+            is_first_in_region = candidate.entry.region not in regions
+            if link is not None:
+                link.is_retiring = promising_count >= size * RETIREMENT_MARGIN and not is_first_in_region
+                if link.is_retiring and link.is_open and not link.streams:
+                    link.close()
+            elif promising_count >= size and not is_first_in_region:
+                continue
+            elif now >= candidate.retry_at and dial_count < MAX_DIALS_PER_UPDATE:
+                dial_count += 1
+                self._dial_candidate(candidate)
+            if candidate.is_promising():
+                promising_count += 1
+                regions.add(candidate.entry.region)
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _update_size(self) -> float:
+        dispatcher = self._dispatcher
+        stream_utilization, prefill_utilization = dispatcher.balancer.get_utilization()
+        size = LINKS_PER_REPLICA * len(dispatcher.streams) / dispatcher.bounds.rated_streams
+        if stream_utilization > SHORTAGE_UTILIZATION:
+            size = 2 * max(size, MIN_LINK_COUNT)
+        if prefill_utilization > 0.25:
+            # Short answers to long prompts fill replicas without holding many streams.
+            size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))
+        self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE, self._min_link_count)
+        return self._size
+
+    def _dial_candidate(self, candidate: _Candidate) -> None:
+        candidate.link = ReplicaLink(self._dispatcher, candidate.entry, candidate.round_trip_s)
+        task = asyncio.create_task(self._hold_link(candidate, candidate.link))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _hold_link(self, candidate: _Candidate, link: ReplicaLink) -> None:
+        try:
+            await open_link(candidate.entry.address, self._credentials, link)
+            await link.closed.wait()
+        except (OSError, ConfigError):
+            link.is_retiring = False
+        finally:
+            if link.is_open:
+                link.close()
+            candidate.link = None
+        if link.is_retiring:
+            candidate.failure_count = 0
+        else:
+            candidate.failure_count = 1 if link.revision else min(candidate.failure_count + 1, 10)
+            shortest_s, longest_s = RETRY_DELAY_RANGE_S
+            delay_s = min(longest_s, shortest_s * 2 ** (candidate.failure_count - 1))
+            candidate.retry_at = time.monotonic() + delay_s * random.uniform(0.5, 1.0)

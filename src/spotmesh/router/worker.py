@@ -1,0 +1,159 @@
+"""One worker process: serves clients on one core, and shares nothing with its siblings but the port."""
+
+import asyncio
+import gc
+import itertools
+import socket
+import sys
+import time
+
+import msgspec
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.ledger.client import LedgerClient
+from spotmesh.router import errors, health
+from spotmesh.router.api import Api
+from spotmesh.router.dispatcher import Dispatcher
+from spotmesh.router.listener import Listener
+from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
+from spotmesh.router.subset import LinkSubset
+from spotmesh.runtime.credentials import create_tls_context, load_credentials
+from spotmesh.runtime.link import Link, attach_link
+from spotmesh.runtime.process import LoopFactory, run_process
+
+TICK_INTERVAL_S = 0.1
+TICKS_PER_REPORT = 2
+TICKS_PER_SWEEP = 5
+START_TIMEOUT_S = 3.0
+"""A worker listens once it is ready, so that a restart refuses nothing, or after this long."""
+BUSY_CPU_SHARE = 0.6
+IDLE_CPU_SHARE = 0.25
+BUSY_BACKLOG_S = 0.03
+FLUSH_INTERVAL_STEP_COUNT = 2
+
+
+class _SupervisorLink(Link[SupervisorMessage]):
+    decoder = msgspec.msgpack.Decoder(SupervisorMessage)
+    max_silent_intervals = sys.maxsize
+
+    def __init__(self, api: Api, subset: LinkSubset) -> None:
+        super().__init__()
+        self._api = api
+        self._subset = subset
+
+    def handle_message(self, message: SupervisorMessage) -> None:
+        if isinstance(message, ApiKeys):
+            self._api.api_keys = message.keys
+        else:
+            self._subset.apply_update(message)
+
+
+class Worker:
+    def __init__(self, config: ServiceConfig, name: str, index: int) -> None:
+        self._router = router = config.routers[name]
+        self._credentials = load_credentials(config.security)
+        self._tls_context = create_tls_context(router.tls, is_server=True) if router.tls else None
+        self._dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
+        self._api = Api(config, self._dispatcher)
+        # The first worker links to enough replicas to tell, without a controller, whether the floor holds.
+        min_link_count = config.min_ready_replicas * 9 // 8 if index == 0 else 0
+        self._subset = LinkSubset(config, router.region, self._credentials, self._dispatcher, min_link_count)
+        self._supervisor = _SupervisorLink(self._api, self._subset)
+        self._flush_step = 0
+        self._cpu_sample = (time.monotonic(), time.process_time())
+
+    async def run(self, supervisor_socket: socket.socket) -> None:
+        """Serve until cancelled or until the supervisor is gone, then finish the open streams."""
+        await attach_link(supervisor_socket, self._credentials, self._supervisor, is_dialer=True)
+        background = [
+            asyncio.create_task(self._dispatcher.ledger.run()),
+            asyncio.create_task(self._run_ticks()),
+        ]
+        orphaned = asyncio.create_task(self._supervisor.closed.wait())
+        try:
+            deadline = time.monotonic() + START_TIMEOUT_S
+            while self._api.get_unready_reason() and time.monotonic() < deadline:
+                await asyncio.sleep(TICK_INTERVAL_S)
+            listener = Listener(self._router.address, self._tls_context, self._api)
+            try:
+                done, _ = await asyncio.wait([*background, orphaned], return_when=asyncio.FIRST_COMPLETED)
+                done.pop().result()
+            except asyncio.CancelledError:
+                pass
+            listener.close()
+            await self._drain_connections()
+        finally:
+            for stream in list(self._dispatcher.streams):
+                stream.fail(errors.ROUTER_STOPPED)
+            for task in (*background, orphaned):
+                task.cancel()
+            await self._subset.close()
+
+    async def _drain_connections(self) -> None:
+        self._api.is_draining = True
+        deadline = time.monotonic() + self._router.drain_timeout_s
+        while self._api.connections and time.monotonic() < deadline:
+            # A connection that was just accepted looks idle until its first request arrives.
+            await asyncio.sleep(0.5)
+            for connection in [connection for connection in self._api.connections if connection.is_idle]:
+                connection.close()
+
+    async def _run_ticks(self) -> None:
+        for tick_count in itertools.count():
+            due_at = time.monotonic() + TICK_INTERVAL_S
+            await asyncio.sleep(TICK_INTERVAL_S)
+            now = time.monotonic()
+            self._dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=now - due_at)
+            if tick_count % TICKS_PER_REPORT == 0:
+                self._subset.update_links()
+                self._adapt_flush_interval(now)
+                self._send_report()
+            if tick_count % TICKS_PER_SWEEP == 0:
+                self._dispatcher.check_stalls(TICKS_PER_SWEEP * TICK_INTERVAL_S)
+                for connection in [each for each in self._api.connections if each.deadline < now]:
+                    connection.handle_deadline()
+
+    def _adapt_flush_interval(self, now: float) -> None:
+        """Have agents batch tokens while this worker is busy: fewer sends are the only large saving."""
+        sampled_at, sampled_cpu_s = self._cpu_sample
+        self._cpu_sample = (now, time.process_time())
+        cpu_share = (self._cpu_sample[1] - sampled_cpu_s) / (now - sampled_at)
+        if cpu_share > BUSY_CPU_SHARE or self._dispatcher.backlog_s > BUSY_BACKLOG_S:
+            self._flush_step = min(self._flush_step + 1, FLUSH_INTERVAL_STEP_COUNT)
+        elif cpu_share < IDLE_CPU_SHARE:
+            self._flush_step = max(self._flush_step - 1, 0)
+        interval_s = self._router.max_flush_interval_s * self._flush_step / FLUSH_INTERVAL_STEP_COUNT
+        self._dispatcher.set_flush_interval(interval_s)
+
+    def _send_report(self) -> None:
+        dispatcher = self._dispatcher
+        ready_links = [
+            link for link in dispatcher.links if link.is_ready and link.silent_s < health.SILENCE_EVACUATION_S
+        ]
+        self._supervisor.send(
+            WorkerReport(
+                counters=dispatcher.counters,
+                unready_reason=self._api.get_unready_reason(),
+                stream_count=len(dispatcher.streams),
+                connection_count=len(self._api.connections),
+                ready_link_count=len(ready_links),
+                ready_region_count=len({link.entry.region for link in ready_links}),
+                ejected_link_count=sum(link.is_ejected for link in dispatcher.links),
+                backlog_s=dispatcher.backlog_s,
+                pressure=dispatcher.shedder.pressure,
+                flush_interval_s=dispatcher.flush_interval_s,
+                cpu_s=time.process_time(),
+            )
+        )
+        dispatcher.counters.clear()
+
+
+def run_worker(
+    config: ServiceConfig, name: str, index: int, supervisor_socket: socket.socket, loop_factory: LoopFactory
+) -> None:
+    async def serve_worker() -> None:
+        await Worker(config, name, index).run(supervisor_socket)
+
+    # Streams and connections break their own reference cycles, so collections can be rare.
+    gc.set_threshold(50_000, 20, 100)
+    run_process(serve_worker, loop_factory)

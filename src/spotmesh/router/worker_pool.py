@@ -1,0 +1,104 @@
+"""Starts a router's worker processes, restarts those that die or hang, and collects their reports."""
+
+import asyncio
+import logging
+import multiprocessing
+import socket
+from collections.abc import Callable, Iterable
+from multiprocessing.process import BaseProcess
+
+import msgspec
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.router.messages import SupervisorMessage, WorkerReport
+from spotmesh.router.worker import run_worker
+from spotmesh.runtime.credentials import Credentials
+from spotmesh.runtime.link import Link, attach_link
+from spotmesh.runtime.process import LoopFactory
+
+RESTART_DELAY_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class _WorkerLink(Link[WorkerReport]):
+    decoder = msgspec.msgpack.Decoder(WorkerReport)
+    max_silent_intervals = 60
+
+    def __init__(self, pool: "WorkerPool", index: int) -> None:
+        super().__init__()
+        self._pool = pool
+        self._index = index
+
+    def handle_open(self) -> None:
+        for message in self._pool.get_initial_messages():
+            self.send(message)
+
+    def handle_message(self, message: WorkerReport) -> None:
+        self._pool.reports[self._index] = message
+        self._pool.on_report(message)
+
+    def handle_close(self) -> None:
+        self._pool.reports.pop(self._index, None)
+
+
+class WorkerPool:
+    def __init__(
+        self,
+        config: ServiceConfig,
+        name: str,
+        credentials: Credentials,
+        loop_factory: LoopFactory,
+        get_initial_messages: Callable[[], Iterable[SupervisorMessage]],
+        on_report: Callable[[WorkerReport], None],
+    ) -> None:
+        self.reports: dict[int, WorkerReport] = {}
+        """The latest report of each live worker."""
+        self.get_initial_messages = get_initial_messages
+        self.on_report = on_report
+        self._config = config
+        self._name = name
+        self._credentials = credentials
+        self._loop_factory = loop_factory
+        self._workers: dict[int, tuple[BaseProcess, _WorkerLink]] = {}
+        self._is_stopping = False
+
+    def get_pids(self) -> list[int | None]:
+        return [process.pid for process, _ in self._workers.values()]
+
+    def broadcast(self, message: SupervisorMessage) -> None:
+        for _, link in self._workers.values():
+            link.send(message)
+
+    async def run(self) -> None:
+        """Return once all workers have drained after stop(). Cancellation kills them."""
+        worker_count = self._config.routers[self._name].worker_count
+        await asyncio.gather(*map(self._supervise_worker, range(worker_count)))
+
+    def stop(self) -> None:
+        self._is_stopping = True
+        for process, _ in self._workers.values():
+            process.terminate()
+
+    async def _supervise_worker(self, index: int) -> None:
+        while not self._is_stopping:
+            own_socket, worker_socket = socket.socketpair()
+            process = multiprocessing.get_context("spawn").Process(
+                target=run_worker,
+                args=(self._config, self._name, index, worker_socket, self._loop_factory),
+                name=f"worker-{index}",
+            )
+            with worker_socket:
+                process.start()
+            link = _WorkerLink(self, index)
+            self._workers[index] = (process, link)
+            try:
+                await attach_link(own_socket, self._credentials, link, is_dialer=False)
+                await link.closed.wait()
+            finally:
+                process.kill()
+                process.join()
+                del self._workers[index]
+            if not self._is_stopping:
+                logger.error("worker %d ended with exit code %s; restarting it", index, process.exitcode)
+                await asyncio.sleep(RESTART_DELAY_S)
