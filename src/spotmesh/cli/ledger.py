@@ -1,0 +1,68 @@
+"""The command that resumes a halted ledger."""
+
+import time
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from spotmesh.cli.options import ConfigOption, read_config
+from spotmesh.config.base import ConfigError
+
+if TYPE_CHECKING:
+    from spotmesh.config.service import ServiceConfig
+
+
+async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log: bool) -> None:
+    from spotmesh.ledger.format import LogFormatError
+    from spotmesh.ledger.recovery import recover_log
+    from spotmesh.store.base import StoreUnavailableError
+    from spotmesh.store.factory import open_store
+
+    shards = config.ledger.shards
+    store = open_store(shards[shard_index].store, config.security)
+    try:
+        header = await recover_log(
+            store, shard_index, len(shards), int(time.time() * 1000), discards_log=discards_log
+        )
+    except LogFormatError as error:
+        raise ConfigError(f"the store of ledger shard {shard_index}: {error}") from None
+    except StoreUnavailableError as error:
+        typer.echo(f"error: the store of ledger shard {shard_index} is unavailable: {error}", err=True)
+        raise typer.Exit(1) from None
+    finally:
+        await store.close()
+    watermark = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(header.watermark_ms / 1000 + 1))
+    typer.echo(
+        f"Shard {shard_index} resumes in epoch {header.epoch}. It refuses UUIDv7 IDs from before {watermark}."
+    )
+
+
+def recover_ledger(
+    config_file: ConfigOption,
+    shard_index: Annotated[
+        int | None,
+        typer.Option("--shard", min=0, help="The index in ledger.shards. Default: the only shard."),
+    ] = None,
+    discards_log: Annotated[
+        bool,
+        typer.Option("--discard-log", help="Forget every ID: for a log with a gap, or after resharding."),
+    ] = False,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
+) -> None:
+    """Resume a ledger whose store has lost commits."""
+    import asyncio
+
+    config = read_config(config_file)
+    shard_count = len(config.ledger.shards)
+    if shard_index is None and shard_count == 1:
+        shard_index = 0
+    if shard_index is None or shard_index >= shard_count:
+        raise ConfigError(f"--shard must be given, from 0 to {shard_count - 1}")
+    if not is_confirmed:
+        lost_ids = "Every ID" if discards_log else "An ID in a lost commit"
+        typer.confirm(f"{lost_ids} can complete a second time, unless it is a UUIDv7. Continue?", abort=True)
+    asyncio.run(recover_shard(config, shard_index, discards_log))
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("recover-ledger")(recover_ledger)

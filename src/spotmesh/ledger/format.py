@@ -1,0 +1,91 @@
+"""The log's keys and values in the store.
+
+`ledger/batch/POSITION` holds a header and its records. `ledger/head` holds the latest header, and sorts after
+every batch, so that one range read returns the new batches together with the head.
+"""
+
+import struct
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.protocol.ledger import Checkpoint
+
+FORMAT_VERSION = 1
+HEAD_KEY = "ledger/head"
+
+Records = NDArray[np.uint64]
+"""One row per ID, with these columns. The log stores all but TIME_MS."""
+DIGEST_HIGH, DIGEST_LOW, TOKEN, TIME_MS = range(4)
+RECORD_BYTES = 24
+
+_WORD = np.dtype("<u8")
+_HEADER = struct.Struct("<HHH?9Q")
+
+
+class LogFormatError(Exception):
+    """A stored value is not in this release's format."""
+
+
+class Header(msgspec.Struct, frozen=True):
+    """The state of the log after one batch."""
+
+    shard_index: int
+    shard_count: int
+    is_halted: bool = False
+    epoch: int = 0
+    """0, or the Unix time in ms of the last recovery."""
+    position: int = 0
+    nonce: int = 0
+    """Random, so that a head never repeats, even after a rollback."""
+    previous_nonce: int = 0
+    writer_id: int = 0
+    first_position: int = 1
+    """Batches below this position are trimmed."""
+    log_time_ms: int = 0
+    """A clock that never advances faster than real time; see retention.py."""
+    max_id_time_ms: int = 0
+    """The latest UUIDv7 time in this batch or any earlier one."""
+    watermark_ms: int = 0
+    """UUIDv7 IDs with an earlier time are refused. Every trimmed ID is below it."""
+
+    def get_checkpoint(self) -> Checkpoint:
+        return Checkpoint(self.epoch, self.position, self.nonce)
+
+
+def get_batch_key(position: int) -> str:
+    return f"ledger/batch/{position:016x}"
+
+
+def encode_header(header: Header) -> bytes:
+    return _HEADER.pack(FORMAT_VERSION, *msgspec.structs.astuple(header))
+
+
+def decode_header(value: bytes) -> Header:
+    """Decode the head, or the start of a batch."""
+    version = int.from_bytes(value[:2], "little")
+    if version != FORMAT_VERSION:
+        raise LogFormatError(f"the log has format version {version}; this release reads {FORMAT_VERSION}")
+    if len(value) < _HEADER.size or (len(value) - _HEADER.size) % RECORD_BYTES:
+        raise LogFormatError(f"a log value of {len(value)} bytes is not a header and whole records")
+    return Header(*_HEADER.unpack_from(value)[1:])
+
+
+def encode_batch(header: Header, records: Records) -> bytes:
+    return encode_header(header) + records[:, :TIME_MS].astype(_WORD, copy=False).tobytes()
+
+
+def decode_batch(value: bytes) -> tuple[Header, Records]:
+    return decode_header(value), np.frombuffer(value, _WORD, offset=_HEADER.size).reshape(-1, TIME_MS)
+
+
+def build_records(encoded_keys: Iterable[bytes], tokens: Sequence[int]) -> Records:
+    """Pair each RequestKey.encoded with its token."""
+    records = np.empty((len(tokens), 4), np.uint64)
+    records[:, [DIGEST_HIGH, DIGEST_LOW, TIME_MS]] = np.frombuffer(b"".join(encoded_keys), _WORD).reshape(
+        -1, 3
+    )
+    records[:, TOKEN] = tokens
+    return records

@@ -1,0 +1,284 @@
+"""The compare-and-set log of completed IDs: the state machine that enforces one completion per ID.
+
+1. An append is one transaction, conditional on the head being the last batch that this process applied.
+2. The index holds only committed batches. So a successful writer has checked the whole retained log.
+3. An attempt is granted only if the committed record carries its token.
+
+Any number of processes may append at once, and none of the three steps involves a lease or a clock. They
+assume that the store never loses a commit; where it evidently has, the log halts.
+"""
+
+import logging
+import random
+import time
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from spotmesh.config.base import ConfigError
+from spotmesh.ledger.format import (
+    DIGEST_HIGH,
+    HEAD_KEY,
+    TIME_MS,
+    TOKEN,
+    Header,
+    Records,
+    decode_batch,
+    decode_header,
+    encode_batch,
+    encode_header,
+    get_batch_key,
+)
+from spotmesh.ledger.index import Index
+from spotmesh.ledger.retention import RetainedBatches
+from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
+from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, read_value
+
+MAX_ID_LEAD_MS = 60_000
+MAX_BATCH_RECORDS = 32_768
+TAIL_BATCH_COUNT = 32
+PAGE_BYTES = 4 << 20
+MAX_PAGE_BATCH_COUNT = 1000
+
+logger = logging.getLogger(__name__)
+
+
+class Clock(NamedTuple):
+    get_wall_s: Callable[[], float] = time.time
+    get_monotonic_s: Callable[[], float] = time.monotonic
+
+
+SYSTEM_CLOCK = Clock()
+
+
+class _RollbackError(Exception):
+    pass
+
+
+class RequestLog:
+    """One process's view of a shard's log. Only one coroutine may run at a time.
+
+    Every coroutine may raise StoreUnavailableError, after which any call is safe.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        shard_index: int,
+        shard_count: int,
+        retention_s: float,
+        clock: Clock = SYSTEM_CLOCK,
+        rng: random.Random | None = None,
+    ) -> None:
+        self._store = store
+        self._empty_head = Header(shard_index, shard_count)
+        self._retention_ms = round(retention_s * 1000)
+        self._clock = clock
+        self._rng = rng or random.SystemRandom()
+        self._writer_id = self._rng.getrandbits(63) + 1
+        self._page_batch_count = TAIL_BATCH_COUNT
+        self.conflict_count = 0
+        self._reset(epoch=0)
+
+    def _reset(self, epoch: int) -> None:
+        self.head = self._empty_head
+        self.index = Index(self._retention_ms, self._rng.getrandbits(64))
+        self.batches = RetainedBatches()
+        self.is_loaded = False
+        self.is_current = False
+        """False while the store is known to be ahead of this process."""
+        self.halt_reason: str | None = None
+        self._epoch = epoch
+        self._log_time_offset_ms = -self._get_monotonic_ms()
+
+    @property
+    def is_writer(self) -> bool:
+        """Whether this process wrote the last batch that it has seen."""
+        return self.head.writer_id == self._writer_id
+
+    def get_idle_s(self) -> float:
+        return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
+
+    def contains(self, checkpoint: Checkpoint) -> bool:
+        """Return whether the checkpoint is applied, trimmed, or from before a recovery."""
+        if checkpoint.epoch != self._epoch:
+            return checkpoint.epoch < self._epoch
+        if checkpoint.position < self.batches.first_position:
+            return True
+        return self.batches.get_nonce(checkpoint.position) == checkpoint.nonce
+
+    def get_verdicts(self, records: Records) -> NDArray[np.uint8]:
+        """Judge by the batches applied so far. UNAVAILABLE means that the ID is absent and may be appended."""
+        tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
+        verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
+        is_too_old = (times_ms > 0) & (times_ms < self.head.watermark_ms)
+        verdicts[is_too_old | (times_ms > self._get_wall_ms() + MAX_ID_LEAD_MS)] = Verdict.EXPIRED
+        verdicts[tokens > 0] = Verdict.COMPLETED
+        verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
+        return verdicts
+
+    async def commit_records(self, records: Records) -> NDArray[np.uint8]:
+        """Try once to append a batch, even an empty one. Records with the verdict UNAVAILABLE need a retry."""
+        if not self.is_current:
+            await self.catch_up()
+        if self.halt_reason:
+            return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
+        verdicts = self.get_verdicts(records)
+        rows = np.flatnonzero(verdicts == Verdict.UNAVAILABLE)
+        # Of several attempts at one ID, the first is appended, and the retry finds the ID completed.
+        rows = rows[np.unique(records[rows, DIGEST_HIGH] >> np.uint64(1), return_index=True)[1]]
+        if await self._append_batch(records[rows]):
+            verdicts[rows] = Verdict.GRANTED
+        return verdicts
+
+    async def catch_up(self, checkpoints: Iterable[Checkpoint] = ()) -> None:
+        """Apply every batch committed before this call. Halt if that leaves one of checkpoints missing."""
+        checkpoints = list(checkpoints)
+        if not self.halt_reason:
+            try:
+                await self._read_to_head()
+                for checkpoint in checkpoints:
+                    if not self.contains(checkpoint):
+                        self._epoch = max(self._epoch, checkpoint.epoch)
+                        raise _RollbackError(f"a router has seen {checkpoint}, which the store does not hold")
+            except _RollbackError as error:
+                self.halt_reason = f"the log is halted: {error}. To resume, run `{RECOVERY_COMMAND}`"
+                logger.critical("%s", self.halt_reason)
+        if self.halt_reason:
+            await self._persist_halt()
+
+    async def _append_batch(self, records: Records) -> bool:
+        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self._get_wall_ms()
+        first_position, watermark_ms = self.batches.plan_trim(log_time_ms, wall_time_ms, self._retention_ms)
+        if head.position == 0:
+            watermark_ms = max(0, wall_time_ms - self._retention_ms)
+        header = replace(
+            head,
+            position=head.position + 1,
+            nonce=self._rng.getrandbits(64),
+            previous_nonce=head.nonce,
+            writer_id=self._writer_id,
+            first_position=first_position,
+            log_time_ms=log_time_ms,
+            max_id_time_ms=int(records[:, TIME_MS].max(initial=head.max_id_time_ms)),
+            watermark_ms=max(head.watermark_ms, watermark_ms),
+        )
+        writes: list[Put | Delete] = [
+            Put(HEAD_KEY, encode_header(header)),
+            Put(get_batch_key(header.position), encode_batch(header, records)),
+        ]
+        if first_position > head.first_position:
+            writes.append(Delete(get_batch_key(head.first_position), get_batch_key(first_position)))
+        compare = Compare(HEAD_KEY, encode_header(head) if head.position else None)
+        if await self._store.commit([compare], writes) is None:
+            self.conflict_count += 1
+            self.is_current = False
+            return False
+        self._apply_batch(header, records)
+        return True
+
+    def _apply_batch(self, header: Header, records: Records) -> None:
+        self.index.insert(records, header.position, header.log_time_ms)
+        self.index.drop_before(header.first_position)
+        self.batches.append(header)
+        self.batches.drop_before(header.first_position)
+        self.head = header
+
+    def _apply_stored_batches(self, values: Iterable[bytes]) -> None:
+        """Apply values up to the first gap."""
+        for value in values:
+            header, records = decode_batch(value)
+            if header.position != self.batches.next_position:
+                return
+            if self.batches.get_nonce(header.position - 1) not in (None, header.previous_nonce):
+                raise _RollbackError(f"batch {header.position} does not follow the batch seen before it")
+            self._apply_batch(header, records)
+            self._log_time_offset_ms = header.log_time_ms - self._get_monotonic_ms()
+
+    async def _read_to_head(self) -> None:
+        self.is_current = False
+        while True:
+            position = self.batches.next_position
+            tail = await self._store.read_range(get_batch_key(position), HEAD_KEY + "\0", TAIL_BATCH_COUNT)
+            values = {entry.key: entry.value for entry in tail.entries}
+            is_complete = HEAD_KEY in values or len(values) < TAIL_BATCH_COUNT
+            head_value = (
+                values.pop(HEAD_KEY, None) if is_complete else await read_value(self._store, HEAD_KEY)
+            )
+            stored_head = self._decode_head(head_value)
+            if stored_head.epoch > self._epoch:
+                self._reset(stored_head.epoch)
+                continue
+            if stored_head.is_halted:
+                raise _RollbackError("a server found that the store had lost a commit")
+            if stored_head.first_position > position:
+                self.batches.drop_before(stored_head.first_position)
+                continue
+            self._apply_stored_batches(values.values())
+            if is_complete and self.head == stored_head and stored_head.epoch == self._epoch:
+                self.is_loaded = self.is_current = True
+                return
+            if is_complete or self.batches.next_position == position:
+                raise _RollbackError(
+                    f"the store's head, at position {stored_head.position}, "
+                    f"is not connected to batch {self.head.position}"
+                )
+            await self._read_pages(stored_head.position)
+
+    async def _read_pages(self, last_position: int) -> None:
+        """Read up to last_position or a gap. Ranges are bounded because etcd scans all keys of a range."""
+        while (position := self.batches.next_position) <= last_position:
+            end_key = get_batch_key(position + self._page_batch_count)
+            try:
+                page = await self._store.read_range(get_batch_key(position), end_key)
+            except StoreUnavailableError:
+                self._page_batch_count = max(1, self._page_batch_count // 4)
+                raise
+            self._apply_stored_batches(entry.value for entry in page.entries)
+            if self.batches.next_position == position:
+                return
+            fitting_count = PAGE_BYTES // max(len(entry.value) for entry in page.entries)
+            self._page_batch_count = max(1, min(fitting_count, 2 * len(page.entries), MAX_PAGE_BATCH_COUNT))
+
+    async def _persist_halt(self) -> None:
+        """Mark the head, which fails every server's compare; or resume if an operator has recovered the log."""
+        value = await read_value(self._store, HEAD_KEY)
+        stored_head = self._decode_head(value)
+        if stored_head.epoch > self._epoch:
+            self._reset(stored_head.epoch)
+        elif not stored_head.is_halted:
+            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self._get_wall_ms())
+            await self._store.commit([Compare(HEAD_KEY, value)], [Put(HEAD_KEY, encode_header(halted_head))])
+
+    def _decode_head(self, value: bytes | None) -> Header:
+        head = decode_header(value) if value is not None else self._empty_head
+        check_layout(head, self._empty_head.shard_index, self._empty_head.shard_count)
+        return head
+
+    def _get_wall_ms(self) -> int:
+        return int(self._clock.get_wall_s() * 1000)
+
+    def _get_monotonic_ms(self) -> int:
+        return int(self._clock.get_monotonic_s() * 1000)
+
+    def _get_log_time_ms(self) -> int:
+        return self._get_monotonic_ms() + self._log_time_offset_ms
+
+
+def halt_head(head: Header, wall_time_ms: int) -> Header:
+    """Return head, halted, with a watermark above every UUIDv7 that a lost batch could have held."""
+    watermark_ms = max(head.watermark_ms, head.max_id_time_ms + 1, wall_time_ms + MAX_ID_LEAD_MS + 1)
+    return replace(head, is_halted=True, watermark_ms=watermark_ms)
+
+
+def check_layout(head: Header, shard_index: int, shard_count: int) -> None:
+    """Under another layout, completed IDs would be looked up in shards that never saw them."""
+    if (head.shard_index, head.shard_count) != (shard_index, shard_count):
+        raise ConfigError(
+            f"ledger.shards makes this store shard {shard_index} of {shard_count}, but its log is shard "
+            f"{head.shard_index} of {head.shard_count}. Restore ledger.shards, "
+            f"or run `{RECOVERY_COMMAND} --discard-log`"
+        )

@@ -1,0 +1,46 @@
+"""A ledger server's Prometheus metrics."""
+
+from collections.abc import Iterator
+
+from prometheus_client import Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+
+from spotmesh.ledger.service import LedgerService
+from spotmesh.protocol.ledger import ServerState, Verdict
+
+PREFIX = "spotmesh_ledger_"
+
+
+def collect_metrics(service: LedgerService) -> Iterator[Metric]:
+    log = service.log
+    states = GaugeMetricFamily(PREFIX + "state", "1 for the server's current state.", labels=["state"])
+    for state in ServerState:
+        states.add_metric([state.value], state is service.state)
+    yield states
+    for name, description, counts in (
+        ("claims", "Soft claims by verdict.", service.claim_counts),
+        ("commits", "Commits by verdict; an unavailable one is retried.", service.commit_counts),
+    ):
+        family = CounterMetricFamily(PREFIX + name, description, labels=["verdict"])
+        for verdict in Verdict:
+            family.add_metric([verdict.name.lower()], counts[verdict])
+        yield family
+    for name, description, count in (
+        ("conflicts", "Appends whose compare failed.", log.conflict_count),
+        ("store_errors", "Store calls that failed or timed out.", service.store_error_count),
+        ("takeovers", "Times that this server became the writer.", service.takeover_count),
+    ):
+        yield CounterMetricFamily(PREFIX + name, description, count)
+    pending_commit_count = sum(len(session.unanswered_commits) for session in service.sessions)
+    for name, description, value in (
+        ("ids", "Completed IDs in the index.", len(log.index)),
+        ("index_bytes", "Memory allocated to the index.", log.index.get_byte_count()),
+        ("log_position", "Position of the last applied batch.", log.head.position),
+        ("retained_batches", "Batches in the store.", len(log.batches)),
+        ("watermark_timestamp_seconds", "Older UUIDv7 IDs are refused.", log.head.watermark_ms / 1000),
+        ("open_claims", "Soft claims held.", len(service.claim_owners)),
+        ("pending_commits", "Commits that await an append.", pending_commit_count),
+        ("worker_links", "Open links from router workers.", len(service.sessions)),
+        ("store_latency_seconds", "Moving average of an append or a poll.", service.store_latency_s),
+    ):
+        yield GaugeMetricFamily(PREFIX + name, description, value)

@@ -1,0 +1,64 @@
+"""Decides which batches may be trimmed.
+
+Ages are measured in *log time*, which the wall clock cannot move. A writer advances it by its own monotonic
+clock, and a new writer continues from the last header that it read. So the difference between two batches'
+log times is at most the real time between their constructions. A batch may commit long after it was
+constructed, but always before its successor is constructed, so its age counts from the successor's log time.
+"""
+
+import bisect
+from array import array
+
+from spotmesh.ledger.format import Header
+
+MIN_TRIM_INTERVAL_MS = 1000
+MAX_TRIMMED_BATCHES = 1000
+"""Bounds the time for which one deletion stalls the store."""
+
+
+class RetainedBatches:
+    """What a server remembers about each batch in [first_position, next_position)."""
+
+    def __init__(self, first_position: int = 1) -> None:
+        self.first_position = first_position
+        self._nonces = array("Q")
+        self._log_times_ms = array("Q")
+        self._max_id_times_ms = array("Q")
+
+    def __len__(self) -> int:
+        return len(self._nonces)
+
+    @property
+    def next_position(self) -> int:
+        return self.first_position + len(self)
+
+    def get_nonce(self, position: int) -> int | None:
+        is_retained = self.first_position <= position < self.next_position
+        return self._nonces[position - self.first_position] if is_retained else None
+
+    def append(self, header: Header) -> None:
+        self._nonces.append(header.nonce)
+        self._log_times_ms.append(header.log_time_ms)
+        self._max_id_times_ms.append(header.max_id_time_ms)
+
+    def drop_before(self, position: int) -> None:
+        if position > self.first_position:
+            for column in (self._nonces, self._log_times_ms, self._max_id_times_ms):
+                del column[: position - self.first_position]
+            self.first_position = position
+
+    def plan_trim(self, log_time_ms: int, wall_time_ms: int, retention_ms: int) -> tuple[int, int]:
+        """Return the first position to keep, and a watermark above every UUIDv7 in the batches before it.
+
+        A batch is trimmed once both its commit and its IDs' times are retention_ms old. The watermark
+        derives from the trimmed IDs, so a wall clock that jumps ahead does not raise it.
+        """
+        if len(self) < 2 or self._log_times_ms[1] + retention_ms + MIN_TRIM_INTERVAL_MS > log_time_ms:
+            return self.first_position, 0
+        batch_count = min(
+            bisect.bisect_right(self._log_times_ms, log_time_ms - retention_ms) - 1,
+            bisect.bisect_right(self._max_id_times_ms, max(0, wall_time_ms - retention_ms - 1)),
+            MAX_TRIMMED_BATCHES,
+        )
+        watermark_ms = self._max_id_times_ms[batch_count - 1] + 1 if batch_count else 0
+        return self.first_position + batch_count, watermark_ms

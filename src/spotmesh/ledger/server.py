@@ -1,0 +1,76 @@
+"""The ledger process."""
+
+import contextlib
+import functools
+from collections.abc import Callable
+
+from aiohttp import web
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.ledger import LedgerConfig
+from spotmesh.config.security import SecurityConfig
+from spotmesh.config.service import ServiceConfig
+from spotmesh.config.store import StoreConfig
+from spotmesh.ledger.format import LogFormatError
+from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.metrics import collect_metrics
+from spotmesh.ledger.service import LedgerService
+from spotmesh.protocol.ledger import ServerState
+from spotmesh.runtime.admin import serve_admin
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.link import accept_links
+from spotmesh.store.base import Store
+from spotmesh.store.factory import open_store
+
+StoreFactory = Callable[[StoreConfig, SecurityConfig], Store]
+
+
+def find_shard_index(config: LedgerConfig, name: str) -> int:
+    for shard_index, shard in enumerate(config.shards):
+        if name in shard.servers:
+            return shard_index
+    names = ", ".join(name for shard in config.shards for name in shard.servers)
+    raise ConfigError(f"ledger.shards has no server named {name!r}; the names are {names}")
+
+
+async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFactory = open_store) -> None:
+    """Run the named server until cancelled. It keeps nothing on its own disk."""
+    shard_index = find_shard_index(config.ledger, name)
+    shard = config.ledger.shards[shard_index]
+    credentials = load_credentials(config.security)
+    store = create_store(shard.store, config.security)
+    log = RequestLog(store, shard_index, len(config.ledger.shards), config.ledger.retention_s)
+    service = LedgerService(log)
+
+    async def get_status(_: web.Request) -> web.Response:
+        return web.json_response(
+            {
+                "state": service.state.value,
+                "is_leader": service.state is ServerState.ACTIVE,
+                "reason": service.get_unready_reason(),
+                "shard_index": shard_index,
+                "epoch": log.head.epoch,
+                "position": log.head.position,
+                "watermark_ms": log.head.watermark_ms,
+                "id_count": len(log.index),
+                "worker_count": len(service.sessions),
+            }
+        )
+
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(store.close)
+        await stack.enter_async_context(
+            serve_admin(
+                shard.servers[name].admin_address,
+                config.security,
+                get_unready_reason=service.get_unready_reason,
+                collect_metrics=functools.partial(collect_metrics, service),
+                routes=[web.get("/status", get_status)],
+            )
+        )
+        listener = await accept_links(shard.servers[name].address, credentials, service.create_session)
+        stack.callback(listener.close)
+        try:
+            await service.run()
+        except LogFormatError as error:
+            raise ConfigError(f"the store of ledger shard {shard_index}: {error}") from None

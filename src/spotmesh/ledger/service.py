@@ -1,0 +1,218 @@
+"""One ledger server: answers its workers from the log, and decides when to be the writer.
+
+The *active* server is the one that wrote the last batch. A standby takes over, by appending, once most of
+its responsive workers have selected it. Two servers that both try only slow each other down.
+"""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from spotmesh.ledger.format import Records, build_records
+from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
+from spotmesh.ledger.session import Session
+from spotmesh.ledger.timing import FLUSH_INTERVAL_S, SUSPICION_TICKS, TICK_S, Throttle
+from spotmesh.protocol.ledger import ServerState, Status, Verdict, Verdicts
+from spotmesh.store.base import StoreUnavailableError
+
+POLL_INTERVAL_S = 0.15
+RETRY_INTERVAL_S = 0.05
+IDLE_APPEND_INTERVAL_S = 2.0
+"""Only appends trim, so an idle writer appends empty batches."""
+STALL_MARGIN_S = 0.45
+"""A server is stalled once the store is silent for this long, plus 1.5 times its usual latency."""
+MAX_LATENCY_SAMPLE_S = 1.0
+
+_GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
+logger = logging.getLogger(__name__)
+
+Attempts = list[tuple[Session, dict[int, bytes]]]
+
+
+def _build_attempt_records(attempts: Attempts) -> Records:
+    keys = itertools.chain.from_iterable(keys.values() for _, keys in attempts)
+    return build_records(keys, list(itertools.chain.from_iterable(keys for _, keys in attempts)))
+
+
+def _split_verdicts(attempts: Attempts, verdicts: bytes) -> Iterator[tuple[Session, dict[int, bytes], bytes]]:
+    offset = 0
+    for session, keys in attempts:
+        yield session, keys, verdicts[offset : offset + len(keys)]
+        offset += len(keys)
+
+
+class LedgerService:
+    def __init__(self, log: RequestLog) -> None:
+        self.log = log
+        self.state = ServerState.LOADING
+        self.sessions: set[Session] = set()
+        self.claim_owners: dict[bytes, int] = {}
+        self.claim_counts: collections.Counter[int] = collections.Counter()
+        self.commit_counts: collections.Counter[int] = collections.Counter()
+        self.store_error_count = 0
+        self.takeover_count = 0
+        self.store_latency_s = 0.0
+        self._store_wait_start_time: float | None = None
+        self._last_store_error = ""
+        self._has_work = asyncio.Event()
+        self._claim_throttle = Throttle(self._answer_claims)
+
+    def create_session(self) -> Session:
+        return Session(self.claim_owners, self._handle_session_change)
+
+    def get_unready_reason(self) -> str | None:
+        if self.state is ServerState.LOADING:
+            return self._last_store_error or f"loading the log, at position {self.log.head.position}"
+        if self.state is ServerState.STALLED:
+            return self._last_store_error or "the store is not answering"
+        return self.log.halt_reason
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        monitor = asyncio.create_task(self._monitor_state())
+        try:
+            while True:
+                start_time = time.monotonic()
+                self._has_work.clear()
+                is_success = await self._run_store_step()
+                self._update_state()
+                interval_s = FLUSH_INTERVAL_S if is_success else RETRY_INTERVAL_S
+                await asyncio.sleep(start_time + interval_s - time.monotonic())
+                if is_success and not self._has_pending_write():
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(POLL_INTERVAL_S):
+                            await self._has_work.wait()
+        finally:
+            monitor.cancel()
+            for session in list(self.sessions):
+                session.close()
+
+    async def _monitor_state(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            self._update_state()
+
+    async def _run_store_step(self) -> bool:
+        start_time = time.monotonic()
+        self._store_wait_start_time = self._store_wait_start_time or start_time
+        log, was_writer = self.log, self.log.is_writer
+        # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
+        unverified = [session.checkpoint for session in self.sessions if not log.contains(session.checkpoint)]
+        try:
+            if unverified or not log.is_current or not self._has_pending_write():
+                await log.catch_up(unverified)
+            else:
+                await self._commit_attempts()
+        except StoreUnavailableError as error:
+            self.store_error_count += 1
+            if not self._last_store_error:
+                logger.warning("the store is unavailable: %s", error)
+            self._last_store_error = f"the store is unavailable: {error}"
+            return False
+        latency_s = min(time.monotonic() - start_time, MAX_LATENCY_SAMPLE_S)
+        self.store_latency_s += (latency_s - self.store_latency_s) * 0.2
+        self._store_wait_start_time, self._last_store_error = None, ""
+        self.takeover_count += log.is_writer and not was_writer
+        return True
+
+    def _has_pending_write(self) -> bool:
+        if self.log.halt_reason:
+            return False
+        if self.log.is_writer:
+            is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
+            has_commits = any(session.unanswered_commits for session in self.sessions)
+            return has_commits or (is_idle_append_due and self._is_selected_by_majority())
+        return self._is_selected_by_majority()
+
+    def _is_selected_by_majority(self) -> bool:
+        votes = [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
+        return 2 * sum(votes) > len(votes)
+
+    async def _commit_attempts(self) -> None:
+        sessions = [session for session in self.sessions if session.unanswered_commits]
+        attempts: Attempts = []
+        free_count = MAX_BATCH_RECORDS
+        # Short queues go first, and leave their unused share of the batch to the long ones.
+        for session in sorted(sessions, key=lambda session: len(session.unanswered_commits)):
+            share = free_count // (len(sessions) - len(attempts))
+            keys = dict(itertools.islice(session.unanswered_commits.items(), share))
+            attempts.append((session, keys))
+            free_count -= len(keys)
+        verdicts = await self.log.commit_records(_build_attempt_records(attempts))
+        self._update_state()
+        for session, keys, codes in _split_verdicts(attempts, verdicts.tobytes()):
+            tokens = list(keys)
+            if _UNAVAILABLE in codes:
+                tokens = [token for token, code in zip(tokens, codes, strict=True) if code != _UNAVAILABLE]
+                codes = codes.replace(bytes([_UNAVAILABLE]), b"")
+            if tokens:
+                session.end_attempts(tokens)
+                session.send(Verdicts(self.log.head.get_checkpoint(), True, tokens, codes))
+        self._count_verdicts(self.commit_counts, verdicts.tobytes())
+
+    def _answer_claims(self) -> None:
+        """A standby's index may lag, so its claims wait until it has taken over."""
+        if not self.log.is_writer or self.log.halt_reason:
+            return
+        attempts = [(item, item.unanswered_claims) for item in self.sessions if item.unanswered_claims]
+        if not attempts:
+            return
+        log_verdicts = self.log.get_verdicts(_build_attempt_records(attempts)).tobytes()
+        checkpoint, replies = self.log.head.get_checkpoint(), []
+        for session, keys, codes in _split_verdicts(attempts, log_verdicts):
+            acquire_claim = session.acquire_claim
+            verdicts = bytes(
+                [
+                    code if code != _UNAVAILABLE else _GRANTED if acquire_claim(*attempt) else _IN_PROGRESS
+                    for attempt, code in zip(keys.items(), codes, strict=True)
+                ]
+            )
+            session.unanswered_claims = {}
+            session.send(Verdicts(checkpoint, False, list(keys), verdicts))
+            replies.append(verdicts)
+        self._count_verdicts(self.claim_counts, b"".join(replies))
+
+    @staticmethod
+    def _count_verdicts(counts: collections.Counter[int], verdicts: bytes) -> None:
+        counts.update(dict(enumerate(np.bincount(np.frombuffer(verdicts, np.uint8)).tolist())))
+
+    def _handle_session_change(self, session: Session) -> None:
+        if not session.is_open:
+            self.sessions.discard(session)
+        elif session not in self.sessions:
+            self.sessions.add(session)
+            self._send_status([session])
+        if session.unanswered_claims:
+            self._claim_throttle.schedule()
+        if session.unanswered_commits or (session.is_selected and not self.log.is_writer):
+            self._has_work.set()
+
+    def _compute_state(self) -> ServerState:
+        if self.log.halt_reason:
+            return ServerState.HALTED
+        if not self.log.is_loaded:
+            return ServerState.LOADING
+        start_time = self._store_wait_start_time
+        if start_time and time.monotonic() - start_time > STALL_MARGIN_S + 1.5 * self.store_latency_s:
+            return ServerState.STALLED
+        return ServerState.ACTIVE if self.log.is_writer else ServerState.STANDBY
+
+    def _update_state(self) -> None:
+        state = self._compute_state()
+        if state is not self.state:
+            logger.info("the ledger is %s at position %d", state.value, self.log.head.position)
+            self.state = state
+            self._send_status(self.sessions)
+            self._claim_throttle.schedule()
+
+    def _send_status(self, sessions: Iterable[Session]) -> None:
+        head = self.log.head
+        status = Status(self.state, head.get_checkpoint(), head.shard_index, head.shard_count)
+        for session in sessions:
+            session.send(status)

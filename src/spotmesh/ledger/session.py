@@ -1,0 +1,66 @@
+"""A server's link to one router worker, with that worker's open attempts."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, TICK_S
+from spotmesh.protocol.ledger import Checkpoint, Request
+from spotmesh.runtime.link import Link
+
+
+class Session(Link[Request]):
+    """Attempts are dictionaries from token to encoded key."""
+
+    decoder = msgspec.msgpack.Decoder(Request)
+    heartbeat_interval_s = TICK_S
+    max_silent_intervals = LINK_TIMEOUT_TICKS
+
+    def __init__(self, claim_owners: dict[bytes, int], on_change: Callable[["Session"], None]) -> None:
+        """claim_owners maps a key to the token that holds its soft claim. All sessions share it."""
+        super().__init__()
+        self.checkpoint = Checkpoint()
+        self.is_selected = False
+        self.unanswered_claims: dict[int, bytes] = {}
+        self.unanswered_commits: dict[int, bytes] = {}
+        self._held_claims: dict[int, bytes] = {}
+        self._claim_owners = claim_owners
+        self._on_change = on_change
+
+    def handle_open(self) -> None:
+        self._on_change(self)
+
+    def handle_message(self, message: Request) -> None:
+        self.checkpoint = message.checkpoint
+        self.is_selected = message.is_selected
+        if message.is_selected:
+            self.end_attempts(message.releases)
+            self.unanswered_claims.update(message.claims)
+            self.unanswered_commits.update(message.commits)
+        else:
+            self._end_all_attempts()
+        self._on_change(self)
+
+    def handle_close(self) -> None:
+        self._end_all_attempts()
+        self._on_change(self)
+
+    def acquire_claim(self, token: int, key: bytes) -> bool:
+        if self._claim_owners.setdefault(key, token) != token:
+            return False
+        self._held_claims[token] = key
+        return True
+
+    def end_attempts(self, tokens: list[int]) -> None:
+        for token in tokens:
+            self.unanswered_claims.pop(token, None)
+            self.unanswered_commits.pop(token, None)
+            key = self._held_claims.pop(token, None)
+            # After a reconnect, the worker's previous session holds the same tokens.
+            if key and self._claim_owners.get(key) == token:
+                del self._claim_owners[key]
+
+    def _end_all_attempts(self) -> None:
+        self.unanswered_claims.clear()
+        self.unanswered_commits.clear()
+        self.end_attempts(list(self._held_claims))
