@@ -14,4 +14,4 @@ class PolicyConfig(Section, frozen=True):
     availability_target: Annotated[float, msgspec.Meta(ge=0.9, lt=1)] = 0.9999
     """Share of demand that ready replicas should cover. Used by `risk`."""
     extra_replicas: NonNegativeInt | None = None
-    """Fixed number of spare replicas. Used by the baseline policies."""
+    """Fixed number of spare replicas. None: the policy's own rule, which for `risk` follows the hazards."""

@@ -36,6 +36,8 @@ class MarketEvent(msgspec.Struct, frozen=True):
 
 
 class Snapshot(msgspec.Struct, frozen=True):
+    """The offerings of `replicas` and `events` are among the configuration's."""
+
     now: float
     replicas: Sequence[Replica]
     demand: Demand | None

@@ -61,8 +61,6 @@ class FleetDraft:
         self.starting_replicas: list[tuple[int, Replica]] = []
         self.outdated_replicas: list[tuple[int, Replica]] = []
         """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
-        self.unconfigured_replicas: list[Replica] = []
-        """In a zone that the configuration no longer lists. They count nowhere."""
         self._refusing_pools = refusing_pools
         self._launch_limit = snapshot.launch_limit
         self._launch_counts: dict[tuple[int, str], int] = {}
@@ -82,15 +80,13 @@ class FleetDraft:
         self.held = Counts(topology, held_counts)
 
     def _group_replicas(self, replicas: Iterable[Replica]) -> None:
-        get_pool, ready_replicas = self.topology.pool_by_offering.get, self.ready_replicas
+        pools, ready_replicas = self.topology.pool_by_offering, self.ready_replicas
         probed_pools = set()
         for replica in replicas:
             if replica.notice_deadline is not None:
                 continue
-            pool = get_pool(replica.offering)
-            if pool is None:
-                self.unconfigured_replicas.append(replica)
-            elif replica.state == "ready":
+            pool = pools[replica.offering]
+            if replica.state == "ready":
                 if replica.needs_replacement:
                     self.outdated_replicas.append((pool, replica))
                 else:

@@ -22,10 +22,10 @@ MIN_BUCKETS_PER_FIT = 5
 AGREEMENT_STANDARD_ERRORS = 3.5
 MAX_GROWTH = 0.2
 """Bounds the extrapolation, because a line through a step in demand overshoots several times."""
+TREND_PRIOR_DEVIATION = 0.03
+"""Standard deviation of the growth within one timescale, until there are samples to estimate it from."""
 MAX_DECLINE_PER_TIMESCALE = 0.25
 """Applies for one timescale after a peak, so that a dip in demand reports retires few replicas."""
-WARMUP_S = 30.0
-"""Open streams approach their steady count for this long after traffic starts. That is not a trend."""
 
 
 class Forecast(NamedTuple):
@@ -54,10 +54,11 @@ class _Fit(NamedTuple):
 
 class DemandForecaster:
     def __init__(self, config: FleetConfig) -> None:
-        self.state = ForecastState(replicas=config.initial_replicas)
         self._replica = config.replica
         self._timescale_s = max(config.replica.load_time_s, MIN_TIMESCALE_S)
         self._bucket_s = max(self._timescale_s / BUCKETS_PER_TIMESCALE, 1.0)
+        self._trend_deviation = TREND_PRIOR_DEVIATION * config.replica.load_time_s / self._timescale_s
+        self.state = ForecastState(config.initial_replicas, self._trend_deviation * config.initial_replicas)
         self._samples: list[tuple[float, float]] = []
 
     @property
@@ -75,8 +76,6 @@ class DemandForecaster:
     def _add_sample(self, now: float, replicas: float) -> None:
         state = self.state
         if state.first_sample_at is None:
-            if replicas <= 0:
-                return
             state.first_sample_at = now
             state.recent_estimates.append((now, state.replicas))
         self._samples.append((now, replicas))
@@ -86,10 +85,6 @@ class DemandForecaster:
         times, demands = zip(*self._samples, strict=True)
         self._samples.clear()
         demand = sum(demands) / len(demands)
-        if now - state.first_sample_at < min(WARMUP_S, self._timescale_s / 2) + self._bucket_s:
-            state.replicas = max(state.replicas, demand)
-            state.recent_estimates.append((now, state.replicas))
-            return
         state.bucket_times.append(sum(times) / len(times))
         state.bucket_demands.append(demand)
         while state.bucket_times[0] < now - WINDOW_TIMESCALES[-1] * self._timescale_s:
@@ -102,10 +97,11 @@ class DemandForecaster:
         ages = now - np.array(self.state.bucket_times)
         demands = np.array(self.state.bucket_demands)
         if len(demands) < MIN_BUCKETS_PER_FIT:
-            return float(demands.mean())
+            self.state.deviation = self._trend_deviation * float(demands[-1])
+            return float(demands[-2:].mean())
         # Second differences cancel a trend, and their median ignores steps. 1.65 = 0.6745 * sqrt(6).
         differences = np.sort(np.abs(demands[2:] - 2 * demands[1:-1] + demands[:-2]))
-        noise = self.state.deviation = float(differences[len(differences) // 2]) / 1.65
+        noise = float(differences[len(differences) // 2]) / 1.65
         fits: list[_Fit] = []
         for timescales in WINDOW_TIMESCALES:
             count = max(int(np.count_nonzero(ages <= timescales * self._timescale_s)), MIN_BUCKETS_PER_FIT)
@@ -118,6 +114,8 @@ class DemandForecaster:
                 break
             fits.append(fit)
         latest = float(demands[-1])
+        projection_error = min(noise * fits[-1].error_factor, self._trend_deviation * latest)
+        self.state.deviation = math.hypot(noise, projection_error)
         level = min(max(fits[-1].level, latest - 4 * noise), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
         return max(level, min(fits[-1].projection, level * (1 + MAX_GROWTH)), 0.0)
 

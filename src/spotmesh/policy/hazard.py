@@ -17,6 +17,20 @@ from spotmesh.policy.topology import Topology
 AGE_BIN_EDGES_S = tuple(240.0 * 2**exponent for exponent in range(9))
 PRIOR_DROPS_PER_HOUR = (1.6, 1.4, 1.0, 0.7, 0.45, 0.3, 0.2, 0.12, 0.07, 0.04)
 """By age bin; rounded from public traces of spot GPU capacity."""
+YOUNG_AGE_S = 3600.0
+RECENT_DROP_S = 1200.0
+PRIOR_CONTEXT_FACTORS = {
+    "young/no siblings": 1.0,
+    "young/siblings up": 0.8,
+    "young/some siblings down": 1.0,
+    "young/all siblings down": 1.1,
+    "young/sibling dropped": 1.1,
+    "old/no siblings": 1.0,
+    "old/siblings up": 0.75,
+    "old/some siblings down": 1.3,
+    "old/all siblings down": 1.6,
+    "old/sibling dropped": 2.0,
+}
 DROP_GAP_S = 100.0
 """A preemption after this much silence in its zone starts a new drop."""
 ACCOUNTING_INTERVAL_S = 20.0
@@ -29,6 +43,8 @@ class HazardPriors(NamedTuple):
 
     age_weight: float = 8.0
     zone_weight: float = 6.0
+    context_weight: float = 15.0
+    uses_context: bool = True
     correlation_weight: float = 4.0
     severity_weight: float = 3.0
     correlation: float = 0.25
@@ -74,6 +90,7 @@ class ZoneState(msgspec.Struct):
 class HazardState(msgspec.Struct):
     zones: dict[str, ZoneState] = {}
     correlations: dict[str, Ratio] = {}
+    context_factors: dict[str, Ratio] = {}
     age_rates: list[Ratio] = msgspec.field(default_factory=lambda: [Ratio() for _ in PRIOR_DROPS_PER_HOUR])
     total_loss_share: Ratio = msgspec.field(default_factory=Ratio)
     partial_loss_fraction: Ratio = msgspec.field(default_factory=Ratio)
@@ -94,6 +111,10 @@ class HazardModel:
             for zones in topology.zones_by_region
         ]
         self._dropping_zones = {index for index, zone in enumerate(self._zones) if zone.drop}
+        for context in PRIOR_CONTEXT_FACTORS:
+            state.context_factors.setdefault(context, Ratio())
+        self._terms: list[tuple[tuple[Ratio, float], ...]] = []
+        """For each zone, the estimates whose product is its rate, each with the counts behind it."""
         self._accounted_at: float | None = None
         self.rates_per_s = [0.0] * topology.zone_count
         """Drops per second in each zone, as of the last call of observe_events()."""
@@ -101,10 +122,12 @@ class HazardModel:
     def observe_events(self, now: float, events: Sequence[MarketEvent], held_counts: Sequence[int]) -> bool:
         """Learn from one pass, and return True if `rates_per_s` changed."""
         has_changed = False
+        if not self._terms:
+            self._update_rates(now)
         preemption_times: dict[int, list[float]] = {}
         for event in events:
-            index = self._topology.pool_by_offering.get(event.offering)
-            if index is None or not self._topology.is_spot(index):
+            index = self._topology.pool_by_offering[event.offering]
+            if not self._topology.is_spot(index):
                 continue
             zone = self._zones[index]
             if event.kind == "preempted":
@@ -124,12 +147,7 @@ class HazardModel:
             self._account_exposure(now, held_counts)
             has_changed = True
         if has_changed:
-            age_rates = self._get_age_rates()
-            self.rates_per_s = [
-                age_rates[self._get_age_bin(zone, now)]
-                * zone.factor.estimate_ratio(1, self._priors.zone_weight)
-                for zone in self._zones
-            ]
+            self._update_rates(now)
         return has_changed
 
     def get_correlation(self, region: int) -> float:
@@ -173,31 +191,54 @@ class HazardModel:
             return now - zone.stable_since
         return 0.0 if zone.has_refused else self._priors.unknown_age_s
 
-    def _get_age_bin(self, zone: ZoneState, now: float) -> int:
-        return bisect.bisect(AGE_BIN_EDGES_S, self._get_age_s(zone, now))
+    def _get_context(self, index: int, now: float) -> str:
+        region_zones = self._topology.zones_by_region[self._topology.region_by_pool[index]]
+        siblings = [self._zones[sibling] for sibling in region_zones if sibling != index]
+        if not siblings or not self._priors.uses_context:
+            return "no siblings"
+        down_count = 0
+        for zone in siblings:
+            if zone.last_drop_at is not None and now - zone.last_drop_at < RECENT_DROP_S:
+                return "sibling dropped"
+            down_count += zone.has_refused and zone.stable_since is None
+        if not down_count:
+            return "siblings up"
+        return "all siblings down" if down_count == len(siblings) else "some siblings down"
 
-    def _get_age_rates(self) -> list[float]:
-        return [
-            ratio.estimate_ratio(prior / 3600, self._priors.age_weight * 3600 / prior)
-            for ratio, prior in zip(self.state.age_rates, PRIOR_DROPS_PER_HOUR, strict=True)
-        ]
+    def _update_rates(self, now: float) -> None:
+        state, priors = self.state, self._priors
+        self._terms = []
+        for index, zone in enumerate(self._zones):
+            age_s = self._get_age_s(zone, now)
+            age_bin = bisect.bisect(AGE_BIN_EDGES_S, age_s)
+            age_ratio, prior_rate = state.age_rates[age_bin], PRIOR_DROPS_PER_HOUR[age_bin] / 3600
+            age_rate = age_ratio.estimate_ratio(prior_rate, priors.age_weight / prior_rate)
+            context = ("young/" if age_s < YOUNG_AGE_S else "old/") + self._get_context(index, now)
+            context_ratio = state.context_factors[context]
+            context_factor = context_ratio.estimate_ratio(
+                PRIOR_CONTEXT_FACTORS[context], priors.context_weight
+            )
+            zone_factor = zone.factor.estimate_ratio(1, priors.zone_weight)
+            self._terms.append(
+                ((age_ratio, age_rate), (context_ratio, context_factor), (zone.factor, zone_factor))
+            )
+            self.rates_per_s[index] = age_rate * context_factor * zone_factor
 
     def _account_exposure(self, now: float, held_counts: Sequence[int]) -> None:
-        elapsed_s = (
-            0.0 if self._accounted_at is None else min(max(now - self._accounted_at, 0), MAX_EXPOSURE_GAP_S)
-        )
+        """Add to each estimate's exposure the drops that the other estimates predicted."""
+        state, priors = self.state, self._priors
+        elapsed_s = 0.0 if self._accounted_at is None else now - self._accounted_at
+        elapsed_s = min(max(elapsed_s, 0), MAX_EXPOSURE_GAP_S)
         self._accounted_at = now
-        age_rates = self._get_age_rates()
-        zone_decay = 1 - elapsed_s / self._priors.zone_memory_s
-        for ratio in self.state.age_rates:
-            ratio.add_observation(0, 0, 1 - elapsed_s / self._priors.pooled_memory_s)
-        for zone, held_count in zip(self._zones, held_counts, strict=False):
-            if held_count and not zone.drop:
+        for ratio in (*state.age_rates, *state.context_factors.values()):
+            ratio.add_observation(0, 0, 1 - elapsed_s / priors.pooled_memory_s)
+        for index, zone in enumerate(self._zones):
+            if held_counts[index] and not zone.drop:
                 if zone.stable_since is None:
                     zone.stable_since = now - self._get_age_s(zone, now)
-                age_bin = self._get_age_bin(zone, now)
-                self.state.age_rates[age_bin].exposure += elapsed_s
-                zone.factor.add_observation(0, age_rates[age_bin] * elapsed_s, zone_decay)
+                zone.factor.add_observation(0, 0, 1 - elapsed_s / priors.zone_memory_s)
+                for ratio, estimate in self._terms[index]:
+                    ratio.exposure += self.rates_per_s[index] / estimate * elapsed_s
 
     def _record_preemptions(self, index: int, times: list[float], held_counts: Sequence[int]) -> bool:
         """Return True if `times` start a drop."""
@@ -208,8 +249,8 @@ class HazardModel:
             zone.drop = Drop(started_at, started_at, held_counts[index] + len(times))
             zone.last_drop_at = started_at
             self._dropping_zones.add(index)
-            self.state.age_rates[self._get_age_bin(zone, started_at)].observed += 1
-            zone.factor.observed += 1
+            for ratio, _ in self._terms[index]:
+                ratio.observed += 1
             for sibling in self._topology.zones_by_region[self._topology.region_by_pool[index]]:
                 if (
                     sibling != index

@@ -60,10 +60,10 @@ class Planner(abc.ABC):
         if self._has_inherited_fleet is None:
             self._has_inherited_fleet = bool(snapshot.replicas)
         for event in snapshot.events:
-            pool = self._topology.pool_by_offering.get(event.offering)
-            if pool is not None and event.kind == "refused":
+            pool = self._topology.pool_by_offering[event.offering]
+            if event.kind == "refused":
                 self._refusing_pools.add(pool)
-            elif pool is not None and event.kind == "launched":
+            elif event.kind == "launched":
                 self._refusing_pools.discard(pool)
         forecast = self._forecaster.update_forecast(snapshot.now, snapshot.demand)
         draft = FleetDraft(self._topology, snapshot, self._refusing_pools)
@@ -137,9 +137,6 @@ class Planner(abc.ABC):
 
     def _retire_outdated(self, draft: FleetDraft, size: FleetSize) -> None:
         """Retire replicas that need replacement, as far as their successors are ready."""
-        if draft.ready.total >= size.minimum:
-            for replica in draft.unconfigured_replicas:
-                draft.retirements.append(Retire(replica.slot_id, "its zone is no longer configured"))
         if not draft.outdated_replicas:
             return
         # A cordon may leave no way to survive the loss of a cloud. The floor itself still holds.

@@ -18,14 +18,14 @@ MAX_SIZING_ROUNDS = 4
 class RiskTuning(NamedTuple):
     priors: HazardPriors = HazardPriors()
     budget_share: float = 1.0
-    tilt: float = 6.0
+    tilt: float = 9.0
     anticipates: bool = True
     canary_min_replicas_per_zone: float = 3.0
     spot_margin_share: float = 0.015
     on_demand_margin_share: float = 0.003
     cancel_age_share: float = 0.4
     max_headroom_share: float = 0.7
-    rebalance_gain: float = 0.5
+    rebalance_gain: float = 1.0
     rebalance_share: float = 0.03
     on_demand_budget_factor: float = 1.0
 
@@ -110,8 +110,9 @@ class RiskPolicy(Planner):
                 return
         self._sized_counts = counts
         needed, tuning = forecast.replicas, self._tuning
-        if needed <= 0:
-            self._headroom = self._fallback_headroom = 0
+        extra_count = self._config.policy.extra_replicas
+        if extra_count is not None or needed <= 0:
+            self._headroom = self._fallback_headroom = extra_count or 0
             return
         distribution = compute_loss_distribution(self._exposure.get_loss_sources(counts), draft.held.spot)
         shortfalls = compute_expected_shortfalls(distribution, forecast.deviation)

@@ -38,8 +38,8 @@ class SpotHedgePolicy(Planner):
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
         for event in snapshot.events:
-            pool = self._topology.pool_by_offering.get(event.offering)
-            if pool is not None and self._topology.is_spot(pool) and event.kind != "launched":
+            pool = self._topology.pool_by_offering[event.offering]
+            if self._topology.is_spot(pool) and event.kind != "launched":
                 self._failure_times[pool] = event.time
         oldest_time = snapshot.now - self._variant.cooldown_s
         self._failure_times = {zone: time for zone, time in self._failure_times.items() if time > oldest_time}

@@ -1,0 +1,129 @@
+"""The commands that run placement policies in simulated time."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.policy import PolicyConfig, PolicyName
+
+if TYPE_CHECKING:
+    from rich.progress import Progress
+
+    from spotmesh.sim.scenario import Scenario
+
+ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario's YAML file.")]
+RunDirectoryOption = Annotated[Path, typer.Option("--run-dir", metavar="D", help="For the results.")]
+FleetScaleOption = Annotated[float, typer.Option(help="Multiplies the request rate and every capacity.")]
+StreamScaleOption = Annotated[float, typer.Option(help="Multiplies the load on each replica.")]
+SeedOption = Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")]
+
+
+def simulate_policy(
+    scenario_file: ScenarioArgument,
+    run_directory: RunDirectoryOption,
+    policy: Annotated[PolicyName, typer.Option(help="The placement policy.")] = "risk",
+    extra_replicas: Annotated[
+        int | None, typer.Option(min=0, metavar="N", help="A fixed number of spare replicas.")
+    ] = None,
+    availability_target: Annotated[
+        float, typer.Option(help="The share of demand that the risk policy aims to cover.")
+    ] = PolicyConfig().availability_target,
+    fleet_scale: FleetScaleOption = 1.0,
+    stream_scale: StreamScaleOption = 1.0,
+    seed: SeedOption = None,
+) -> None:
+    """Run one policy through a scenario in simulated time. Writes D/report.json and D/replicas.csv."""
+    from spotmesh.config.document import convert_document
+    from spotmesh.sim.offline.output import write_result
+    from spotmesh.sim.offline.simulator import create_scenario_policy, simulate_scenario
+
+    settings = {"name": policy, "availability_target": availability_target, "extra_replicas": extra_replicas}
+    policy_config = convert_document(settings, PolicyConfig, "the command line")
+    scenario = _prepare_run(scenario_file, run_directory, fleet_scale, stream_scale, seed)
+    with _create_progress() as progress:
+        task = progress.add_task(f"Simulating {policy}", total=scenario.duration_s)
+        result = simulate_scenario(
+            scenario,
+            create_scenario_policy(scenario, policy_config),
+            lambda time_s: progress.update(task, completed=time_s),
+        )
+    write_result(scenario, policy_config, result, run_directory)
+    report = result.report
+    typer.echo(f"policy                {policy}")
+    typer.echo(f"unserved per million  {report.unserved_per_million:.1f}")
+    typer.echo(f"relative cost         {report.relative_cost:.4f}")
+    typer.echo(f"seconds below floor   {report.below_floor_s}")
+    typer.echo(f"Wrote report.json and replicas.csv in {run_directory}")
+
+
+def compare_policies(
+    scenario_file: ScenarioArgument,
+    run_directory: RunDirectoryOption,
+    process_count: Annotated[
+        int | None, typer.Option("--processes", min=1, help="Parallel runs. Default: one per core.")
+    ] = None,
+    fleet_scale: FleetScaleOption = 1.0,
+    stream_scale: StreamScaleOption = 1.0,
+    seed: SeedOption = None,
+) -> None:
+    """Plot cost against unserved demand for each policy. Writes D/frontier.png and D/frontier.json."""
+    from spotmesh.sim.offline.bound import compute_clairvoyant_cost
+    from spotmesh.sim.offline.frontier import iterate_frontier, list_policy_settings, plot_frontier
+    from spotmesh.sim.offline.output import describe_scenario
+    from spotmesh.sim.records import write_json
+
+    scenario = _prepare_run(scenario_file, run_directory, fleet_scale, stream_scale, seed)
+    policies = list_policy_settings(scenario)
+    with _create_progress() as progress:
+        runs = iterate_frontier(scenario, policies, process_count)
+        points = list(progress.track(runs, total=len(policies), description="Simulating"))
+    clairvoyant_cost = compute_clairvoyant_cost(scenario)
+    results = {"clairvoyant_cost": clairvoyant_cost, "points": points}
+    write_json(run_directory / "frontier.json", describe_scenario(scenario) | results)
+    plot_frontier(scenario.name, points, clairvoyant_cost, run_directory / "frontier.png")
+    typer.echo(f"{'policy':13}{'setting':30}{'relative cost':>14}{'unserved per million':>22}")
+    for point in points:
+        setting = (
+            "" if point.policy.extra_replicas is None else f"extra_replicas: {point.policy.extra_replicas}"
+        )
+        if point.policy.name == "risk":
+            setting = f"availability_target: {point.policy.availability_target}"
+        typer.echo(
+            f"{point.policy.name:13}{setting:30}{point.relative_cost:14.4f}{point.unserved_per_million:22.1f}"
+        )
+    typer.echo(f"{'clairvoyant':13}{'lower bound':30}{clairvoyant_cost:14.4f}")
+    typer.echo(f"Wrote frontier.png and frontier.json in {run_directory}")
+
+
+def _prepare_run(
+    scenario_file: Path, run_directory: Path, fleet_scale: float, stream_scale: float, seed: int | None
+) -> "Scenario":
+    from spotmesh.sim.offline.simulator import validate_scenario
+    from spotmesh.sim.scenario import load_scenario
+
+    scenario = load_scenario(scenario_file, fleet_scale=fleet_scale, stream_scale=stream_scale, seed=seed)
+    validate_scenario(scenario)
+    try:
+        run_directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise ConfigError(f"--run-dir {run_directory}: {error.strerror}") from None
+    typer.echo(
+        f"Scenario {scenario.name}: {scenario.duration_s:g} s, seed {scenario.seed}, "
+        f"fleet scale {fleet_scale:g}, stream scale {stream_scale:g}"
+    )
+    return scenario
+
+
+def _create_progress() -> "Progress":
+    from rich.console import Console
+    from rich.progress import Progress
+
+    console = Console(stderr=True)
+    return Progress(console=console, transient=True, disable=not console.is_terminal)
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("simulate")(simulate_policy)
+    app.command("what-if")(compare_policies)

@@ -1,0 +1,1 @@
+"""The offline simulator: the live policy and market rules, in simulated time."""
