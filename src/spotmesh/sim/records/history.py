@@ -61,7 +61,7 @@ class AttemptRecord(NamedTuple):
     status: int
     """0 if no response head arrived."""
     outcome: int
-    flags: int
+    flag_bits: int
 
 
 _FIELD_CODES = "QdffffffIIIIIHHBB"

@@ -152,9 +152,9 @@ class Clients:
         record = self._create_record(attempt, exchange)
         self._history.write(record)
         request = attempt.request
-        if record.flags & Flag.MARKED_COMPLETE:
+        if record.flag_bits & Flag.MARKED_COMPLETE:
             request.marked_count += 1
-        if record.outcome == Outcome.COMPLETE and not record.flags & Flag.WRONG_TEXT:
+        if record.outcome == Outcome.COMPLETE and not record.flag_bits & Flag.WRONG_TEXT:
             deadlines = check_deadlines(record, self._scenario, is_streaming=self._metadata.is_streaming)
             request.has_good_response = all(deadlines)
         is_final = attempt.is_duplicate or record.outcome in (Outcome.COMPLETE, Outcome.HANG_UP)
@@ -194,7 +194,7 @@ class Clients:
             router_index=attempt.router_index,
             status=exchange.status,
             outcome=outcome,
-            flags=flags,
+            flag_bits=flags,
         )
 
     def _retry(self, attempt: _Attempt, exchange: Exchange, outcome: int) -> bool:

@@ -15,7 +15,7 @@ def check_deadlines(attempt: Any, scenario: Scenario, *, is_streaming: bool) -> 
     """
     target_s = scenario.service.ttft_target_s
     end_deadline_s = target_s + attempt.output_tokens / scenario.replica.tokens_per_s + END_SLACK_S
-    is_slow_reader = attempt.flags & int(Flag.SLOW_READER) != 0
+    is_slow_reader = attempt.flag_bits & int(Flag.SLOW_READER) != 0
     return (
         (attempt.first_content_s <= target_s) | (not is_streaming),
         (attempt.end_s <= end_deadline_s) | is_slow_reader,

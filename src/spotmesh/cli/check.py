@@ -1,0 +1,24 @@
+"""`spotmesh check`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("check")(check_directories)
+
+
+def check_directories(
+    directories: Annotated[list[Path], typer.Argument(help="The run directory of each host of one run.")],
+) -> None:
+    """Score a recorded run and check its promises. Writes report.json and timeline.png in the first directory.
+
+    Exits 0 only if the run is valid and every promise held.
+    """
+    from spotmesh.sim.check import check_run, print_report
+
+    report = check_run(directories)
+    print_report(report)
+    raise typer.Exit(0 if report.passed else 1)

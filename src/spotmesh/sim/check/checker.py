@@ -1,0 +1,89 @@
+"""Runs every check and score over one run, with one engine log or history in memory at a time."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from spotmesh.config.base import ConfigError
+from spotmesh.sim.check.exposure import FaultIndex
+from spotmesh.sim.check.fleet import Machine, build_machines, read_engine_logs
+from spotmesh.sim.check.fleet_scores import score_cost, score_launches, score_shortage
+from spotmesh.sim.check.floor_promise import check_replica_floor
+from spotmesh.sim.check.histories import read_histories
+from spotmesh.sim.check.report import PROMISES, Report, ReportFields, Violations, compute_ratio
+from spotmesh.sim.check.requests import RequestScores
+from spotmesh.sim.check.resources import score_resources
+from spotmesh.sim.check.run import Run, load_run
+from spotmesh.sim.check.slot_promises import check_no_double_launch, check_no_untracked
+from spotmesh.sim.check.stream_promises import StreamPromises
+from spotmesh.sim.records import RecordError, write_json
+from spotmesh.sim.records.engine_log import EngineEvent
+from spotmesh.sim.scenario.demand import compute_offered_load
+
+MAX_INVALID_REASONS = 50
+
+
+def check_run(directories: Sequence[Path], *, draws_timeline: bool = True) -> Report:
+    """Score the run whose hosts wrote directories, and write report.json and timeline.png in the first.
+
+    Raises ConfigError if they are not the directories of one run, or cannot be read.
+    """
+    try:
+        run = load_run(directories)
+        machines = build_machines(run)
+        report = _build_report(run, machines)
+        write_json(run.directories[0].report_file, report)
+        if draws_timeline:
+            from spotmesh.sim.check.timeline import draw_timeline  # matplotlib takes a second to import.
+
+            draw_timeline(run, machines, report)
+    except (RecordError, OSError) as error:
+        raise ConfigError(str(error)) from None
+    return report
+
+
+def _build_report(run: Run, machines: list[Machine]) -> Report:
+    violations = Violations()
+    fault_index = FaultIndex(run, machines)
+    fields = _scan_engine_logs(run, machines, fault_index)
+    scores, stream_promises = RequestScores(run), StreamPromises(run, violations)
+    for history in read_histories(run):
+        scores.add_history(history)
+        stream_promises.add_history(history, fault_index.find_exposure(history.attempts))
+    load = compute_offered_load(run.scenario)
+    fields |= scores.finish() | stream_promises.finish()
+    fields |= check_replica_floor(run, machines, violations) | check_no_untracked(run, machines, violations)
+    check_no_double_launch(machines, violations)
+    fields |= score_cost(run, machines, load) | score_launches(run, machines) | score_resources(run)
+    fields |= score_shortage(run, machines, load, scores.good_streams, scores.hang_up_streams)
+    broken_promises = {violation.promise for violation in violations.to_list()}
+    return Report(
+        valid=not run.problems,
+        invalid_reasons=run.problems[:MAX_INVALID_REASONS],
+        promises={promise: promise not in broken_promises for promise in PROMISES},
+        violations=violations.to_list(),
+        scenario=run.scenario.name,
+        seed=run.scenario.seed,
+        fleet_scale=run.scenario.fleet_scale,
+        stream_scale=run.scenario.stream_scale,
+        policy=run.metadata.policy,
+        store=run.metadata.store,
+        duration_s=run.end_s,
+        work_amplification=compute_ratio(fields["generated_tokens"], fields["received_tokens"]),
+        **fields,
+    )
+
+
+def _scan_engine_logs(run: Run, machines: list[Machine], fault_index: FaultIndex) -> ReportFields:
+    token_count = crash_count = health_failure_count = 0
+    for log in read_engine_logs(run, machines):
+        fault_index.add_engine_log(log)
+        token_count += log.token_count
+        crash_count += int(np.count_nonzero(log.records.kind == EngineEvent.CRASH))
+        health_failure_count += int(np.count_nonzero(log.records.kind == EngineEvent.UNHEALTHY))
+    return {
+        "generated_tokens": token_count,
+        "engine_crashes": crash_count,
+        "engine_health_failures": health_failure_count,
+    }

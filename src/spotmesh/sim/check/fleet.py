@@ -1,0 +1,152 @@
+"""What happened to each machine, from the markets' audit logs, the engines' logs and the injected faults."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.sim.check.intervals import Interval, merge_intervals
+from spotmesh.sim.check.run import RecordArray, Run, parse_binary_records
+from spotmesh.sim.records import FaultRecord
+from spotmesh.sim.records.engine_log import HEADER, RECORD_FIELDS, EngineEvent
+from spotmesh.sim.records.files import read_bytes
+from spotmesh.sim.scenario import resolve_targets
+
+MAX_BOOT_S = 30.0
+"""A machine that ran longer than this must have an engine log."""
+
+FaultKind = Literal["killed", "hung", "slow", "handover"]
+
+
+class ReplicaFault(NamedTuple):
+    kind: FaultKind
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class Machine:
+    machine_id: str
+    slot_id: str
+    region: str
+    zone: str
+    capacity_type: str
+    launch_s: float
+    notice_s: float = math.inf
+    end_s: float = math.inf
+    is_reclaimed: bool = False
+    """It got a notice, or the market took it without one."""
+    faults: list[ReplicaFault] = field(default_factory=list)
+    ready_intervals: list[Interval] = field(default_factory=list)
+
+    def is_faulted_at(self, time_s: float) -> bool:
+        is_taken = self.is_reclaimed and time_s >= min(self.notice_s, self.end_s)
+        return is_taken or any(fault.start_s <= time_s <= fault.end_s for fault in self.faults)
+
+
+class EngineLog(NamedTuple):
+    machine: Machine
+    token_count: int
+    records: RecordArray
+    """Its times count from time 0."""
+
+
+def build_machines(run: Run) -> list[Machine]:
+    """Return the service's machines, without ready_intervals, which read_engine_logs() adds."""
+    machines: dict[tuple[str, str | None], Machine] = {}
+    for region, events in run.audit_logs.items():
+        for event in events:
+            machine = machines.get((region, event.machine_id))
+            if event.event not in ("launch", "notice", "terminate") or event.slot_id is None:
+                continue
+            if event.event == "launch" and event.machine_id and event.zone and event.capacity_type:
+                machine = Machine(
+                    event.machine_id, event.slot_id, region, event.zone, event.capacity_type, event.time
+                )
+                machines.setdefault((region, event.machine_id), machine)
+            elif machine is None:
+                run.problems.append(f"the audit log of {region} has no launch of {event.machine_id}")
+            elif event.event == "notice":
+                machine.notice_s = min(machine.notice_s, event.time)
+                machine.is_reclaimed = True
+            elif event.event == "terminate":
+                machine.end_s = min(machine.end_s, event.time)
+                machine.is_reclaimed |= event.cause == "reclaim"
+    for machine in machines.values():
+        if machine.is_reclaimed and machine.end_s < math.inf:
+            machine.faults.append(ReplicaFault("killed", machine.end_s, machine.end_s))
+    for fault in run.faults:
+        zones = resolve_targets(run.scenario, fault.targets) if fault.type == "partition" else set()
+        names = set(fault.names) if fault.role == "replica" else set()
+        for machine in machines.values():
+            is_running = machine.launch_s <= fault.end_time and fault.time <= machine.end_s
+            if is_running and (machine.machine_id in names or (machine.region, machine.zone) in zones):
+                machine.faults.append(ReplicaFault(_get_fault_kind(fault), fault.time, fault.end_time))
+    return list(machines.values())
+
+
+def read_engine_logs(run: Run, machines: list[Machine]) -> Iterator[EngineLog]:
+    """Yield the logs one at a time, since they are large, and fill in each machine's ready_intervals."""
+    paths: defaultdict[str, list[Path]] = defaultdict(list)
+    for directory in run.directories:
+        for path in sorted(directory.engines_directory.glob("*.*.bin")):
+            paths[path.name.rsplit(".", 2)[0]].append(path)
+    for machine in machines:
+        machine_paths = paths.pop(machine.machine_id, [])
+        if not machine_paths and min(machine.end_s, run.end_s) - machine.launch_s > MAX_BOOT_S:
+            run.problems.append(f"machine {machine.machine_id} has no engine log")
+        logs = [_read_engine_log(run, machine, path) for path in machine_paths]
+        machine.ready_intervals = _find_ready_intervals(machine, logs)
+        yield from logs
+    run.problems += [f"{extra_paths[0]}: no audit log has this machine" for extra_paths in paths.values()]
+
+
+def count_by_second(intervals: list[Interval], end_s: float) -> NDArray[np.int64]:
+    """Return how many of the half-open intervals contain each whole second from 0 to end_s."""
+    seconds = np.arange(math.floor(end_s) + 1)
+    starts, ends = np.sort(np.array(intervals, dtype=np.float64).reshape(-1, 2), axis=0).T
+    return np.searchsorted(starts, seconds, side="right") - np.searchsorted(ends, seconds, side="right")
+
+
+def count_ready(machines: list[Machine], end_s: float) -> NDArray[np.int64]:
+    return count_by_second([interval for item in machines for interval in item.ready_intervals], end_s)
+
+
+def _get_fault_kind(fault: FaultRecord) -> FaultKind:
+    if fault.type == "kill":
+        return "killed"
+    return "slow" if fault.type == "slow_replicas" and fault.speed else "hung"
+
+
+def _read_engine_log(run: Run, machine: Machine, path: Path) -> EngineLog:
+    data = read_bytes(path)
+    # An empty file is a process that was killed before it could write the header.
+    if 0 < len(data) < HEADER.size:
+        run.problems.append(f"{path} is truncated inside its header")
+    data = data.ljust(HEADER.size, b"\0")
+    token_count, record_count = HEADER.unpack_from(data)
+    records = parse_binary_records(data, RECORD_FIELDS, HEADER.size).copy()
+    if len(records) < record_count:
+        run.problems.append(f"{path} is truncated: it has {len(records)} of {record_count} records")
+    records["time"] -= run.metadata.start_time
+    return EngineLog(machine, token_count, records)
+
+
+def _find_ready_intervals(machine: Machine, logs: list[EngineLog]) -> list[Interval]:
+    ready_times_s: list[float] = []
+    end_times_s = [machine.end_s, *(fault.start_s for fault in machine.faults if fault.kind == "killed")]
+    for log in logs:
+        kinds, times_s = log.records.kind, log.records.time
+        ready_times_s += times_s[kinds == EngineEvent.READY].tolist()
+        end_times_s += times_s[
+            np.isin(kinds, [EngineEvent.LOAD, EngineEvent.CRASH, EngineEvent.STOP])
+        ].tolist()
+    return merge_intervals(
+        (start_s, min([machine.end_s, *(end_s for end_s in end_times_s if end_s > start_s)]))
+        for start_s in ready_times_s
+    )

@@ -1,0 +1,90 @@
+"""Cost, and how the fleet was bought and used."""
+
+import bisect
+import math
+from collections import defaultdict
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.sim.check.fleet import Machine, count_ready
+from spotmesh.sim.check.report import ReportFields, compute_ratio, summarize_values
+from spotmesh.sim.check.run import Run
+from spotmesh.sim.scenario.demand import OfferedLoad, compute_reference_bill
+
+MINUTE_S = 60.0
+MAX_REPLACEMENT_DELAY_S = 60.0
+"""A later launch is not counted as the replacement: the controller chose to do without one."""
+
+
+def score_cost(run: Run, machines: list[Machine], load: OfferedLoad) -> ReportFields:
+    bills = {"spot": 0.0, "on-demand": 0.0}
+    for machine in machines:
+        region = run.scenario.regions[machine.region]
+        price = region.spot_price if machine.capacity_type == "spot" else region.on_demand_price
+        billed_s = min(machine.end_s, run.end_s) - max(machine.launch_s, 0.0)
+        bills[machine.capacity_type] += max(0.0, billed_s) / 3600 * price
+    reference_bill = compute_reference_bill(run.scenario, load.needed_replicas[: math.ceil(run.end_s)])
+    return {
+        "bill": sum(bills.values()),
+        "on_demand_bill": bills["on-demand"],
+        "relative_cost": compute_ratio(sum(bills.values()), reference_bill),
+    }
+
+
+def score_shortage(
+    run: Run,
+    machines: list[Machine],
+    load: OfferedLoad,
+    good_streams: NDArray[np.float64],
+    hang_up_streams: NDArray[np.float64],
+) -> ReportFields:
+    ready_counts = count_ready(machines, run.end_s)
+    capacities = (ready_counts[:-1] + ready_counts[1:]) / 2 * run.scenario.replica.rated_streams
+    seconds = np.flatnonzero(load.stream_counts[: len(capacities)] > capacities)
+    capacity, good = capacities[seconds].sum(), good_streams[seconds].sum()
+    return {
+        "shortage_s": len(seconds),
+        "shortage_good_utilization": compute_ratio(good, capacity),
+        "shortage_utilization_with_hang_ups": compute_ratio(good + hang_up_streams[seconds].sum(), capacity),
+    }
+
+
+def score_launches(run: Run, machines: list[Machine]) -> ReportFields:
+    launch_times_s = sorted(machine.launch_s for machine in machines if 0 <= machine.launch_s <= run.end_s)
+    delays_s = []
+    next_index = 0
+    for notice_s in sorted(machine.notice_s for machine in machines if machine.notice_s <= run.end_s):
+        index = max(next_index, bisect.bisect_left(launch_times_s, notice_s))
+        if index < len(launch_times_s) and launch_times_s[index] - notice_s <= MAX_REPLACEMENT_DELAY_S:
+            delays_s.append(launch_times_s[index] - notice_s)
+            next_index = index + 1
+    return {
+        "launches": len(launch_times_s),
+        "reclaims": sum(
+            item.is_reclaimed and min(item.notice_s, item.end_s) <= run.end_s for item in machines
+        ),
+        "survivor_terminations": sum(
+            0 <= item.end_s < run.end_s and bool(item.ready_intervals) and not item.faults
+            for item in machines
+        ),
+        "replacement_launch_s": summarize_values(delays_s),
+        "stockout_launch_calls_per_minute": _count_stockout_calls(run),
+    }
+
+
+def _count_stockout_calls(run: Run) -> int:
+    peak_count = 0
+    for events in run.audit_logs.values():
+        streaks: defaultdict[object, list[float]] = defaultdict(list)
+        for event in events:
+            if event.event != "call" or event.operation != "launch":
+                continue
+            times_s = streaks[event.zone, event.capacity_type]
+            if event.result == "ok":
+                times_s.clear()
+            elif times_s or event.result == "stockout":
+                times_s.append(event.time)
+                window_start_s = max(times_s[0] + MINUTE_S, event.time - MINUTE_S)
+                peak_count = max(peak_count, len(times_s) - bisect.bisect_right(times_s, window_start_s))
+    return peak_count

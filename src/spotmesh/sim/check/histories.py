@@ -1,0 +1,82 @@
+"""Reads the generators' histories one at a time, and verifies that they are whole."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.sim.check.exposure import Mask
+from spotmesh.sim.check.run import RecordArray, Run, parse_binary_records
+from spotmesh.sim.records import RecordError, RunDirectory, read_json
+from spotmesh.sim.records.files import read_bytes
+from spotmesh.sim.records.history import RECORD, RECORD_FIELDS, Flag, Outcome, TrafficProgress
+
+REFUSAL_STATUSES = (429, 503)
+
+
+@dataclass(frozen=True)
+class History:
+    attempts: RecordArray
+    request_keys: NDArray[np.uint64]
+    """Sorted, each once."""
+    request_indexes: NDArray[np.intp]
+    """For each attempt, the index of its request in request_keys."""
+    cpu_s: float
+
+    def has_flag(self, flag: Flag) -> Mask:
+        return np.asarray(self.attempts.flag_bits & int(flag) != 0)
+
+    def has_outcome(self, *outcomes: Outcome) -> Mask:
+        return np.isin(self.attempts.outcome, outcomes)
+
+    def count_by_request(self, mask: Mask) -> NDArray[np.intp]:
+        return np.bincount(self.request_indexes[mask], minlength=len(self.request_keys))
+
+    def choose_attempts(self, ranks: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return, for each request, the index of its attempt with the highest rank, the last among equals."""
+        count = len(self.attempts)
+        scores = np.full(len(self.request_keys), np.iinfo(np.int64).min)
+        np.maximum.at(scores, self.request_indexes, ranks * count + np.arange(count))
+        return scores % max(count, 1)
+
+
+def read_histories(run: Run) -> Iterator[History]:
+    request_keys = [np.zeros(0, np.uint64)]
+    for index in range(len(run.metadata.generator_hosts)):
+        directories = [item for item in run.directories if item.get_history_file(index).exists()]
+        if len(directories) != 1:
+            run.problems.append(f"generator {index} has {len(directories)} histories; expected 1")
+        for directory in directories:
+            history = _read_history(run, directory, index)
+            request_keys.append(history.request_keys)
+            yield history
+    keys = np.sort(np.concatenate(request_keys))
+    if shared_count := np.count_nonzero(keys[1:] == keys[:-1]):
+        run.problems.append(f"{shared_count} request IDs are in more than one history")
+    if run.metadata.generator_hosts and not len(keys):
+        run.problems.append("the histories have no request")
+
+
+def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
+    path = directory.get_history_file(index)
+    data = read_bytes(path)
+    attempts = parse_binary_records(data, RECORD_FIELDS)
+    request_keys, request_indexes = np.unique(attempts.request_key, return_inverse=True)
+    try:
+        progress = read_json(directory.get_progress_file(index), TrafficProgress)
+    except RecordError as error:
+        run.problems.append(str(error))
+        return History(attempts, request_keys, request_indexes, 0.0)
+    if not progress.is_finished:
+        run.problems.append(f"generator {index} did not finish")
+    elif (len(data), len(request_keys)) != (progress.attempt_count * RECORD.size, progress.request_count):
+        run.problems.append(
+            f"{path} has {len(data) / RECORD.size:g} attempts of {len(request_keys)} requests; "
+            f"the generator made {progress.attempt_count} of {progress.request_count}"
+        )
+    if progress.local_error_count:
+        run.problems.append(
+            f"generator {index} lacked a descriptor, port or memory for {progress.local_error_count} connections"
+        )
+    return History(attempts, request_keys, request_indexes, progress.cpu_s)

@@ -1,0 +1,160 @@
+"""report.json. Times count from time 0. A figure is null if the run has no data for it."""
+
+from collections.abc import Iterable
+from itertools import islice
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
+PROMISES = (
+    "one_completion",
+    "explicit_error",
+    "fast_refusal",
+    "smooth_streams",
+    "replica_floor",
+    "no_untracked",
+    "no_double_launch",
+)
+MAX_EXAMPLES = 5
+
+
+class Violation(msgspec.Struct):
+    promise: str
+    clause: str
+    count: int
+    examples: list[str]
+
+
+class Violations:
+    """Collects violations by clause, with the first few examples of each."""
+
+    def __init__(self) -> None:
+        self._by_clause: dict[tuple[str, str], Violation] = {}
+
+    def add(self, promise: str, clause: str, examples: Iterable[str], count: int = 1) -> None:
+        assert promise in PROMISES
+        if count:
+            violation = self._by_clause.setdefault((promise, clause), Violation(promise, clause, 0, []))
+            violation.count += count
+            violation.examples += islice(examples, MAX_EXAMPLES - len(violation.examples))
+
+    def to_list(self) -> list[Violation]:
+        return list(self._by_clause.values())
+
+
+class Distribution(msgspec.Struct):
+    count: int
+    p50: float | None = None
+    p90: float | None = None
+    p99: float | None = None
+    p999: float | None = None
+    max: float | None = None
+
+
+def summarize_values(values: ArrayLike) -> Distribution:
+    array = np.asarray(values)
+    if not array.size:
+        return Distribution(0)
+    quantiles = np.quantile(array, [0.5, 0.9, 0.99, 0.999, 1.0], method="inverted_cdf")
+    return Distribution(array.size, *(round(float(value), 5) for value in quantiles))
+
+
+def compute_ratio(numerator: float, denominator: float, scale: float = 1.0) -> float | None:
+    return float(numerator / denominator * scale) if denominator else None
+
+
+class Window(msgspec.Struct):
+    """The scored requests that were first due in [start_s, end_s)."""
+
+    start_s: float
+    end_s: float
+    requests: int
+    bad_requests: int
+    ttft_p99_s: float | None
+
+
+class ResourceTrend(msgspec.Struct):
+    """The largest value among a role's processes, in the run's second and last quarters, and overall."""
+
+    second_quarter: int
+    last_quarter: int
+    peak: int
+
+
+class Report(msgspec.Struct, kw_only=True):
+    valid: bool
+    invalid_reasons: list[str]
+    promises: dict[str, bool]
+    violations: list[Violation]
+    scenario: str
+    seed: int
+    fleet_scale: float
+    stream_scale: float
+    policy: str
+    store: str
+    duration_s: float
+
+    requests: int
+    """Scored requests: all but those whose client was to hang up."""
+    bad_requests: int
+    bad_per_million: float | None
+    bad_by_cause: dict[str, int]
+    bad_tokens_per_million: float | None
+    busiest_tenant_bad_per_million: float | None
+    other_tenants_bad_per_million: float | None
+    unscored_requests: int
+    attempts_by_outcome: dict[str, int]
+    wrong_usage_responses: int
+    """Complete responses whose usage or finish_reason was not the expected one."""
+    work_amplification: float | None
+    generated_tokens: int
+    received_tokens: int
+
+    ttft_p99_s: float | None
+    ttft_s: Distribution
+    refusal_s: Distribution
+    """Of refusals that no fault touched, less the round trip."""
+    token_gap_s: Distribution
+    """The longest gap of each stream that no fault touched."""
+    resume_gap_s: dict[str, Distribution]
+    """The longest gap of each resumed stream, by what happened to its replica."""
+    fault_touched_attempts: int
+    schedule_lag_s: Distribution
+
+    bill: float
+    on_demand_bill: float
+    relative_cost: float | None
+    launches: int
+    reclaims: int
+    engine_crashes: int
+    engine_health_failures: int
+    survivor_terminations: int
+    """Ready replicas that were terminated though no reclaim or fault had touched them: scale-in included."""
+    min_ready_replicas: int
+    floor_missed_s: int
+    """Excused seconds included."""
+    is_settling_observed: bool
+    """Whether the run lasted 60 s beyond its last fault, which no_untracked's second clause needs."""
+    shortage_s: int
+    """Seconds in which offered streams exceeded the ready replicas' rated streams."""
+    shortage_good_utilization: float | None
+    shortage_utilization_with_hang_ups: float | None
+    stockout_launch_calls_per_minute: int
+    """The most for one offering in any minute, from a minute after its first refusal."""
+    replacement_launch_s: Distribution
+    """From a notice to the next launch that no earlier notice accounts for."""
+
+    router_cpu_s: float
+    generator_cpu_s: float
+    resources: dict[str, dict[str, ResourceTrend]]
+    windows: list[Window]
+
+    @property
+    def passed(self) -> bool:
+        return self.valid and all(self.promises.values())
+
+
+ReportFields = dict[str, Any]
+"""Some of Report's fields, from the module that computes them."""

@@ -1,0 +1,124 @@
+"""The promises that clients can see: one_completion, explicit_error, fast_refusal and smooth_streams."""
+
+from collections import defaultdict
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.sim.check.exposure import FAULT_KINDS, Exposure, Mask
+from spotmesh.sim.check.histories import REFUSAL_STATUSES, History
+from spotmesh.sim.check.report import MAX_EXAMPLES, ReportFields, Violations, summarize_values
+from spotmesh.sim.check.run import Run
+from spotmesh.sim.records.history import AttemptRecord, Flag, Outcome
+
+MAX_REFUSAL_S = 0.2
+MAX_TOKEN_GAP_S = 0.25
+MAX_ROUGH_STREAM_SHARE = 0.01
+
+
+class StreamPromises:
+    """Add each history, then call finish()."""
+
+    def __init__(self, run: Run, violations: Violations) -> None:
+        self._run = run
+        self._violations = violations
+        self._samples: defaultdict[str, list[NDArray[np.float32]]] = defaultdict(
+            lambda: [np.zeros(0, np.float32)]
+        )
+        self._rough_examples: list[str] = []
+        self._touched_count = 0
+
+    def add_history(self, history: History, exposure: Exposure) -> None:
+        self._touched_count += int(np.count_nonzero(exposure.is_touched))
+        self._check_one_completion(history)
+        self._check_explicit_error(history, exposure)
+        self._check_fast_refusal(history, exposure)
+        self._add_token_gaps(history, exposure)
+
+    def finish(self) -> ReportFields:
+        gaps_s = np.concatenate(self._samples["gap"])
+        rough_count = int(np.count_nonzero(gaps_s > MAX_TOKEN_GAP_S))
+        if rough_count > MAX_ROUGH_STREAM_SHARE * len(gaps_s):
+            clause = f"{rough_count / len(gaps_s):.2%} of the streams had a token gap over 250 ms"
+            self._violations.add("smooth_streams", clause, self._rough_examples, rough_count)
+        return {
+            "refusal_s": summarize_values(np.concatenate(self._samples["refusal"])),
+            "token_gap_s": summarize_values(gaps_s),
+            "resume_gap_s": {
+                kind: summarize_values(np.concatenate(self._samples[kind])) for kind in FAULT_KINDS
+            },
+            "fault_touched_attempts": self._touched_count,
+        }
+
+    def _check_one_completion(self, history: History) -> None:
+        is_marked = history.has_flag(Flag.MARKED_COMPLETE)
+        is_repeated = (history.count_by_request(is_marked) > 1)[history.request_indexes]
+        self._add(history, is_marked & is_repeated, "one_completion", "an ID had two complete responses")
+        is_wrong = is_marked & history.has_flag(Flag.WRONG_TEXT)
+        self._add(history, is_wrong, "one_completion", "a complete response had wrong text")
+
+    def _check_explicit_error(self, history: History, exposure: Exposure) -> None:
+        is_started = history.attempts.status == 200
+        self._add(
+            history,
+            is_started & history.has_outcome(Outcome.CLEAN_END, Outcome.MALFORMED),
+            "explicit_error",
+            "a stream ended cleanly, or in malformed bytes, without its marker or an error event",
+        )
+        self._add(
+            history,
+            is_started & history.has_outcome(Outcome.BROKEN, Outcome.TIMEOUT) & ~exposure.is_router_down,
+            "explicit_error",
+            "a stream broke or timed out without an error event, though its router was running",
+        )
+
+    def _check_fast_refusal(self, history: History, exposure: Exposure) -> None:
+        attempts, replica = history.attempts, self._run.scenario.replica
+        has_content = ~np.isnan(attempts.first_content_s)
+        is_refusal = np.isin(attempts.status, REFUSAL_STATUSES)
+        # An error event cannot carry Retry-After. Before any content, only a fault explains it.
+        is_refusal |= history.has_outcome(Outcome.ERROR_EVENT) & ~has_content & ~exposure.is_touched
+        lacks_header = is_refusal & ~history.has_flag(Flag.HAS_RETRY_AFTER)
+        self._add(history, lacks_header, "fast_refusal", "a refusal had no Retry-After")
+
+        reply_s = np.where(has_content, attempts.first_content_s, attempts.end_s)
+        reply_s -= attempts.send_s + attempts.round_trip_s
+        is_timed = is_refusal & ~exposure.is_touched
+        self._samples["refusal"].append(reply_s[is_timed])
+        self._add(history, is_timed & (reply_s > MAX_REFUSAL_S), "fast_refusal", "a refusal took over 200 ms")
+
+        # Whatever the engine's own work on this request does not explain was spent waiting.
+        wait_s = reply_s - replica.first_token_s - attempts.prompt_tokens / replica.prefill_tokens_per_s
+        if not self._run.metadata.is_streaming:
+            wait_s -= attempts.output_tokens / replica.tokens_per_s
+        is_admitted = ~is_refusal & (attempts.status != 409) & ~history.has_outcome(Outcome.CONNECT_FAILED)
+        self._add(
+            history,
+            is_admitted & ~exposure.is_touched & (wait_s > self._run.scenario.service.ttft_target_s),
+            "fast_refusal",
+            "an admitted request waited past ttft_target_s",
+        )
+
+    def _add_token_gaps(self, history: History, exposure: Exposure) -> None:
+        gaps_s = history.attempts.max_gap_s
+        is_measured = (history.attempts.received_tokens > 0) & ~history.has_flag(Flag.SLOW_READER)
+        is_untouched = is_measured & ~exposure.is_touched
+        self._samples["gap"].append(gaps_s[is_untouched])
+        self._rough_examples += self._describe_attempts(history, is_untouched & (gaps_s > MAX_TOKEN_GAP_S))
+        for kind, has_fault in exposure.by_replica_fault.items():
+            self._samples[kind].append(gaps_s[is_measured & has_fault & exposure.is_resumed])
+
+    def _add(self, history: History, mask: Mask, promise: str, clause: str) -> None:
+        examples = self._describe_attempts(history, mask)
+        self._violations.add(promise, clause, examples, int(np.count_nonzero(mask)))
+
+    def _describe_attempts(self, history: History, mask: Mask) -> list[str]:
+        rows = history.attempts[np.flatnonzero(mask)[:MAX_EXAMPLES]].tolist()
+        return [
+            f"request {attempt.request_key:016x}, sent at {attempt.due_s + attempt.send_s:.3f} s to "
+            f"{self._run.metadata.routers[attempt.router_index].name}: status {attempt.status}, "
+            f"{Outcome(attempt.outcome).name.lower()} after {attempt.end_s - attempt.send_s:.3f} s, "
+            f"{attempt.received_tokens} of {attempt.output_tokens} tokens, "
+            f"first after {attempt.first_content_s - attempt.send_s:.3f} s, longest gap {attempt.max_gap_s:.3f} s"
+            for attempt in map(AttemptRecord._make, rows)
+        ]

@@ -1,0 +1,88 @@
+"""The report for a terminal."""
+
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from spotmesh.sim.check.report import Distribution, Report
+
+
+def print_report(report: Report, console: Console | None = None) -> None:
+    console = console or Console()
+    title = (
+        f"{report.scenario}: {report.duration_s:g} s, seed {report.seed}, "
+        f"fleet scale {report.fleet_scale:g}, stream scale {report.stream_scale:g}"
+    )
+    console.print(Text(title, style="bold"))
+    table = Table.grid(padding=(0, 2))
+    for name, value in _list_figures(report):
+        table.add_row(Text(name, style="dim"), Text(value))
+    table.add_row()
+    for promise, is_held in report.promises.items():
+        table.add_row(promise, Text("held", style="green") if is_held else Text("VIOLATED", style="bold red"))
+    console.print(table)
+    for violation in report.violations:
+        console.print(Text(f"\n{violation.promise}: {violation.clause} ({violation.count:,})", style="red"))
+        for example in violation.examples:
+            console.print(Text(f"  {example}"))
+    for reason in report.invalid_reasons:
+        console.print(Text(f"invalid: {reason}", style="yellow"))
+    if report.passed:
+        console.print(Text("\nThe run is valid and every promise held.", style="bold green"))
+    else:
+        verdict = "A promise was violated." if report.violations else "No promise was violated."
+        validity = "The run is valid." if report.valid else "The run is not valid."
+        console.print(Text(f"\n{validity} {verdict}", style="bold red"))
+
+
+def _list_figures(report: Report) -> list[tuple[str, str]]:
+    causes = ", ".join(f"{cause} {count:,}" for cause, count in report.bad_by_cause.items())
+    figures = [
+        (
+            "requests",
+            f"{report.requests:,} scored, {report.bad_requests:,} bad" + (causes and f" ({causes})"),
+        ),
+        (
+            "bad per million",
+            f"{_format(report.bad_per_million, ',.1f')} "
+            f"(by tokens {_format(report.bad_tokens_per_million, ',.1f')}, "
+            f"busiest tenant {_format(report.busiest_tenant_bad_per_million, ',.1f')}, "
+            f"others {_format(report.other_tenants_bad_per_million, ',.1f')})",
+        ),
+        (
+            "relative cost",
+            f"{_format(report.relative_cost)} (bill {report.bill:,.2f}, on-demand {report.on_demand_bill:,.2f})",
+        ),
+        ("work amplification", _format(report.work_amplification)),
+        (
+            "replicas",
+            f"at least {report.min_ready_replicas} ready, {report.reclaims} reclaimed, "
+            f"{report.launches} launched, {report.engine_crashes} engine crashes",
+        ),
+        ("router CPU", f"{report.router_cpu_s:,.1f} s"),
+    ]
+    distributions = {
+        "time to first token": report.ttft_s,
+        "longest token gap": report.token_gap_s,
+        "time to refusal": report.refusal_s,
+        **{f"resume gap, {kind}": gaps for kind, gaps in report.resume_gap_s.items()},
+        "notice to launch": report.replacement_launch_s,
+        "schedule lag": report.schedule_lag_s,
+    }
+    figures += [(name, _format_distribution(value)) for name, value in distributions.items() if value.count]
+    if report.shortage_s:
+        utilization = _format(report.shortage_good_utilization, ".1%")
+        figures.append(
+            ("shortage", f"{report.shortage_s} s, good requests used {utilization} of rated streams")
+        )
+    if report.wrong_usage_responses:
+        figures.append(("wrong usage", f"{report.wrong_usage_responses:,} responses"))
+    return figures
+
+
+def _format(value: float | None, format_spec: str = ".3f") -> str:
+    return "-" if value is None else format(value, format_spec)
+
+
+def _format_distribution(values: Distribution) -> str:
+    return f"p50 {_format(values.p50)} s, p99 {_format(values.p99)} s, max {_format(values.max)} s ({values.count:,})"
