@@ -13,8 +13,9 @@ def register_commands(app: typer.Typer) -> None:
 def check_directories(
     directories: Annotated[list[Path], typer.Argument(help="The run directory of each host of one run.")],
 ) -> None:
-    """Score a recorded run and check its promises. Writes report.json and timeline.png in the first directory.
+    """Score a recorded run and check its promises.
 
+    Writes report.json and timeline.png in the first directory.
     Exits 0 only if the run is valid and every promise held.
     """
     from spotmesh.sim.check import check_run, print_report

@@ -38,7 +38,11 @@ class History:
         count = len(self.attempts)
         scores = np.full(len(self.request_keys), np.iinfo(np.int64).min)
         np.maximum.at(scores, self.request_indexes, ranks * count + np.arange(count))
-        return scores % max(count, 1)
+        return np.asarray(scores % max(count, 1))
+
+    def choose_first_attempts(self, mask: Mask) -> NDArray[np.int64]:
+        """Return, for each request, the index of its first attempt in mask, or of another if none is."""
+        return self.choose_attempts(mask * np.arange(len(mask), 0, -1))
 
 
 def read_histories(run: Run) -> Iterator[History]:
@@ -77,6 +81,6 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
         )
     if progress.local_error_count:
         run.problems.append(
-            f"generator {index} lacked a descriptor, port or memory for {progress.local_error_count} connections"
+            f"generator {index} lacked descriptors, ports or memory {progress.local_error_count} times"
         )
     return History(attempts, request_keys, request_indexes, progress.cpu_s)

@@ -69,7 +69,7 @@ class RequestScores:
         scores["tokens"], scores["is_bad"] = last.output_tokens, ~is_good
         self._scores.append(scores[is_scored])
         self._count_causes(history, is_scored & ~is_good, is_wrong, is_prompt)
-        self._lags_s.append(attempts.lag_s[is_own & (attempts.send_s == attempts.lag_s)])
+        self._lags_s.append(attempts.send_s[history.choose_first_attempts(is_own)])
         for outcome, count in enumerate(np.bincount(attempts.outcome)):
             if count:
                 self._outcomes[Outcome(outcome).name.lower()] += int(count)
@@ -113,8 +113,7 @@ class RequestScores:
 
     def _count_causes(self, history: History, is_bad: Mask, is_wrong: Mask, is_prompt: Mask) -> None:
         is_sent = ~history.has_flag(Flag.DUPLICATE) & ~history.has_outcome(Outcome.CONNECT_FAILED)
-        count = len(history.attempts)
-        first_indexes = history.choose_attempts(is_sent * (count - np.arange(count)))
+        first_indexes = history.choose_first_attempts(is_sent)
         first = history.attempts[first_indexes]
         is_cut = np.isin(first.outcome, [Outcome.ERROR_EVENT, Outcome.BROKEN, Outcome.CLEAN_END])
         conditions = [

@@ -28,7 +28,8 @@ from spotmesh.sim.scenario import Scenario, read_scenario
 
 MAX_SAMPLE_GAP_S = 15.0
 
-RecordArray = np.recarray[Any, Any]
+RecordArray = Any
+"""A numpy.recarray. Its type stubs lose the fields on indexing."""
 _Timed = TypeVar("_Timed", AuditEvent, FaultRecord, ProcessSample, StatusSample, StoreSample)
 
 

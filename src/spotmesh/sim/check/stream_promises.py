@@ -119,6 +119,7 @@ class StreamPromises:
             f"{self._run.metadata.routers[attempt.router_index].name}: status {attempt.status}, "
             f"{Outcome(attempt.outcome).name.lower()} after {attempt.end_s - attempt.send_s:.3f} s, "
             f"{attempt.received_tokens} of {attempt.output_tokens} tokens, "
-            f"first after {attempt.first_content_s - attempt.send_s:.3f} s, longest gap {attempt.max_gap_s:.3f} s"
+            f"first after {attempt.first_content_s - attempt.send_s:.3f} s, "
+            f"longest gap {attempt.max_gap_s:.3f} s"
             for attempt in map(AttemptRecord._make, rows)
         ]

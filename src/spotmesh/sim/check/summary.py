@@ -51,7 +51,8 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         ),
         (
             "relative cost",
-            f"{_format(report.relative_cost)} (bill {report.bill:,.2f}, on-demand {report.on_demand_bill:,.2f})",
+            f"{_format(report.relative_cost)} "
+            f"(bill {report.bill:,.2f}, on-demand {report.on_demand_bill:,.2f})",
         ),
         ("work amplification", _format(report.work_amplification)),
         (
@@ -85,4 +86,7 @@ def _format(value: float | None, format_spec: str = ".3f") -> str:
 
 
 def _format_distribution(values: Distribution) -> str:
-    return f"p50 {_format(values.p50)} s, p99 {_format(values.p99)} s, max {_format(values.max)} s ({values.count:,})"
+    quantiles = {"p50": values.p50, "p99": values.p99, "max": values.max}
+    return (
+        ", ".join(f"{name} {_format(value)} s" for name, value in quantiles.items()) + f" ({values.count:,})"
+    )

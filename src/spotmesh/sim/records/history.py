@@ -44,12 +44,11 @@ class AttemptRecord(NamedTuple):
     due_s: float
     """When the request was first due, from time 0. The next three fields count from here."""
     send_s: float
+    """Of a request's first attempt, this is the generator's lag."""
     first_content_s: float
     """NaN if no content arrived."""
     end_s: float
     max_gap_s: float
-    lag_s: float
-    """How late the generator began this attempt."""
     round_trip_s: float
     prompt_tokens: int
     output_tokens: int
@@ -64,7 +63,7 @@ class AttemptRecord(NamedTuple):
     flag_bits: int
 
 
-_FIELD_CODES = "QdffffffIIIIIHHBB"
+_FIELD_CODES = "QdfffffIIIIIHHBB"
 RECORD = struct.Struct("<" + _FIELD_CODES)
 RECORD_FIELDS = [(name, "<" + code) for name, code in zip(AttemptRecord._fields, _FIELD_CODES, strict=True)]
 

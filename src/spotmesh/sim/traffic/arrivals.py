@@ -127,7 +127,7 @@ class GeneratorShare:
 
     def choose_routers(self, origin_shares: dict[str, float], draws: _Floats) -> NDArray[np.intp]:
         weights = np.sum([origin_shares[name] * row for name, row in self._router_weights.items()], axis=0)
-        return np.take(self._router_order, _choose_indexes(np.cumsum(weights[self._router_order]), draws))
+        return np.asarray(self._router_order[_choose_indexes(np.cumsum(weights[self._router_order]), draws)])
 
     def owns(self, router_indexes: NDArray[np.intp], draws: _Floats) -> NDArray[np.bool_]:
         ranks = (draws * self._peer_counts[router_indexes]).astype(np.intp)

@@ -42,7 +42,6 @@ class _Attempt:
     router_index: int
     is_duplicate: bool
     send_time: float
-    lag_s: float
     round_trip_s: float
 
 
@@ -95,7 +94,7 @@ class Clients:
         self.request_count += 1
         self.open_request_count += 1
         due_time = self._zero_time + arrival.due_s
-        self._start_attempt(request, arrival.router_index, due_time, False)
+        self._start_attempt(request, arrival.router_index, False)
         if has_duplicate:
             router_index = random.Random(arrival.seed).randrange(len(self._pools))
             self._schedule_attempt(request, router_index, due_time + arrival.duplicate_delay_s, True)
@@ -120,17 +119,15 @@ class Clients:
         self, request: _Request, router_index: int, time: float, is_duplicate: bool
     ) -> None:
         self._loop.call_later(
-            max(0.0, time - monotonic()), self._start_attempt, request, router_index, time, is_duplicate
+            max(0.0, time - monotonic()), self._start_attempt, request, router_index, is_duplicate
         )
 
-    def _start_attempt(
-        self, request: _Request, router_index: int, due_time: float, is_duplicate: bool
-    ) -> None:
+    def _start_attempt(self, request: _Request, router_index: int, is_duplicate: bool) -> None:
         if self._is_closed:
             return
         arrival, pool, now = request.arrival, self._pools[router_index], monotonic()
         round_trip_s = self._round_trips_s.get((arrival.geography, self._geographies[router_index]), 0.0)
-        attempt = _Attempt(request, router_index, is_duplicate, now, now - due_time, round_trip_s)
+        attempt = _Attempt(request, router_index, is_duplicate, now, round_trip_s)
         exchange = Exchange(
             self._encoder.encode_request(pool.authority, request.request_id, arrival.tenant, request.answer),
             partial(self._end_attempt, attempt),
@@ -184,7 +181,6 @@ class Clients:
             first_content_s=first_content_time - due_time,
             end_s=exchange.end_time - due_time,
             max_gap_s=exchange.max_gap_s,
-            lag_s=attempt.lag_s,
             round_trip_s=attempt.round_trip_s,
             prompt_tokens=arrival.prompt_tokens,
             output_tokens=arrival.output_tokens,
