@@ -1,0 +1,170 @@
+"""Markets for a service whose controllers, routers and ledgers an operator starts by hand."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import re
+import socket
+import sys
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+import psutil
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.engine import EngineConfig
+from spotmesh.config.loader import write_config
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.control import MachineIdentity
+from spotmesh.providers.market import MACHINE_ID_VARIABLE, read_options
+from spotmesh.sim.cluster.processes import ProcessTable
+from spotmesh.sim.market.service import serve_market
+from spotmesh.sim.scenario.schema import RegionSpec, ReplicaSpec, Scenario, ServiceSpec, TrafficSpec, ZoneSpec
+
+logger = logging.getLogger(__name__)
+
+
+def create_default_scenario(config: ServiceConfig) -> Scenario:
+    """Return markets with the configuration's prices and notices, in which any one zone fits the fleet."""
+    regions = {
+        name: RegionSpec(
+            cloud=region.cloud,
+            geography=region.geography,
+            zones={zone: ZoneSpec(spot_capacity=config.max_replicas) for zone in region.zones},
+            notice_s=region.notice_s,
+            reclaim_spread_s=0,
+            spot_price=region.spot_price,
+            on_demand_price=region.on_demand_price,
+            on_demand_capacity=config.max_replicas,
+            api_calls_per_s=5,
+            api_burst=20,
+            list_delay_s=2,
+        )
+        for name, region in config.regions.items()
+    }
+    return Scenario(
+        name=config.name,
+        duration_s=1,
+        service=ServiceSpec(**{name: getattr(config, name) for name in ServiceSpec.__struct_fields__}),
+        replica=ReplicaSpec(**msgspec.structs.asdict(config.replica)),
+        clouds={},
+        regions=regions,
+        traffic=TrafficSpec(
+            requests_per_s=[(0, 0)], origins={item.geography: 1 for item in regions.values()}
+        ),
+    )
+
+
+def assign_free_port(engine: EngineConfig) -> EngineConfig:
+    """Replace the port of url, there and in command, since all machines share one network namespace."""
+    port = urlsplit(engine.url).port
+    if not engine.command or port is None:
+        return engine
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        free_port = str(listener.getsockname()[1])
+    pattern = re.compile(rf"(?<![^:= ]){port}(?![^/ ])")
+    command = tuple(pattern.sub(free_port, argument) for argument in engine.command)
+    return msgspec.structs.replace(engine, url=pattern.sub(free_port, engine.url), command=command)
+
+
+class MachineProcesses:
+    def __init__(self, config: ServiceConfig, run_directory: Path, *, is_sleeping: bool) -> None:
+        self._config = config
+        self._run_directory = run_directory
+        self._is_sleeping = is_sleeping
+        self._machines_directory = run_directory / "machines"
+        self._table = ProcessTable(self._machines_directory, os.environ)
+        self._descendants: dict[str, list[psutil.Process]] = {}
+
+    def start_machine(self, identity: MachineIdentity, load_time_s: float) -> int:
+        machine_id, region = identity.machine_id, identity.offering.region
+        config_file = str(self._machines_directory / f"{machine_id}.json")
+        engine = assign_free_port(self._config.engine)
+        write_config(msgspec.structs.replace(self._config, engine=engine, agent_admin_port=None), config_file)
+        if self._is_sleeping:
+            module = "spotmesh.sim.market.sleeping_replica"
+            arguments = [module, config_file, region, str(self._run_directory), str(load_time_s)]
+        else:
+            arguments = ["spotmesh", "agent", "--config", config_file, "--region", region]
+        command = ["env", f"{MACHINE_ID_VARIABLE}={machine_id}", sys.executable, "-m", *arguments]
+        self._table.start_process(machine_id, command)
+        logger.info("launched machine %s", machine_id, extra={"slot_id": identity.slot_id})
+        return self._table.get_pids()[machine_id]
+
+    def stop_machine(self, machine_id: str) -> None:
+        self._record_descendants(machine_id)
+        self._table.kill_process(machine_id)
+        for process in self._descendants.pop(machine_id, []):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        logger.info("terminated machine %s", machine_id)
+
+    def has_machine_exited(self, machine_id: str) -> bool:
+        for name, exit_code in self._table.collect_exits().items():
+            logger.warning("%s", self._table.describe_exit(name, exit_code))
+        self._record_descendants(machine_id)
+        return machine_id not in self._table.get_pids()
+
+    def close(self) -> None:
+        self._table.close()
+
+    def _record_descendants(self, machine_id: str) -> None:
+        """An agent starts its model server in another session, which a signal to its group misses."""
+        if not self._is_sleeping and (pid := self._table.get_pids().get(machine_id)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if descendants := psutil.Process(pid).children(recursive=True):
+                    self._descendants[machine_id] = descendants
+
+
+def _read_market_addresses(config: ServiceConfig, scenario: Scenario) -> dict[str, str]:
+    addresses = {}
+    for name, region in config.regions.items():
+        if region.provider != "market":
+            continue
+        if name not in scenario.regions or not set(region.zones) <= set(scenario.regions[name].zones):
+            raise ConfigError(f"scenario {scenario.name!r} lacks region {name} with the zones {region.zones}")
+        addresses[name] = read_options(config, name).address
+    if not addresses:
+        raise ConfigError("no region of the configuration has `provider: market`")
+    return addresses
+
+
+async def serve_standalone_markets(
+    config: ServiceConfig, scenario: Scenario, run_directory: Path, *, is_sleeping: bool
+) -> None:
+    """Serve until cancelled, then kill every machine. Time 0 of the scenario is now."""
+    addresses = _read_market_addresses(config, scenario)
+    try:
+        run_directory.mkdir(parents=True, exist_ok=True)
+        processes = MachineProcesses(config, run_directory, is_sleeping=is_sleeping)
+    except OSError as error:
+        raise ConfigError(f"cannot create {error.filename}: {error.strerror}") from None
+
+    async def serve_region(region: str) -> None:
+        async def announce_start() -> float:
+            logger.info("the market of %s listens on %s", region, addresses[region])
+            return time.time()
+
+        await serve_market(
+            scenario,
+            region,
+            addresses[region],
+            run_directory,
+            config.security,
+            wait_for_time_zero=announce_start,
+            start_machine=processes.start_machine,
+            stop_machine=processes.stop_machine,
+            has_machine_exited=processes.has_machine_exited,
+        )
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for region in addresses:
+                tasks.create_task(serve_region(region))
+    except* ConfigError as errors:
+        raise errors.exceptions[0] from None
+    finally:
+        processes.close()
