@@ -53,11 +53,11 @@ class Worker:
         self._router = router = config.routers[name]
         self._credentials = load_credentials(config.security)
         self._tls_context = create_tls_context(router.tls, is_server=True) if router.tls else None
-        self._dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
-        self._api = Api(config, self._dispatcher)
+        self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
+        self._api = Api(config, self.dispatcher)
         # The first worker links to enough replicas to tell, without a controller, whether the floor holds.
         min_link_count = config.min_ready_replicas * 9 // 8 if index == 0 else 0
-        self._subset = LinkSubset(config, router.region, self._credentials, self._dispatcher, min_link_count)
+        self._subset = LinkSubset(config, router.region, self._credentials, self.dispatcher, min_link_count)
         self._supervisor = _SupervisorLink(self._api, self._subset)
         self._flush_step = 0
         self._cpu_sample = (time.monotonic(), time.process_time())
@@ -66,7 +66,7 @@ class Worker:
         """Serve until cancelled or until the supervisor is gone, then finish the open streams."""
         await attach_link(supervisor_socket, self._credentials, self._supervisor, is_dialer=True)
         background = [
-            asyncio.create_task(self._dispatcher.ledger.run()),
+            asyncio.create_task(self.dispatcher.ledger.run()),
             asyncio.create_task(self._run_ticks()),
         ]
         orphaned = asyncio.create_task(self._supervisor.closed.wait())
@@ -83,7 +83,7 @@ class Worker:
             listener.close()
             await self._drain_connections()
         finally:
-            for stream in list(self._dispatcher.streams):
+            for stream in list(self.dispatcher.streams):
                 stream.fail(errors.ROUTER_STOPPED)
             for task in (*background, orphaned):
                 task.cancel()
@@ -103,13 +103,13 @@ class Worker:
             due_at = time.monotonic() + TICK_INTERVAL_S
             await asyncio.sleep(TICK_INTERVAL_S)
             now = time.monotonic()
-            self._dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=now - due_at)
+            self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=now - due_at)
             if tick_count % TICKS_PER_REPORT == 0:
                 self._subset.update_links()
                 self._adapt_flush_interval(now)
                 self._send_report()
             if tick_count % TICKS_PER_SWEEP == 0:
-                self._dispatcher.check_stalls(TICKS_PER_SWEEP * TICK_INTERVAL_S)
+                self.dispatcher.check_stalls(TICKS_PER_SWEEP * TICK_INTERVAL_S)
                 for connection in [each for each in self._api.connections if each.deadline < now]:
                     connection.handle_deadline()
 
@@ -118,15 +118,15 @@ class Worker:
         sampled_at, sampled_cpu_s = self._cpu_sample
         self._cpu_sample = (now, time.process_time())
         cpu_share = (self._cpu_sample[1] - sampled_cpu_s) / (now - sampled_at)
-        if cpu_share > BUSY_CPU_SHARE or self._dispatcher.backlog_s > BUSY_BACKLOG_S:
+        if cpu_share > BUSY_CPU_SHARE or self.dispatcher.backlog_s > BUSY_BACKLOG_S:
             self._flush_step = min(self._flush_step + 1, FLUSH_INTERVAL_STEP_COUNT)
         elif cpu_share < IDLE_CPU_SHARE:
             self._flush_step = max(self._flush_step - 1, 0)
         interval_s = self._router.max_flush_interval_s * self._flush_step / FLUSH_INTERVAL_STEP_COUNT
-        self._dispatcher.set_flush_interval(interval_s)
+        self.dispatcher.set_flush_interval(interval_s)
 
     def _send_report(self) -> None:
-        dispatcher = self._dispatcher
+        dispatcher = self.dispatcher
         ready_links = [
             link for link in dispatcher.links if link.is_ready and link.silent_s < health.SILENCE_EVACUATION_S
         ]

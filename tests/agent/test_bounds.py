@@ -1,0 +1,76 @@
+"""The agent's bounds hold whatever routers send, and what credit promises is accepted."""
+
+import asyncio
+import random
+
+import pytest
+
+from spotmesh.agent.credit import CreditPool
+from spotmesh.agent.replica import Replica, WorkerSession
+from spotmesh.protocol.frames import Cut, Start
+from tests.support.data_plane import FakeMachine, create_config
+from tests.support.scripted_engine import ScriptedEngine
+
+
+def create_replica(tmp_path, **rated):
+    replica = Replica(create_config(tmp_path, replica=rated), FakeMachine("slot").identity, ScriptedEngine())
+    replica.is_engine_ready = True
+    return replica
+
+
+def create_start(stream_id, prompt_token_count=1, is_resume=False):
+    return Start(stream_id, "id", "completions", b"{}", prompt_token_count, "cmpl", 0, is_resume)
+
+
+@pytest.mark.parametrize("is_resume", [False, True])
+async def test_flood_that_ignores_credit_cannot_overload_the_engine(tmp_path, is_resume):
+    replica, frames = create_replica(tmp_path, rated_streams=20), []
+    session = WorkerSession(replica, frames.append)
+    for stream_id in range(200):
+        session.start_stream(create_start(stream_id, is_resume=is_resume))
+    await asyncio.sleep(0)
+    assert len(replica.engine.generations) == 30
+    assert [message for frame in frames for message in frame.messages] == [
+        Cut(stream_id, "rejected") for stream_id in range(30, 200)
+    ]
+
+
+async def test_flood_of_prompts_cannot_queue_past_the_ttft_target(tmp_path):
+    replica = create_replica(tmp_path, rated_streams=400, prefill_tokens_per_s=1000)
+    session = WorkerSession(replica, lambda frame: None)
+    for stream_id in range(200):
+        session.start_stream(create_start(stream_id, prompt_token_count=100))
+    assert 10 <= len(replica.engine.generations) <= 16
+
+
+async def test_closed_link_cancels_its_streams_only(tmp_path):
+    replica = create_replica(tmp_path)
+    sessions = [WorkerSession(replica, lambda frame: None) for _ in range(2)]
+    for session in sessions:
+        session.start_stream(create_start(1))
+    sessions[0].close()
+    assert replica.engine.generations == [sessions[1].generations[1]]
+    assert replica.stream_count == 1
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_workers_that_use_any_unexpired_grant_never_exceed_the_capacity(seed):
+    rng, pool, capacity, used_count = random.Random(seed), CreditPool(), 50, 0
+    accounts = [pool.open_account() for _ in range(rng.randint(1, 12))]
+    grants = {account: [] for account in accounts}
+    period, peak_count = 0, 0
+    for _ in range(1500):
+        account, action = rng.choice(accounts), rng.random()
+        if action < 0.3:
+            grants[account].append((period, pool.grant_credit(account, capacity - used_count)))
+        elif action < 0.8:
+            if any(granted >= period - 1 and limit > account.used for granted, limit in grants[account]):
+                account.used += 1
+                used_count += 1
+        elif action < 0.98:
+            used_count = max(0, used_count - 1)
+        else:
+            pool.expire_grants()
+            period += 1
+        peak_count = max(peak_count, used_count)
+    assert peak_count == capacity

@@ -1,0 +1,58 @@
+import asyncio
+import contextlib
+
+import msgspec
+import pytest
+
+from spotmesh.agent import service
+from spotmesh.protocol.control import AgentReport, SlotDirective
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.link import Link, accept_links
+from tests.support.data_plane import FakeMachine, create_config, wait_until
+from tests.support.etcd import reserve_address
+from tests.support.scripted_engine import ScriptedEngine
+
+
+class ControllerEnd(Link):
+    decoder = msgspec.msgpack.Decoder(AgentReport)
+    report = None
+
+    def handle_message(self, message):
+        self.report = message
+
+
+@contextlib.asynccontextmanager
+async def start_agent(tmp_path):
+    address, controller, machine = reserve_address(), ControllerEnd(), FakeMachine("slot")
+    config = create_config(tmp_path, controllers={"c": {"address": address, "admin_address": address}})
+    server = await accept_links(address, load_credentials(config.security), lambda: controller)
+    task = asyncio.create_task(service.serve_agent(config, machine, ScriptedEngine()))
+    try:
+        await wait_until(lambda: controller.report and controller.report.state == "ready")
+        server.close()
+        yield controller, machine
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+async def test_only_an_unconfirmed_agent_terminates_its_machine(tmp_path, monkeypatch, is_confirmed):
+    monkeypatch.setattr(service, "CONFIRMATION_TIMEOUT_S", 1)
+    async with start_agent(tmp_path) as (controller, machine):
+        if is_confirmed:
+            controller.send(SlotDirective(is_draining=False))
+        await asyncio.sleep(0.1)
+        controller.close()
+        await asyncio.sleep(1.2)
+        assert machine.is_terminated != is_confirmed
+
+
+async def test_notice_and_drain_reach_the_controller(tmp_path):
+    async with start_agent(tmp_path) as (controller, machine):
+        machine.notice.set_result(30)
+        await wait_until(lambda: controller.report.notice_remaining_s)
+        assert controller.report.state == "ready"
+        controller.send(SlotDirective(is_draining=True))
+        await wait_until(lambda: controller.report.state == "draining")
+        assert controller.report.address == machine.address

@@ -1,0 +1,102 @@
+import asyncio
+import random
+import socket
+from collections import Counter
+
+import openai
+
+from spotmesh.config.base import split_address
+from spotmesh.protocol.frames import encode_chunk
+from spotmesh.router.shedding import LoadShedder
+from tests.support.data_plane import (
+    format_request,
+    get_expected_text,
+    read_text,
+    start_data_plane,
+    wait_until,
+)
+from tests.support.scripted_engine import ScriptedEngine
+
+
+async def test_burst_fills_the_rated_streams_and_the_excess_is_refused_with_a_jittered_hint(tmp_path):
+    async with start_data_plane(tmp_path, 2) as plane:
+        calls = [plane.open_stream(max_tokens=3000, user=f"user-{index}") for index in range(80)]
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        refusals = [result for result in results if isinstance(result, openai.RateLimitError)]
+        streams = [result for result in results if isinstance(result, openai.AsyncStream)]
+        assert 40 <= len(streams) <= 42 and len(streams) + len(refusals) == 80
+        assert all(int(refusal.response.headers["retry-after"]) >= 1 for refusal in refusals)
+        assert len({refusal.response.headers["retry-after-ms"] for refusal in refusals}) > 10
+        assert not any(handle.replica.start_counts["rejected"] for handle in plane.replicas)
+
+
+async def test_resumes_go_before_new_requests_and_within_the_survivor_bound(tmp_path):
+    async with start_data_plane(tmp_path, 2, replica={"rated_streams": 4}) as plane:
+        streams = [await plane.open_stream(max_tokens=200, user=f"{index}") for index in range(8)]
+        plane.replicas[0].kill()
+        survivor = plane.replicas[1].replica
+        await wait_until(lambda: survivor.stream_count == 6)
+        (refusal,) = await asyncio.gather(plane.open_stream(), return_exceptions=True)
+        assert isinstance(refusal, openai.RateLimitError)
+        assert survivor.stream_count <= 6
+        assert set(await asyncio.gather(*map(read_text, streams))) == {get_expected_text("hello", 200)}
+
+
+async def test_full_prefill_queue_refuses_although_streams_are_free(tmp_path):
+    async with start_data_plane(tmp_path, replica={"prefill_tokens_per_s": 1000}) as plane:
+        large = asyncio.create_task(plane.open_stream("x" * 12_000, 1))
+        await wait_until(lambda: plane.replicas[0].replica.stream_count)
+        (refusal,) = await asyncio.gather(plane.open_stream(), return_exceptions=True)
+        assert isinstance(refusal, openai.RateLimitError)
+        assert await read_text(await large) == get_expected_text("x" * 12_000, 1)
+
+
+async def test_client_that_never_reads_is_ended_at_the_buffer_limit(tmp_path):
+    engine = ScriptedEngine()
+    async with start_data_plane(tmp_path, engines=[engine]) as plane:
+        with socket.create_connection(split_address(plane.address)) as client:
+            client.sendall(format_request({"prompt": "p", "stream": True}))
+            (generation,) = await wait_until(lambda: engine.generations)
+            for _ in range(2000):
+                generation.add_chunks(encode_chunk("x" * 100) * 100, 100)
+                await asyncio.sleep(0.002)
+                if generation not in engine.generations:
+                    break
+            assert generation not in engine.generations
+            reader, writer = await asyncio.open_connection(sock=client)
+            reply = await reader.read()
+            writer.close()
+    assert b'"client_too_slow"' in reply[-200:]
+
+
+def test_shedding_caps_the_heaviest_tenant_and_spares_the_rest():
+    """One tenant alone offers twice the capacity; 500 others together offer 70% of it."""
+    rng, shedder, capacity = random.Random(1), LoadShedder(), 1000
+    endings, offered, refused, open_count, utilizations = {}, Counter(), Counter(), 0, []
+    for step in range(600):
+        for tenant in endings.pop(step, []):
+            shedder.remove_stream(tenant)
+            open_count -= 1
+        shedder.update_pressure(open_count / capacity, 0, 0)
+        tenants = [0] * 25 + [rng.randrange(1, 500) for _ in range(9)]
+        for tenant in rng.sample(tenants, len(tenants)):
+            is_refused = shedder.is_over_fair_share(tenant) or open_count >= 1.06 * capacity
+            offered[tenant == 0] += 1
+            refused[tenant == 0] += is_refused
+            if not is_refused:
+                shedder.add_stream(tenant)
+                open_count += 1
+                endings.setdefault(step + rng.randrange(40, 120), []).append(tenant)
+        utilizations.append(open_count / capacity)
+    assert refused[True] / offered[True] > 0.7
+    assert refused[False] / offered[False] < 0.05
+    assert min(utilizations[100:]) > 0.97
+
+
+def test_one_scheduling_delay_sheds_nothing_but_a_lasting_backlog_sheds_everything():
+    shedder = LoadShedder()
+    for backlog_s in (0, 0, 0.5, 0, 0.5, 0.5):
+        shedder.update_pressure(0, 0, backlog_s)
+        assert shedder.pressure == 0
+    shedder.update_pressure(0, 0, 0.5)
+    assert shedder.is_worker_overloaded

@@ -1,0 +1,172 @@
+import asyncio
+import json
+
+import openai
+import pytest
+
+from spotmesh.protocol.frames import encode_chunk
+from tests.support.data_plane import (
+    MODEL,
+    format_request,
+    get_expected_text,
+    read_text,
+    start_data_plane,
+    wait_until,
+)
+from tests.support.scripted_engine import ScriptedEngine
+
+FAULTS = {
+    "killed": lambda handle: handle.kill(),
+    "silently_cut_off": lambda handle: handle.proxy.is_forwarding.clear(),
+    "hung_but_healthy": lambda handle: handle.replica.engine.set_speed(0),
+    "slow_but_healthy": lambda handle: handle.replica.engine.set_speed(0.2),
+    "under_notice": lambda handle: handle.machine.notice.set_result(2.1),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+async def test_stream_moves_to_another_replica_unseen(tmp_path, fault):
+    async with start_data_plane(tmp_path, 2) as plane:
+        stream = await plane.open_stream(
+            max_tokens=150, request_id="id", stream_options={"include_usage": True}
+        )
+        events = [await anext(stream) for _ in range(5)]
+        victim = plane.get_busy_replica()
+        FAULTS[fault](victim)
+        events += [event async for event in stream]
+        (survivor,) = [handle for handle in plane.replicas if handle is not victim]
+        assert survivor.replica.start_counts["resumed"] == 1
+    assert "".join(event.choices[0].delta.content for event in events[:-2]) == get_expected_text("hello", 150)
+    assert events[-1].usage.completion_tokens == 150
+    assert len({event.id for event in events}) == 1
+
+
+async def test_non_streaming_answer_survives_a_killed_replica(tmp_path):
+    async with start_data_plane(tmp_path, 2) as plane:
+        call = asyncio.create_task(plane.client.completions.create(model=MODEL, prompt="p", max_tokens=100))
+        await wait_until(lambda: sum(handle.replica.meter.token_count for handle in plane.replicas) > 10)
+        plane.get_busy_replica().kill()
+        assert (await call).choices[0].text == get_expected_text("p", 100)
+
+
+async def test_hung_replica_returns_to_rotation_when_it_recovers(tmp_path):
+    async with start_data_plane(tmp_path, 2) as plane:
+        stream = await plane.open_stream(max_tokens=100)
+        victim = plane.get_busy_replica()
+        victim.replica.engine.set_speed(0)
+        await read_text(stream)
+        assert len(plane.worker.dispatcher.balancer.links) == 1
+        victim.replica.engine.set_speed(1)
+        await wait_until(lambda: len(plane.worker.dispatcher.balancer.links) == 2)
+
+
+@pytest.mark.parametrize("fault", ["killed", "hung_but_healthy"])
+async def test_with_no_replica_left_the_stream_ends_with_an_error_event_and_no_last_chunk(tmp_path, fault):
+    async with start_data_plane(tmp_path, limits={"stall_timeout_s": 1}) as plane:
+        sdk_stream = await plane.open_stream(max_tokens=3000)
+        reader, writer = await plane.connect()
+        writer.write(format_request({"prompt": "p", "max_tokens": 3000, "stream": True}, closes=False))
+        await reader.readuntil(b"data: ")
+        FAULTS[fault](plane.replicas[0])
+        with pytest.raises(openai.APIError, match="replica"):
+            await read_text(sdk_stream)
+        reply = await reader.read()
+        writer.close()
+    assert b"[DONE]" not in reply and not reply.endswith(b"0\r\n\r\n")
+    assert json.loads(reply.rpartition(b"data: ")[2])["error"]["code"] == "replica_failed"
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"n": 2},
+        {"response_format": {"type": "json_object"}},
+        {"tools": [{"type": "function", "function": {"name": "f"}}]},
+        {"extra_body": {"guided_regex": "a+"}},
+    ],
+)
+async def test_constrained_answer_is_never_spliced(tmp_path, options):
+    engines = [
+        ScriptedEngine(lambda generation: generation.add_chunks(encode_chunk("{"), 1)) for _ in range(2)
+    ]
+    async with start_data_plane(tmp_path, engines=engines) as plane:
+        stream = await plane.open_stream(**options)
+        plane.get_busy_replica().kill()
+        with pytest.raises(openai.APIError, match="could not be resumed"):
+            await read_text(stream)
+    assert sum(len(engine.requests) for engine in engines) == 1
+
+
+async def test_answer_does_not_continue_on_another_revision(tmp_path):
+    async with start_data_plane(tmp_path, limits={"stall_timeout_s": 1}) as plane:
+        stream = await plane.open_stream(max_tokens=3000)
+        successor = await plane.add_replica(revision="2")
+        plane.replicas[0].kill()
+        with pytest.raises(openai.APIError, match="could not be resumed"):
+            await read_text(stream)
+        assert not successor.replica.start_counts
+
+
+async def test_resume_carries_the_exact_text_and_token_count(tmp_path):
+    def write_answer(generation):
+        if generation.request.prefix:
+            generation.add_chunks(encode_chunk("end"), 1)
+            generation.finish("stop", 1, 6)
+        else:
+            generation.add_chunks(encode_chunk('def f():\n\t"é"\\') + encode_chunk("  "), 5)
+            generation.add_token_surplus(3)
+            generation.cut("engine_failure")
+
+    engine = ScriptedEngine(write_answer)
+    async with start_data_plane(tmp_path, engines=[engine]) as plane:
+        assert await read_text(await plane.open_stream()) == 'def f():\n\t"é"\\  end'
+    assert (engine.requests[1].prefix, engine.requests[1].prefix_token_count) == ('def f():\n\t"é"\\  ', 5)
+
+
+async def test_events_that_are_not_text_pass_through_in_order(tmp_path):
+    def write_answer(generation):
+        generation.add_chunks(encode_chunk("a"), 1)
+        generation.add_chunks(encode_chunk("b"), 1)
+        generation.add_event(b'{"tool":1}')
+        generation.finish("tool_calls", 1, 3, [b'{"finish":1}'])
+
+    async with start_data_plane(tmp_path, engines=[ScriptedEngine(write_answer)]) as plane:
+        reply = await plane.exchange(
+            format_request({"prompt": "p", "stream": True}, headers="X-Request-Id: 1\r\n")
+        )
+    payloads = [line[6:] for line in reply.splitlines() if line.startswith(b"data: ")]
+    assert [json.loads(payload)["choices"][0]["text"] for payload in payloads[:2]] == ["a", "b"]
+    assert payloads[2:] == [b'{"tool":1}', b'{"finish":1}', b"[DONE]"]
+
+
+async def test_replica_that_fails_instantly_gets_only_probe_traffic(tmp_path):
+    broken = ScriptedEngine(lambda generation: generation.cut("engine_failure"))
+    async with start_data_plane(tmp_path, engines=[broken, None]) as plane:
+        bystander = await plane.open_stream(max_tokens=3000)
+        for _ in range(40):
+            assert await read_text(await plane.open_stream(max_tokens=2)) == get_expected_text("hello", 2)
+        await bystander.close()
+    assert len(broken.requests) < 15
+
+
+async def test_request_that_fails_every_engine_stops_after_a_few_attempts(tmp_path):
+    engines = [ScriptedEngine(lambda generation: generation.cut("engine_failure")) for _ in range(6)]
+    async with start_data_plane(tmp_path, engines=engines) as plane:
+        with pytest.raises(openai.InternalServerError, match="could not be resumed"):
+            await plane.open_stream()
+    assert sum(len(engine.requests) for engine in engines) == 4
+
+
+async def test_all_counters_return_to_zero_after_mixed_endings(tmp_path):
+    async with start_data_plane(tmp_path, 3) as plane:
+        streams = await asyncio.gather(
+            *(plane.open_stream(max_tokens=100, request_id=f"{i}") for i in range(24))
+        )
+        plane.replicas[0].kill()
+        for stream in streams[:8]:
+            await stream.close()
+        assert set(await asyncio.gather(*map(read_text, streams[8:]))) == {get_expected_text("hello", 100)}
+        dispatcher = plane.worker.dispatcher
+        await wait_until(lambda: [link.stream_count for link in dispatcher.links] == [0, 0])
+        assert not dispatcher.streams and not any(link.streams for link in dispatcher.links)
+        assert [handle.replica.stream_count for handle in plane.replicas] == [0, 0, 0]
