@@ -111,7 +111,7 @@ class RequestLog:
         return self.batches.get_nonce(checkpoint.position) == checkpoint.nonce
 
     def get_verdicts(self, records: Records) -> NDArray[np.uint8]:
-        """Judge by the batches applied so far. UNAVAILABLE means that the ID is absent and may be appended."""
+        """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended."""
         tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
         verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         is_too_old = (times_ms > 0) & (times_ms < self.head.watermark_ms)
@@ -121,7 +121,7 @@ class RequestLog:
         return verdicts
 
     async def commit_records(self, records: Records) -> NDArray[np.uint8]:
-        """Try once to append a batch, even an empty one. Records with the verdict UNAVAILABLE need a retry."""
+        """Try once to append a batch, even an empty one. An UNAVAILABLE record needs a retry."""
         if not self.is_current:
             await self.catch_up()
         if self.halt_reason:
@@ -244,7 +244,7 @@ class RequestLog:
             self._page_batch_count = max(1, min(fitting_count, 2 * len(page.entries), MAX_PAGE_BATCH_COUNT))
 
     async def _persist_halt(self) -> None:
-        """Mark the head, which fails every server's compare; or resume if an operator has recovered the log."""
+        """Mark the head, which fails every server's compare, or resume if the log has been recovered."""
         value = await read_value(self._store, HEAD_KEY)
         stored_head = self._decode_head(value)
         if stored_head.epoch > self._epoch:

@@ -1,0 +1,250 @@
+"""Real clients and servers over loopback, in one process, on a store that the test can block."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.ledger import LedgerConfig
+from spotmesh.config.store import SqliteConfig
+from spotmesh.ledger import client as client_module
+from spotmesh.ledger.client import LedgerClient
+from spotmesh.ledger.recovery import recover_log
+from spotmesh.ledger.server import serve_ledger
+from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
+from spotmesh.runtime.admin import AdminError, call_admin
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.store.base import StoreUnavailableError
+from tests.support.ledger_cluster import (
+    claim_id,
+    commit_id,
+    complete_id,
+    create_security,
+    create_service_config,
+    create_shard_config,
+)
+from tests.support.ledger_model import MemoryStore, format_uuid7, make_key
+from tests.support.store_members import wait_until
+
+
+class FaultyStore(MemoryStore):
+    is_down = False
+    lost_reply_count = 0
+
+    async def read_range(self, *arguments):
+        if self.is_down:
+            raise StoreUnavailableError("down")
+        return await super().read_range(*arguments)
+
+    async def commit(self, compares, writes):
+        if self.is_down:
+            raise StoreUnavailableError("down")
+        result = await super().commit(compares, writes)
+        if self.lost_reply_count:
+            self.lost_reply_count -= 1
+            raise StoreUnavailableError("lost reply")
+        return result
+
+
+class Deployment:
+    def __init__(self, directory):
+        self.security, self.tasks = create_security(directory), {}
+        self.configure(shard_count=1)
+
+    def configure(self, shard_count):
+        self.stores = [FaultyStore() for _ in range(shard_count)]
+        shards = [
+            create_shard_config(SqliteConfig(str(index)), 2, f"s{index}") for index in range(shard_count)
+        ]
+        self.config = create_service_config(LedgerConfig(shards), self.security)
+
+    def start_servers(self, *names):
+        for name in names:
+            server = serve_ledger(self.config, name, lambda store, _: self.stores[int(store.database_file)])
+            self.tasks[name] = asyncio.create_task(server)
+
+    async def start_client(self):
+        client = LedgerClient(self.config.ledger, load_credentials(self.security))
+        assert not client.is_available
+        self.tasks[client] = asyncio.create_task(client.run())
+        await wait_for_availability(client, True)
+        return client
+
+    async def stop(self, *keys):
+        for key in keys:
+            task = self.tasks.pop(key)
+            task.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    async def call_admin(self, name, path):
+        """Return the body of the reply, whatever its status."""
+        try:
+            address = self.config.ledger.shards[0].servers[name].admin_address
+            return (await call_admin(address, self.security, path)).decode()
+        except AdminError as error:
+            return str(error)
+
+    async def wait_for_text(self, name, path, text):
+        async def has_text():
+            return text in await self.call_admin(name, path)
+
+        await wait_until(has_text)
+
+
+async def wait_for_availability(client, is_available):
+    async def is_reached():
+        return client.is_available == is_available
+
+    await wait_until(is_reached)
+
+
+async def wait_for_claim(client, request_id):
+    async def is_granted():
+        return (await claim_id(client, request_id))[0] is Verdict.GRANTED
+
+    await wait_until(is_granted)
+
+
+@pytest.fixture
+async def deployment(tmp_path):
+    deployment = Deployment(tmp_path)
+    yield deployment
+    await deployment.stop(*deployment.tasks)
+
+
+@pytest.fixture
+async def client(deployment):
+    deployment.start_servers("s0-0")
+    return await deployment.start_client()
+
+
+@pytest.fixture
+def short_timeouts(monkeypatch):
+    monkeypatch.setattr(client_module, "UNAVAILABLE_AFTER_TICKS", 5)
+    monkeypatch.setattr(client_module, "COMMIT_TIMEOUT_TICKS", 15)
+
+
+async def test_claim_reports_an_id_in_progress_and_then_completed(deployment, client):
+    other_client = await deployment.start_client()
+    verdict, token = await claim_id(client, b"id")
+    assert verdict is Verdict.GRANTED
+    assert (await claim_id(other_client, b"id"))[0] is Verdict.IN_PROGRESS
+    assert await commit_id(client, b"id", token) is Verdict.GRANTED
+    assert (await claim_id(other_client, b"id"))[0] is Verdict.COMPLETED
+    metrics = await deployment.call_admin("s0-0", "/metrics")
+    assert 'spotmesh_ledger_commits_total{verdict="granted"} 1.0' in metrics
+    assert "spotmesh_ledger_open_claims 0.0" in metrics
+
+
+async def test_old_uuid7_is_refused_at_claim_and_at_commit(client):
+    assert (await claim_id(client, format_uuid7(1e9)))[0] is Verdict.EXPIRED
+    assert await complete_id(client, format_uuid7(1e9)) is Verdict.EXPIRED
+
+
+async def test_retry_after_release_gets_the_claim(client):
+    _, token = await claim_id(client, b"id")
+    client.release(make_key(b"id"), token)
+    verdicts = []
+    client.release(make_key(b"id"), client.claim(make_key(b"id"), verdicts.append))
+    assert (await claim_id(client, b"id"))[0] is Verdict.GRANTED
+    assert verdicts == []
+
+
+async def test_claim_ends_with_its_workers_link(deployment, client):
+    other_client = await deployment.start_client()
+    await claim_id(client, b"id")
+    await deployment.stop(client)
+    await wait_for_claim(other_client, b"id")
+
+
+async def test_claim_survives_a_failover(deployment, client):
+    await claim_id(client, b"id")
+    deployment.start_servers("s0-1")
+    await deployment.stop("s0-0")
+    assert (await claim_id(client, b"id"))[0] is Verdict.IN_PROGRESS
+
+
+async def test_restarted_server_stays_a_standby(deployment, client):
+    deployment.start_servers("s0-1")
+    await deployment.stop("s0-0")
+    assert await complete_id(client, b"first") is Verdict.GRANTED
+    deployment.start_servers("s0-0")
+    await deployment.wait_for_text("s0-0", "/status", '"worker_count": 1')
+    assert await complete_id(client, b"second") is Verdict.GRANTED
+    await deployment.wait_for_text("s0-0", "/status", '"id_count": 2')
+    assert '"state": "standby"' in await deployment.call_admin("s0-0", "/status")
+
+
+async def test_one_id_committed_by_many_workers_is_granted_once(deployment, client):
+    clients = [client, *[await deployment.start_client() for _ in range(4)]]
+    verdicts = await asyncio.gather(*(complete_id(client, b"id") for client in clients * 3))
+    assert sorted(verdicts) == [Verdict.GRANTED] + [Verdict.COMPLETED] * 14
+
+
+async def test_commit_whose_store_reply_was_lost_is_granted(deployment, client):
+    deployment.stores[0].lost_reply_count = 1
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+
+
+async def test_commit_that_timed_out_leaves_the_id_free(deployment, client, short_timeouts):
+    deployment.stores[0].is_down = True
+    assert await complete_id(client, b"id") is Verdict.UNAVAILABLE
+    await wait_for_availability(client, False)
+    await deployment.wait_for_text("s0-0", "/metrics", "spotmesh_ledger_pending_commits 0.0")
+    assert "the store is unavailable" in await deployment.call_admin("s0-0", "/readyz")
+    deployment.stores[0].is_down = False
+    await wait_for_availability(client, True)
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+
+
+async def test_new_server_answers_only_after_it_has_read_the_log(deployment, client):
+    await complete_id(client, b"id")
+    await deployment.stop("s0-0")
+    deployment.stores[0].is_down = True
+    deployment.start_servers("s0-1")
+    claim = asyncio.create_task(claim_id(client, b"id"))
+    await deployment.wait_for_text("s0-1", "/status", '"worker_count": 1')
+    deployment.stores[0].is_down = False
+    assert (await claim)[0] is Verdict.COMPLETED
+
+
+async def test_worker_halts_a_cold_server_on_a_rolled_back_store(deployment, client, short_timeouts):
+    store = deployment.stores[0]
+    backup = dict(store.values)
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    await deployment.stop("s0-0")
+    store.values = backup
+    deployment.start_servers("s0-1")
+    assert await complete_id(client, b"id") is Verdict.UNAVAILABLE
+    await deployment.wait_for_text("s0-1", "/readyz", RECOVERY_COMMAND)
+    await wait_for_availability(client, False)
+    await recover_log(store, 0, 1, wall_time_ms=1)
+    await wait_for_availability(client, True)
+    assert await complete_id(client, b"new") is Verdict.GRANTED
+
+
+async def test_ids_spread_over_shards_and_each_completes_once(deployment):
+    deployment.configure(shard_count=2)
+    deployment.start_servers("s0-0", "s1-0")
+    client = await deployment.start_client()
+    for expected in (Verdict.GRANTED, Verdict.COMPLETED):
+        assert set(await asyncio.gather(*(complete_id(client, b"%d" % n) for n in range(200)))) == {expected}
+    assert all(sum(map(len, store.values.values())) > 70 * 24 for store in deployment.stores)
+
+
+async def test_worker_with_another_shard_layout_gets_no_grant(deployment, short_timeouts):
+    deployment.configure(shard_count=2)
+    deployment.start_servers("s0-0")
+    ledger = replace(deployment.config.ledger, shards=deployment.config.ledger.shards[:1])
+    client = LedgerClient(ledger, load_credentials(deployment.security))
+    deployment.tasks[client] = asyncio.create_task(client.run())
+    await deployment.wait_for_text("s0-0", "/status", '"worker_count": 1')
+    assert await complete_id(client, b"id") is Verdict.UNAVAILABLE
+
+
+async def test_unknown_server_name_lists_the_names(deployment):
+    with pytest.raises(ConfigError, match="s0-0, s0-1"):
+        await serve_ledger(deployment.config, "other")
