@@ -57,6 +57,7 @@ def read_document(path: Path) -> dict[str, Any]:
         from spotmesh.config.yaml_parser import parse_yaml as parse
     try:
         document = parse(text)
+        json.dumps(document, ensure_ascii=False).encode()  # An escape such as \ud800 is not valid Unicode.
     except ValueError as error:
         raise ConfigError(f"{path}: {error}") from None
     except RecursionError:
@@ -77,8 +78,11 @@ def convert_document(document: Any, structure_type: type[Structure], source: obj
 def _name_mapping_keys(document: Any, structure_type: type[Any], message: str) -> str:
     """Replace each `[...]`, which msgspec prints for a mapping key, with the key whose value is invalid."""
     description, separator, location = message.rpartition("`$")
-    if not separator or "[...]" not in location:
+    is_key_invalid = description.endswith("at `key` in ")
+    if not separator or not ("[...]" in location or is_key_invalid):
         return message
+    if is_key_invalid:
+        location += "[...]"
     # Entries are removed below, and the round trip also separates values that YAML aliases share.
     root = node = json.loads(json.dumps(document))
     path = ""
@@ -91,6 +95,8 @@ def _name_mapping_keys(document: Any, structure_type: type[Any], message: str) -
                 node[key] = value
                 if _get_validation_message(root, structure_type) == message:
                     break
+        if is_key_invalid and step.end() == len(location):
+            return f"{description.replace('`key`', f'key {key!r}')}`${path}`"
         path += f"[{key}]" if isinstance(key, int) else f".{key}"
         node = node[key]
     return f"{description}`${path}`"

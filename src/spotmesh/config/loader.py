@@ -1,7 +1,6 @@
 """Reads and writes the service configuration."""
 
 import json
-import os
 from pathlib import Path
 from typing import Any
 
@@ -18,13 +17,14 @@ PATH_FIELD_SUFFIXES = ("_file", "_directory")
 def load_config(path: str | Path) -> ServiceConfig:
     """Return the validated configuration with absolute paths, or raise ConfigError."""
     path = Path(path)
-    config = convert_document(read_document(path), ServiceConfig, path)
+    config: ServiceConfig = _resolve_paths(
+        convert_document(read_document(path), ServiceConfig, path), path.absolute().parent
+    )
     try:
         validate_service(config)
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from None
-    resolved_config: ServiceConfig = _resolve_paths(config, path.absolute().parent)
-    return resolved_config
+    return config
 
 
 def format_config(config: ServiceConfig, *, is_json: bool) -> str:
@@ -50,7 +50,7 @@ def _resolve_paths(value: Any, base_directory: Path) -> Any:
     if not isinstance(value, msgspec.Struct):
         return value
     fields = {
-        name: os.path.join(base_directory, item)
+        name: str(base_directory / item)
         if name.endswith(PATH_FIELD_SUFFIXES) and isinstance(item, str)
         else _resolve_paths(item, base_directory)
         for name, item in msgspec.structs.asdict(value).items()

@@ -69,14 +69,18 @@ class _ValueBuilder:
 
     def _build_mapping(self, node: yaml.MappingNode) -> dict[str, Any]:
         mapping: dict[str, Any] = {}
+        merged: list[Any] = []
         for key_node, value_node in node.value:
             if not isinstance(key_node, yaml.ScalarNode):
                 raise _create_error(key_node, "a key must be a scalar")
             if key_node.value in mapping:
                 raise _create_error(key_node, f"duplicate key {key_node.value!r}")
-            mapping[key_node.value] = self.build_value(value_node)
-        merged = mapping.pop("<<", [])
-        for defaults in merged if isinstance(merged, list) else [merged]:
+            value = self.build_value(value_node)
+            if (key_node.tag, key_node.value) == (_PLAIN_TAG, "<<"):
+                merged += value if isinstance(value, list) else [value]
+            else:
+                mapping[key_node.value] = value
+        for defaults in merged:
             if not isinstance(defaults, dict):
                 raise _create_error(node, "the merge key `<<` takes a mapping or a list of mappings")
             mapping = defaults | mapping

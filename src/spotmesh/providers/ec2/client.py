@@ -72,7 +72,8 @@ class Ec2Provider:
                 raise
             return self._confirm_absence(machine_id)
         self._absent_since.pop(machine_id, None)
-        return any(item["CurrentState"]["Name"] == "terminated" for item in response["TerminatingInstances"])
+        [change] = response["TerminatingInstances"]
+        return "terminated" in (change["PreviousState"]["Name"], change["CurrentState"]["Name"])
 
     async def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)

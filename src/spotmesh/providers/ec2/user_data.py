@@ -18,6 +18,7 @@ def create_user_data(region: str, options: Ec2Options) -> str:
         "RuntimeDirectory": RUNTIME_DIRECTORY_NAME,
         "RuntimeDirectoryMode": "0700",
         "LimitNOFILE": "65536",
+        "KillMode": "mixed",  # Only the agent gets SIGTERM, so its model server runs while it drains.
         "SuccessAction": "poweroff",
         "FailureAction": "poweroff",
     }

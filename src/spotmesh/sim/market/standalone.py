@@ -1,21 +1,15 @@
 """Markets for a service whose controllers, routers and ledgers an operator starts by hand."""
 
 import asyncio
-import contextlib
 import logging
 import os
-import re
-import socket
 import sys
 import time
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import msgspec
-import psutil
 
 from spotmesh.config.base import ConfigError
-from spotmesh.config.engine import EngineConfig
 from spotmesh.config.loader import write_config
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import MachineIdentity
@@ -58,32 +52,17 @@ def create_default_scenario(config: ServiceConfig) -> Scenario:
     )
 
 
-def assign_free_port(engine: EngineConfig) -> EngineConfig:
-    """Replace the port of url, there and in command, since all machines share one network namespace."""
-    port = urlsplit(engine.url).port
-    if not engine.command or port is None:
-        return engine
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        free_port = str(listener.getsockname()[1])
-    pattern = re.compile(rf"(?<![^:= ]){port}(?![^/ ])")
-    command = tuple(pattern.sub(free_port, argument) for argument in engine.command)
-    return msgspec.structs.replace(engine, url=pattern.sub(free_port, engine.url), command=command)
-
-
 class MachineProcesses:
     def __init__(self, config: ServiceConfig, run_directory: Path, *, is_sleeping: bool) -> None:
-        self._config = config
         self._run_directory = run_directory
         self._is_sleeping = is_sleeping
-        self._machines_directory = run_directory / "machines"
-        self._table = ProcessTable(self._machines_directory, os.environ)
-        self._descendants: dict[str, list[psutil.Process]] = {}
+        self._table = ProcessTable(run_directory / "logs", os.environ)
+        # All machines share one host, so they cannot each listen on agent_admin_port.
+        self._config_file = str(run_directory / "agent.json")
+        write_config(msgspec.structs.replace(config, agent_admin_port=None), self._config_file)
 
     def start_machine(self, identity: MachineIdentity, load_time_s: float) -> int:
-        machine_id, region = identity.machine_id, identity.offering.region
-        config_file = str(self._machines_directory / f"{machine_id}.json")
-        engine = assign_free_port(self._config.engine)
-        write_config(msgspec.structs.replace(self._config, engine=engine, agent_admin_port=None), config_file)
+        machine_id, region, config_file = identity.machine_id, identity.offering.region, self._config_file
         if self._is_sleeping:
             module = "spotmesh.sim.market.sleeping_replica"
             arguments = [module, config_file, region, str(self._run_directory), str(load_time_s)]
@@ -95,28 +74,16 @@ class MachineProcesses:
         return self._table.get_pids()[machine_id]
 
     def stop_machine(self, machine_id: str) -> None:
-        self._record_descendants(machine_id)
         self._table.kill_process(machine_id)
-        for process in self._descendants.pop(machine_id, []):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.kill()
         logger.info("terminated machine %s", machine_id)
 
     def has_machine_exited(self, machine_id: str) -> bool:
         for name, exit_code in self._table.collect_exits().items():
             logger.warning("%s", self._table.describe_exit(name, exit_code))
-        self._record_descendants(machine_id)
         return machine_id not in self._table.get_pids()
 
     def close(self) -> None:
         self._table.close()
-
-    def _record_descendants(self, machine_id: str) -> None:
-        """An agent starts its model server in another session, which a signal to its group misses."""
-        if not self._is_sleeping and (pid := self._table.get_pids().get(machine_id)):
-            with contextlib.suppress(psutil.NoSuchProcess):
-                if descendants := psutil.Process(pid).children(recursive=True):
-                    self._descendants[machine_id] = descendants
 
 
 def _read_market_addresses(config: ServiceConfig, scenario: Scenario) -> dict[str, str]:

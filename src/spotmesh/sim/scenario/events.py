@@ -4,13 +4,13 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from spotmesh.config.base import NonNegativeFloat, PositiveInt
+from spotmesh.config.base import NonNegativeFloat
 
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Targets = Annotated[list[str], msgspec.Meta(min_length=1)]
 """Regions, zones (REGION/ZONE), clouds, or `all`."""
 Role = Literal["controller", "router", "replica", "store", "ledger", "ledger_store"]
-Count = PositiveInt | Literal["all"]
+Count = Annotated[int, msgspec.Meta(gt=0, le=10**12)] | Literal["all"]
 
 
 class BaseEvent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):

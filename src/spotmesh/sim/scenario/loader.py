@@ -11,11 +11,12 @@ from spotmesh.config.document import convert_document, read_document
 from spotmesh.config.validation import validate_fleet
 from spotmesh.sim.scenario.fleet import derive_fleet_config
 from spotmesh.sim.scenario.scaling import scale_scenario
-from spotmesh.sim.scenario.schema import Scenario
+from spotmesh.sim.scenario.schema import RegionSpec, Scenario, Spec
 from spotmesh.sim.scenario.targets import resolve_targets
 from spotmesh.sim.scenario.traces import load_trace
 
 MAX_EXTENDS_DEPTH = 32
+_FIELD_NAMES = {name for spec in (*Spec.__subclasses__(), RegionSpec) for name in spec.__struct_fields__}
 
 
 def load_scenario(
@@ -49,22 +50,21 @@ def _read_with_bases(path: Path, descendants: list[str]) -> dict[str, Any]:
         raise ConfigError(f"{path}: `extends` chains more than {MAX_EXTENDS_DEPTH} files")
     _resolve_paths(document, path.absolute().parent)
     base_name = document.pop("extends", None)
-    if base_name is None:
-        return _merge_mappings({}, document)
-    if not isinstance(base_name, str):
+    if not isinstance(base_name, str | None):
         raise ConfigError(f"{path}: `extends` is {base_name!r}; expected one file name")
-    return _merge_mappings(_read_with_bases(path.parent / base_name, chain), document)
+    base = {} if base_name is None else _read_with_bases(path.parent / base_name, chain)
+    return _merge_mappings(base, document, f"{path}: ")
 
 
-def _merge_mappings(base: dict[str, Any], override: dict[str, Any]) -> dict[str, Any]:
+def _merge_mappings(base: dict[str, Any], override: dict[str, Any], location: str) -> dict[str, Any]:
     merged = dict(base)
     for key, value in override.items():
-        if value is None:
-            merged.pop(key, None)
-        elif isinstance(value, dict):
-            merged[key] = _merge_mappings(_get_mapping(merged, key), value)
-        else:
+        if isinstance(value, dict):
+            merged[key] = _merge_mappings(_get_mapping(merged, key), value, f"{location}{key}.")
+        elif value is not None:
             merged[key] = value
+        elif merged.pop(key, None) is None and key not in _FIELD_NAMES and not location.endswith(".zones."):
+            raise ConfigError(f"{location}{key} is null, but there is no such key to remove")
     return merged
 
 

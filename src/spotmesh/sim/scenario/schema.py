@@ -7,12 +7,16 @@ from typing import Annotated
 
 import msgspec
 
-from spotmesh.config.base import Name, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
+from spotmesh.config.base import Name, NonNegativeFloat, PositiveFloat
 from spotmesh.config.document import convert_document, read_document
 from spotmesh.sim.scenario.events import Event, Share
 
 MAX_DURATION_S = 366 * 86400
 
+# The bounds keep every product and quotient of a scenario's figures finite.
+NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=10**12)]
+PositiveCount = Annotated[int, msgspec.Meta(gt=0, le=10**12)]
+TokenRate = Annotated[float, msgspec.Meta(ge=1e-9, le=1e15)]
 Curve = Annotated[list[tuple[NonNegativeFloat, NonNegativeFloat]], msgspec.Meta(min_length=1)]
 """[time_s, value] points joined by straight lines, and constant before the first and after the last."""
 
@@ -23,9 +27,9 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
 class ServiceSpec(Spec, frozen=True, kw_only=True):
     ttft_target_s: PositiveFloat
-    min_ready_replicas: NonNegativeInt
-    min_regions: PositiveInt
-    max_replicas: PositiveInt
+    min_ready_replicas: NonNegativeCount
+    min_regions: PositiveCount
+    max_replicas: PositiveCount
 
 
 class ReplicaSpec(Spec, frozen=True, kw_only=True):
@@ -33,10 +37,10 @@ class ReplicaSpec(Spec, frozen=True, kw_only=True):
     load_time_jitter: Share = 0.0
     """Load times are uniform within this share of load_time_s, either way."""
     load_failure_rate: Share = 0.0
-    rated_streams: PositiveInt
-    tokens_per_s: PositiveFloat
+    rated_streams: PositiveCount
+    tokens_per_s: TokenRate
     first_token_s: NonNegativeFloat
-    prefill_tokens_per_s: PositiveFloat
+    prefill_tokens_per_s: TokenRate
 
 
 class CloudSpec(Spec, frozen=True, kw_only=True):
@@ -44,15 +48,15 @@ class CloudSpec(Spec, frozen=True, kw_only=True):
     reclaim_spread_s: NonNegativeFloat
     spot_price: PositiveFloat
     on_demand_price: PositiveFloat
-    on_demand_capacity: NonNegativeInt
+    on_demand_capacity: NonNegativeCount
     api_calls_per_s: PositiveFloat
-    api_burst: PositiveInt
+    api_burst: PositiveCount
     list_delay_s: NonNegativeFloat = 0.0
     lost_reply_rate: Share = 0.0
 
 
 class ZoneSpec(Spec, frozen=True, kw_only=True):
-    spot_capacity: NonNegativeInt
+    spot_capacity: NonNegativeCount
     trace: str | None = None
     trace_offset_s: NonNegativeFloat = 0.0
 
@@ -74,7 +78,7 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
     """None keeps the answers' own lengths."""
     tenant_count: Annotated[int, msgspec.Meta(gt=0, le=10_000_000)] = 1
     tenant_zipf_exponent: NonNegativeFloat = 0.0
-    max_retries: NonNegativeInt = 0
+    max_retries: NonNegativeCount = 0
     blind_retry_share: Share = 0.0
     duplicate_share: Share = 0.0
     disconnect_share: Share = 0.0

@@ -1,0 +1,109 @@
+import base64
+import uuid
+
+import pytest
+
+from spotmesh.config.base import ConfigError
+from spotmesh.protocol.slots import Offering
+from spotmesh.providers.base import (
+    InsufficientCapacityError,
+    LaunchRefusedError,
+    QuotaExceededError,
+    ThrottledError,
+    UnknownOutcomeError,
+)
+from spotmesh.providers.ec2 import create_cloud_provider
+from spotmesh.providers.ec2.client import CONSISTENCY_TIMEOUT_S
+from tests.support.documents import CLUSTER_TOKEN
+from tests.support.ec2 import ZONE, load_ec2_config
+
+SPOT = Offering("east", ZONE, "spot")
+
+
+async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_settings(ec2):
+    await ec2.create_provider().launch_machine("slot-1", SPOT, "r2")
+    [request] = ec2.requests
+    expected = {
+        "ClientToken": "slot-1",
+        "MaxCount": "1",
+        "Placement.AvailabilityZone": ZONE,
+        "InstanceMarketOptions.SpotOptions.SpotInstanceType": "one-time",
+        "InstanceInitiatedShutdownBehavior": "terminate",
+        "MetadataOptions.HttpTokens": "required",
+        "MetadataOptions.InstanceMetadataTags": "enabled",
+        "TagSpecification.1.ResourceType": "instance",
+        "TagSpecification.1.Tag.2.Value": "slot-1",
+        "TagSpecification.1.Tag.3.Value": "r2",
+    }
+    assert {key: request.get(key) for key in expected} == expected
+    user_data = base64.b64decode(request["UserData"]).decode()
+    assert "spotmesh.providers.ec2.bootstrap" in user_data
+    assert CLUSTER_TOKEN not in user_data
+
+
+@pytest.mark.parametrize(
+    ("status", "code", "error_type"),
+    [
+        (500, "InsufficientInstanceCapacity", InsufficientCapacityError),
+        (400, "UnfulfillableCapacity", InsufficientCapacityError),
+        (400, "MaxSpotInstanceCountExceeded", QuotaExceededError),
+        (400, "VcpuLimitExceeded", QuotaExceededError),
+        (503, "RequestLimitExceeded", ThrottledError),
+        (400, "InvalidAMIID.NotFound", LaunchRefusedError),
+        (500, "InternalError", UnknownOutcomeError),
+        (403, "UnauthorizedOperation", UnknownOutcomeError),
+        (502, "<not XML", UnknownOutcomeError),
+    ],
+)
+async def test_error_is_typed_and_the_sdk_sends_exactly_one_request(ec2, status, code, error_type):
+    ec2.errors["RunInstances"] = status, code
+    with pytest.raises(error_type) as caught:
+        await ec2.create_provider().launch_machine("slot-1", SPOT, "1")
+    assert caught.type is error_type
+    assert len(ec2.requests) == 1
+
+
+async def test_replay_for_a_terminated_instance_returns_that_instance(ec2):
+    provider, slot_id = ec2.create_provider(), uuid.uuid4().hex
+    identity = (await provider.launch_machine(slot_id, SPOT, "1")).identity
+    await provider.terminate_machine(identity.machine_id)
+    ec2.errors["RunInstances"] = 400, "IdempotentInstanceTerminated"
+    machine = await provider.launch_machine(slot_id, SPOT, "1")
+    assert (machine.identity, machine.is_terminated) == (identity, True)
+
+
+async def test_bound_token_without_an_instance_is_refused_only_after_the_consistency_timeout(ec2):
+    provider, slot_id = ec2.create_provider(), uuid.uuid4().hex
+    ec2.errors["RunInstances"] = 400, "IdempotentParameterMismatch"
+    with pytest.raises(UnknownOutcomeError):
+        await provider.launch_machine(slot_id, SPOT, "1")
+    ec2.now += CONSISTENCY_TIMEOUT_S
+    with pytest.raises(LaunchRefusedError):
+        await provider.launch_machine(slot_id, SPOT, "1")
+
+
+async def test_instance_that_is_not_found_counts_as_gone_only_after_the_consistency_timeout(ec2):
+    provider = ec2.create_provider()
+    assert not await provider.terminate_machine("i-0123456789abcdef0")
+    ec2.now += CONSISTENCY_TIMEOUT_S
+    assert await provider.terminate_machine("i-0123456789abcdef0")
+
+
+async def test_unreachable_endpoint_is_an_unknown_outcome(tmp_path):
+    provider = create_cloud_provider(load_ec2_config(tmp_path), "east")
+    with pytest.raises(UnknownOutcomeError, match=r"127\.0\.0\.1:1"):
+        await provider.launch_machine("slot-1", SPOT, "1")
+    await provider.close()
+
+
+@pytest.mark.parametrize(
+    ("changes", "options", "message"),
+    [
+        ({}, {"subnet_ids": {}}, f"no subnet for zone {ZONE}"),
+        ({}, {"parameter_path": "/with space"}, "parameter_path"),
+        ({"security.tls": None}, {}, "requires security.tls"),
+    ],
+)
+def test_invalid_options_are_named(tmp_path, changes, options, message):
+    with pytest.raises(ConfigError, match=message):
+        create_cloud_provider(load_ec2_config(tmp_path, changes, **options), "east")
