@@ -130,6 +130,7 @@ class Report(msgspec.Struct, kw_only=True):
     reclaims: int
     engine_crashes: int
     engine_health_failures: int
+    max_prefill_wait_s: float
     survivor_terminations: int
     """Ready replicas that were terminated though no reclaim or fault had touched them: scale-in included."""
     min_ready_replicas: int

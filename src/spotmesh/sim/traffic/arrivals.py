@@ -136,4 +136,4 @@ class GeneratorShare:
 
 def _choose_indexes(cumulative_weights: _Floats, draws: _Floats) -> NDArray[np.intp]:
     """Map draws in [0, 1) to indexes, in proportion to the weights."""
-    return np.searchsorted(cumulative_weights[:-1], draws * cumulative_weights[-1], side="right")
+    return np.asarray(np.searchsorted(cumulative_weights[:-1], draws * cumulative_weights[-1], side="right"))

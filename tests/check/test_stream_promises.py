@@ -1,0 +1,243 @@
+"""Each clause of the promises that clients see: a history that breaks it, and the nearest that does not."""
+
+import pytest
+
+from spotmesh.sim.records.engine_log import EngineEvent
+from spotmesh.sim.records.history import Flag, Outcome
+from tests.support.recorded_run import assert_violated
+
+LATE_START = {"request_key": 7, "first_content_s": 2.5, "end_s": 3.5}
+
+
+def test_run_without_faults_passes(run):
+    report = run.check()
+    assert report.passed
+    assert len(report.promises) == 7
+
+
+def test_two_completions_of_one_id_break_one_completion(run):
+    run.add_attempt(request_key=7)
+    run.add_attempt(
+        request_key=7,
+        send_s=5,
+        first_content_s=5.3,
+        end_s=6.3,
+        flag_bits=Flag.MARKED_COMPLETE | Flag.DUPLICATE,
+    )
+    report = run.check()
+    assert_violated(report, "one_completion", "two complete")
+    assert report.bad_by_cause == {"wrong": 1}
+
+
+def test_part_of_a_marker_counts_as_a_completion(run):
+    run.add_cut_stream(Outcome.ERROR_EVENT, request_key=7, flag_bits=Flag.MARKED_COMPLETE)
+    run.add_attempt(request_key=7, send_s=2, first_content_s=2.3, end_s=3.3)
+    assert_violated(run.check(), "one_completion", "two complete")
+
+
+def test_unscored_request_is_still_held_to_one_completion(run):
+    run.add_attempt(request_key=7, hang_up_tokens=30)
+    run.add_attempt(request_key=7, hang_up_tokens=30)
+    assert_violated(run.check(), "one_completion", "two complete")
+
+
+def test_wrong_text_breaks_one_completion(run):
+    run.add_attempt(flag_bits=Flag.MARKED_COMPLETE | Flag.WRONG_TEXT)
+    assert_violated(run.check(), "one_completion", "wrong text")
+
+
+def test_error_event_then_completed_retry_passes(run):
+    run.add_cut_stream(Outcome.ERROR_EVENT, request_key=7)
+    run.add_attempt(request_key=7, send_s=2, first_content_s=2.3, end_s=3.3)
+    assert run.check().passed
+
+
+@pytest.mark.parametrize("outcome", [Outcome.CLEAN_END, Outcome.MALFORMED])
+def test_silent_truncation_breaks_explicit_error_even_if_the_router_died(run, outcome):
+    run.add_fault("kill", 101, 110, role="router", names=["router-east"])
+    run.add_cut_stream(outcome)
+    assert_violated(run.check(), "explicit_error", "ended cleanly")
+
+
+@pytest.mark.parametrize("outcome", [Outcome.BROKEN, Outcome.TIMEOUT])
+@pytest.mark.parametrize(
+    ("fault_type", "start_s", "victim", "is_excused"),
+    [
+        ("kill", 101, "router-east", True),
+        ("pause", 101, "router-east", True),
+        ("partition", 101, "router-east", False),
+        ("kill", 101, "router-west", False),
+        ("kill", 102, "router-east", False),
+        ("kill", 90, "router-east", False),
+    ],
+)
+def test_broken_stream_needs_its_own_router_to_be_down(run, outcome, fault_type, start_s, victim, is_excused):
+    run.add_fault(fault_type, start_s, start_s + 5, role="router", names=[victim])
+    run.add_cut_stream(outcome)
+    if is_excused:
+        assert run.check().passed
+    else:
+        assert_violated(run.check(), "explicit_error", "router was running")
+
+
+def test_dead_replica_does_not_excuse_a_broken_stream(run):
+    run.add_engine_event("east-0", 100.01, EngineEvent.START, 7)
+    run.terminate_machine("east-0", 101)
+    run.add_cut_stream(Outcome.BROKEN, request_key=7)
+    assert_violated(run.check(), "explicit_error", "router was running")
+
+
+def test_hang_up_needs_no_error(run):
+    run.add_cut_stream(Outcome.HANG_UP, hang_up_tokens=10)
+    assert run.check().passed
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_refusal_without_retry_after_breaks_fast_refusal_even_under_a_fault(run, status):
+    run.add_fault("pause", 99, 101, role="router", names=["router-east"])
+    run.add_refusal(status=status, flag_bits=0)
+    assert_violated(run.check(), "fast_refusal", "no Retry-After")
+
+
+def test_error_event_before_content_is_a_refusal_without_retry_after(run):
+    run.add_refusal(status=200, outcome=Outcome.ERROR_EVENT, flag_bits=0)
+    assert_violated(run.check(), "fast_refusal", "no Retry-After")
+
+
+def test_slow_refusal_breaks_fast_refusal(run):
+    run.add_refusal(end_s=0.21)
+    assert_violated(run.check(), "fast_refusal", "over 200 ms")
+
+
+def test_refusal_is_timed_from_its_own_send_less_the_round_trip(run):
+    run.add_refusal(request_key=7, end_s=0.19)
+    run.add_refusal(request_key=7, send_s=1.0, end_s=1.27, round_trip_s=0.08)
+    assert run.check().passed
+
+
+def test_conflict_is_not_a_refusal(run):
+    run.add_refusal(status=409, flag_bits=0, end_s=3.0)
+    assert run.check().passed
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"fault_type": "pause", "role": "router", "names": ["router-east"]},
+        {"fault_type": "partition", "targets": ["east"]},
+    ],
+)
+def test_fault_of_own_router_exempts_a_slow_refusal_but_it_stays_bad(run, fault):
+    run.add_fault(start_s=99, end_s=103, **fault)
+    run.add_refusal(end_s=3.0)
+    report = run.check()
+    assert report.passed
+    assert report.bad_by_cause == {"refused": 1}
+
+
+def test_ledger_fault_does_not_exempt_a_slow_refusal(run):
+    run.add_fault("pause", 99, 103, role="ledger", names=["router-east"])
+    run.add_refusal(end_s=3.0)
+    assert_violated(run.check(), "fast_refusal", "over 200 ms")
+
+
+def test_replica_failed_code_exempts_only_while_a_replica_has_a_fault(run):
+    flag_bits = Flag.HAS_RETRY_AFTER | Flag.REPLICA_FAILED
+    run.add_fault("pause", 99, 103, role="replica", names=["west-0"])
+    run.add_refusal(end_s=1.0, flag_bits=flag_bits)
+    run.add_refusal(due_s=200.0, end_s=1.0, flag_bits=flag_bits)
+    report = run.check()
+    assert_violated(report, "fast_refusal", "over 200 ms")
+    assert report.violations[0].count == 1
+    assert "sent at 200.0" in report.violations[0].examples[0]
+
+
+def test_long_wait_for_first_content_breaks_fast_refusal(run):
+    run.add_attempt(**LATE_START)
+    assert_violated(run.check(), "fast_refusal", "waited past")
+
+
+def test_timeout_without_any_reply_breaks_fast_refusal(run):
+    run.add_refusal(status=0, outcome=Outcome.TIMEOUT, flag_bits=0, end_s=10.0)
+    assert_violated(run.check(), "fast_refusal", "waited past")
+
+
+def test_own_prefill_is_not_waiting(run):
+    run.add_attempt(**LATE_START, prompt_tokens=2000)
+    report = run.check()
+    assert report.passed
+    assert report.bad_by_cause == {"late_first_token": 1}
+
+
+@pytest.mark.parametrize(
+    ("machine_id", "started_s", "fault_s", "is_exempt"),
+    [
+        ("east-0", 100.01, 100.1, True),
+        ("east-1", 100.01, 100.1, False),
+        ("east-0", 100.01, 104.0, False),
+        ("east-0", 100.01, 90.0, False),
+        ("east-0", 95.0, 100.1, False),
+    ],
+    ids=["own replica", "other replica", "later fault", "earlier fault", "earlier attempt"],
+)
+def test_only_a_fault_of_own_replica_exempts_a_wait(run, machine_id, started_s, fault_s, is_exempt):
+    run.add_engine_event(machine_id, started_s, EngineEvent.START, 7)
+    run.add_fault("slow_replicas", fault_s, fault_s + 5, role="replica", names=["east-0"], speed=0.2)
+    run.add_attempt(**LATE_START)
+    assert run.check().promises["fast_refusal"] == is_exempt
+
+
+@pytest.mark.parametrize("has_fault", [True, False])
+def test_resume_exempts_a_wait_only_while_a_replica_has_a_fault(run, has_fault):
+    run.add_engine_event("east-0", 102.2, EngineEvent.RESUME, 7)
+    if has_fault:
+        run.add_fault("pause", 99, 120, role="replica", names=["west-0"])
+    run.add_attempt(**LATE_START)
+    assert run.check().promises["fast_refusal"] == has_fault
+
+
+@pytest.mark.parametrize(("rough_count", "is_held"), [(2, True), (3, False)])
+def test_smooth_streams_allows_one_percent(run, rough_count, is_held):
+    for index in range(199):
+        run.add_attempt(max_gap_s=0.251 if index < rough_count else 0.249)
+    if is_held:
+        assert run.check().passed
+    else:
+        assert_violated(run.check(), "smooth_streams", "1.50% of the streams")
+
+
+def test_slow_reader_is_scored_without_gaps_or_end_deadline(run):
+    run.add_attempt(max_gap_s=5.0, end_s=6.3, flag_bits=Flag.MARKED_COMPLETE | Flag.SLOW_READER)
+    report = run.check()
+    assert report.passed
+    assert report.bad_requests == 0
+
+
+def test_resumed_streams_are_left_out_of_smooth_streams_and_timed_by_cause(run):
+    run.terminate_machine("east-0", 100.5)
+    run.add_fault("slow_replicas", 100.5, 130, role="replica", names=["west-0"], speed=0.0)
+    run.terminate_machine("north-0", 110, notice_s=100)
+    run.add_engine_event("north-0", 100.6, EngineEvent.CANCEL, 3)
+    for request_key, machine_id, gap_s in (1, "east-0", 0.5), (2, "west-0", 2.0), (3, "north-0", 0.3):
+        run.add_engine_event(machine_id, 100.01, EngineEvent.START, request_key)
+        run.add_engine_event("east-1", 100.7, EngineEvent.RESUME, request_key)
+        run.add_attempt(request_key=request_key, max_gap_s=gap_s, end_s=1.3 + gap_s)
+    report = run.check()
+    assert report.passed
+    assert report.fault_touched_attempts == 3
+    gaps_s = {kind: gaps.max for kind, gaps in report.resume_gap_s.items()}
+    assert gaps_s == {"killed": 0.5, "hung": 2.0, "handover": 0.3, "slow": None}
+
+
+def test_notice_alone_does_not_touch_a_stream(run):
+    run.terminate_machine("east-0", 120, notice_s=90)
+    run.add_engine_event("east-0", 100.01, EngineEvent.START, 7)
+    run.add_attempt(request_key=7, max_gap_s=1.0, end_s=2.3)
+    assert_violated(run.check(), "smooth_streams", "token gap")
+
+
+def test_failed_connection_is_bad_but_breaks_no_promise(run):
+    run.add_refusal(status=0, outcome=Outcome.CONNECT_FAILED, flag_bits=0)
+    report = run.check()
+    assert report.passed
+    assert report.bad_by_cause == {"unreachable": 1}
