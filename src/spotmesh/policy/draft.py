@@ -53,7 +53,9 @@ class FleetDraft:
     there is one at a time, and it is not counted until it succeeds.
     """
 
-    def __init__(self, topology: Topology, snapshot: Snapshot, refusing_pools: Set[int]) -> None:
+    def __init__(
+        self, topology: Topology, snapshot: Snapshot, refusing_pools: Set[int], load_time_s: float
+    ) -> None:
         self.topology = topology
         self.now = snapshot.now
         self.retirements: list[Retire] = []
@@ -66,7 +68,7 @@ class FleetDraft:
         self._launch_counts: dict[tuple[int, str], int] = {}
         pools = topology.pool_by_offering
         self._closed_pools = {pools[item] for item in snapshot.unavailable_offerings if item in pools}
-        self._group_replicas(snapshot.replicas)
+        self._group_replicas(snapshot.replicas, load_time_s)
 
         ready_counts = [len(replicas) for replicas in self.ready_replicas]
         held_counts = ready_counts.copy()
@@ -79,11 +81,13 @@ class FleetDraft:
         self.ready = Counts(topology, ready_counts)
         self.held = Counts(topology, held_counts)
 
-    def _group_replicas(self, replicas: Iterable[Replica]) -> None:
+    def _group_replicas(self, replicas: Iterable[Replica], load_time_s: float) -> None:
         pools, ready_replicas = self.topology.pool_by_offering, self.ready_replicas
         probed_pools = set()
         for replica in replicas:
             if replica.notice_deadline is not None:
+                if replica.state == "loading" and replica.notice_deadline < replica.created_at + load_time_s:
+                    self.retirements.append(Retire(replica.slot_id, "will be reclaimed before it is ready"))
                 continue
             pool = pools[replica.offering]
             if replica.state == "ready":

@@ -18,11 +18,13 @@ from spotmesh.policy.base import Demand
 MIN_TIMESCALE_S = 20.0
 BUCKETS_PER_TIMESCALE = 36
 WINDOW_TIMESCALES = (0.25, 1.0, 4.0)
-MIN_BUCKETS_PER_FIT = 5
+MIN_BUCKETS_PER_FIT = 3
+MIN_BUCKETS_FOR_NOISE = 8
+PRIOR_NOISE_SHARE = 0.005
 AGREEMENT_STANDARD_ERRORS = 3.5
 MAX_GROWTH = 0.2
 """Bounds the extrapolation, because a line through a step in demand overshoots several times."""
-TREND_PRIOR_DEVIATION = 0.03
+TREND_PRIOR_DEVIATION = 0.05
 """Standard deviation of the growth within one timescale, until there are samples to estimate it from."""
 MAX_DECLINE_PER_TIMESCALE = 0.25
 """Applies for one timescale after a peak, so that a dip in demand reports retires few replicas."""
@@ -102,6 +104,8 @@ class DemandForecaster:
         # Second differences cancel a trend, and their median ignores steps. 1.65 = 0.6745 * sqrt(6).
         differences = np.sort(np.abs(demands[2:] - 2 * demands[1:-1] + demands[:-2]))
         noise = float(differences[len(differences) // 2]) / 1.65
+        if len(demands) < MIN_BUCKETS_FOR_NOISE:
+            noise = PRIOR_NOISE_SHARE * float(demands[-1])
         fits: list[_Fit] = []
         for timescales in WINDOW_TIMESCALES:
             count = max(int(np.count_nonzero(ages <= timescales * self._timescale_s)), MIN_BUCKETS_PER_FIT)
@@ -145,6 +149,6 @@ def _fit_line(
     spread = max(float(offsets @ offsets), 1e-9)
     slope = float(offsets @ demands) / spread
     if slope:
-        slope *= max(0.0, 1 - 4 * noise**2 / spread / slope**2)
+        slope *= max(0.0, 1 - 2 * noise**2 / spread / slope**2)
     level = mean_demand + slope * mean_age
     return _Fit(level, level + slope * horizon_s, math.sqrt(1 / count + (mean_age + horizon_s) ** 2 / spread))

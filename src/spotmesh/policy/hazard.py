@@ -42,13 +42,15 @@ class HazardPriors(NamedTuple):
     """Each weight is the number of observed drops that count as much as the prior."""
 
     age_weight: float = 8.0
-    zone_weight: float = 6.0
+    zone_weight: float = 3.0
     context_weight: float = 15.0
+    fleet_weight: float = 16.0
+    fleet_memory_s: float = 1800.0
     uses_context: bool = True
     correlation_weight: float = 4.0
-    severity_weight: float = 3.0
+    severity_weight: float = 1.5
     correlation: float = 0.25
-    total_loss_share: float = 0.8
+    total_loss_share: float = 0.7
     partial_loss_fraction: float = 0.4
     drop_duration_s: float = 90.0
     unknown_age_s: float = 4 * 3600.0
@@ -92,6 +94,7 @@ class HazardState(msgspec.Struct):
     correlations: dict[str, Ratio] = {}
     context_factors: dict[str, Ratio] = {}
     age_rates: list[Ratio] = msgspec.field(default_factory=lambda: [Ratio() for _ in PRIOR_DROPS_PER_HOUR])
+    fleet_factor: Ratio = msgspec.field(default_factory=Ratio)
     total_loss_share: Ratio = msgspec.field(default_factory=Ratio)
     partial_loss_fraction: Ratio = msgspec.field(default_factory=Ratio)
     drop_duration_s: Ratio = msgspec.field(default_factory=Ratio)
@@ -208,6 +211,7 @@ class HazardModel:
     def _update_rates(self, now: float) -> None:
         state, priors = self.state, self._priors
         self._terms = []
+        fleet_factor = state.fleet_factor.estimate_ratio(1, priors.fleet_weight)
         for index, zone in enumerate(self._zones):
             age_s = self._get_age_s(zone, now)
             age_bin = bisect.bisect(AGE_BIN_EDGES_S, age_s)
@@ -220,9 +224,14 @@ class HazardModel:
             )
             zone_factor = zone.factor.estimate_ratio(1, priors.zone_weight)
             self._terms.append(
-                ((age_ratio, age_rate), (context_ratio, context_factor), (zone.factor, zone_factor))
+                (
+                    (age_ratio, age_rate),
+                    (context_ratio, context_factor),
+                    (zone.factor, zone_factor),
+                    (state.fleet_factor, fleet_factor),
+                )
             )
-            self.rates_per_s[index] = age_rate * context_factor * zone_factor
+            self.rates_per_s[index] = age_rate * context_factor * zone_factor * fleet_factor
 
     def _account_exposure(self, now: float, held_counts: Sequence[int]) -> None:
         """Add to each estimate's exposure the drops that the other estimates predicted."""
@@ -232,6 +241,7 @@ class HazardModel:
         self._accounted_at = now
         for ratio in (*state.age_rates, *state.context_factors.values()):
             ratio.add_observation(0, 0, 1 - elapsed_s / priors.pooled_memory_s)
+        state.fleet_factor.add_observation(0, 0, 1 - elapsed_s / priors.fleet_memory_s)
         for index, zone in enumerate(self._zones):
             if held_counts[index] and not zone.drop:
                 if zone.stable_since is None:

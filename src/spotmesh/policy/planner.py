@@ -66,7 +66,7 @@ class Planner(abc.ABC):
             elif event.kind == "launched":
                 self._refusing_pools.discard(pool)
         forecast = self._forecaster.update_forecast(snapshot.now, snapshot.demand)
-        draft = FleetDraft(self._topology, snapshot, self._refusing_pools)
+        draft = FleetDraft(self._topology, snapshot, self._refusing_pools, self._config.replica.load_time_s)
         self._max_size = self._config.max_replicas
         if draft.outdated_replicas:
             self._max_size -= max(1, int(ROLLOUT_RESERVE_SHARE * self._max_size))

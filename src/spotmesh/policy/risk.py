@@ -1,6 +1,7 @@
 """The default policy: headroom from learned reclaim hazards, and placement by risk and price."""
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 from spotmesh.config.service import FleetConfig
@@ -10,6 +11,7 @@ from spotmesh.policy.exposure import Exposure
 from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.hazard import HazardModel, HazardPriors
 from spotmesh.policy.headroom import compute_expected_shortfalls, compute_loss_distribution, find_headroom
+from spotmesh.policy.locality import Locality
 from spotmesh.policy.planner import FleetSize, Planner, PolicyState
 
 MAX_SIZING_ROUNDS = 4
@@ -20,8 +22,10 @@ class RiskTuning(NamedTuple):
     budget_share: float = 1.0
     tilt: float = 9.0
     anticipates: bool = True
+    weighs_locality: bool = True
     canary_min_replicas_per_zone: float = 3.0
-    spot_margin_share: float = 0.015
+    spot_margin_share: float = 0.003
+    scale_in_delay_s: float = 20.0
     on_demand_margin_share: float = 0.003
     cancel_age_share: float = 0.4
     max_headroom_share: float = 0.7
@@ -46,6 +50,10 @@ class RiskPolicy(Planner):
         self._headroom = self._fallback_headroom = 0
         self._sized_counts: list[int] | None = None
         self._tilt = 1.0
+        self._peak_sizes: deque[tuple[float, float]] = deque()
+        self._tolerated_size = 0
+        self._locality = Locality(config)
+        self._price_factors = [1.0] * len(topology.regions)
 
     def _get_state(self) -> PolicyState:
         state = super()._get_state()
@@ -67,6 +75,11 @@ class RiskPolicy(Planner):
             for zone, count in self._predicted_preemptions.items():
                 draft.held.add_replicas(zone, -count)
                 draft.ready.add_replicas(zone, -min(count, draft.ready.by_pool[zone]))
+        if snapshot.demand is not None and tuning.weighs_locality:
+            self._locality.observe_shares(snapshot.now, snapshot.demand.geography_shares)
+        self._price_factors = self._locality.get_price_factors(draft.held.by_region)
+        local_count = min(forecast.replicas + self._fallback_headroom, self._max_size)
+        self._requirements = self._floor + self._locality.build_requirements(local_count)
         fleet_size = max(forecast.replicas, self._config.min_ready_replicas)
         self._tilt = tuning.tilt / max(self._headroom, 0.1 * fleet_size, 1.0)
 
@@ -80,7 +93,8 @@ class RiskPolicy(Planner):
         odds = self._exposure.get_risk_odds(zone, draft.held.by_pool, extra_count, self._tilt)
         if extra_count and zone in self._predicted_preemptions:
             odds += 1e30
-        return self._topology.prices[zone] * (1 + odds)
+        price_factor = self._price_factors[self._topology.region_by_pool[zone]]
+        return self._topology.prices[zone] * price_factor * (1 + odds)
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         held, rank = draft.held, self._get_rank(draft)
@@ -99,6 +113,7 @@ class RiskPolicy(Planner):
         minimum = min(math.ceil(needed) + self._fallback_headroom, target)
         reason = f"fallback: spot supplies {held.spot} of the {minimum} replicas required"
         draft.launch_replicas(minimum - held.total, self._topology.on_demand_pools, rank, reason)
+        self._update_tolerated_size(draft.now, needed + self._headroom)
         self._rebalance_spot(draft, target)
         return FleetSize(target, minimum)
 
@@ -125,7 +140,7 @@ class RiskPolicy(Planner):
     def _rebalance_spot(self, draft: FleetDraft, target: int) -> None:
         """Launch successors for the costliest replicas. Scale-in retires those later."""
         tuning, held = self._tuning, draft.held
-        if draft.ready.spot < held.spot or held.spot > target + self._get_margin(target):
+        if draft.ready.spot < held.spot or held.spot > self._tolerated_size:
             return
         used_zones = [zone for zone in self._topology.spot_pools if draft.ready_replicas[zone]]
         open_zones = [zone for zone in self._spot_pools if draft.is_open(zone)]
@@ -145,8 +160,17 @@ class RiskPolicy(Planner):
         for zone in moved_zones:
             held.add_replicas(zone, 1)
 
-    def _get_margin(self, target: int) -> int:
-        return round(self._tuning.spot_margin_share * target)
+    def _update_tolerated_size(self, now: float, size: float) -> None:
+        """Tolerate the largest recent `size` plus a margin, so that noise does not restart replicas."""
+        peaks = self._peak_sizes
+        while peaks and peaks[-1][1] <= size:
+            peaks.pop()
+        peaks.append((now, size))
+        while peaks[0][0] < now - self._tuning.scale_in_delay_s:
+            peaks.popleft()
+        peak = peaks[0][1]
+        margin = self._tuning.spot_margin_share * peak + min(0.2, 0.05 * peak)
+        self._tolerated_size = min(math.ceil(peak + margin), self._max_size)
 
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
         topology, tuning, held, ready = self._topology, self._tuning, draft.held, draft.ready
@@ -162,10 +186,10 @@ class RiskPolicy(Planner):
             self._retire_worst(
                 draft, min(ready.total, held.total) - minimum, pools, self._get_rank(draft), reason
             )
-        tolerated_size = size.target + self._get_margin(size.target)
+        tolerated_size = self._tolerated_size
         reason = f"above the target of {size.target} replicas"
         if ready.spot < size.minimum:
-            self._cancel_newest(draft, held.spot - tolerated_size, topology.spot_pools, reason, max_age_s)
+            self._cancel_newest(draft, held.spot - tolerated_size, topology.spot_pools, reason)
         surplus = min(held.spot - tolerated_size, ready.spot - size.target)
         zones = [zone for zone in topology.spot_pools if zone not in self._predicted_preemptions]
         self._retire_worst(draft, surplus, zones, lambda zone: self._get_cost(draft, zone, 0), reason)
