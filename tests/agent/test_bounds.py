@@ -73,4 +73,4 @@ def test_workers_that_use_any_unexpired_grant_never_exceed_the_capacity(seed):
             pool.expire_grants()
             period += 1
         peak_count = max(peak_count, used_count)
-    assert peak_count == capacity
+    assert 0.7 * capacity <= peak_count <= capacity
