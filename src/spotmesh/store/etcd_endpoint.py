@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import grpc
 from aetcd import rpc
@@ -16,6 +17,8 @@ STATUS_TIMEOUT_S = 1.5
 """Covers the TCP, TLS and HTTP/2 handshakes at a round trip of 230 ms."""
 LEADER_REPLY_TIMEOUT_S = 0.3
 """How much later than a follower the leader may reply and still be selected."""
+GATE_ALARM_ID = int.from_bytes(b"spotmesh")
+"""The member ID of the CORRUPT alarm with which a supervisor keeps clients out of an unreplicated store."""
 
 _CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
@@ -74,12 +77,16 @@ class Route:
     is_leader: bool
 
 
+def has_gate_alarm(status: Any) -> bool:
+    return any(str(GATE_ALARM_ID) in error for error in status.errors)
+
+
 async def _probe_endpoint(endpoint: Endpoint) -> Route | None:
     try:
         status = await endpoint.maintenance.Status(rpc.StatusRequest(), timeout=STATUS_TIMEOUT_S)
     except grpc.aio.AioRpcError:
         return None
-    if status.isLearner or not status.leader:
+    if status.isLearner or not status.leader or has_gate_alarm(status):
         return None
     return Route(endpoint, status.raftTerm, status.leader == status.header.member_id)
 

@@ -1,0 +1,165 @@
+"""The supervisor's decisions, as pure functions of the members' reports.
+
+A stale disk looks valid, so no etcd process ever votes under an ID that an earlier process used in the
+same generation. There are two ways to start etcd:
+
+- Join: the leader's supervisor removes the old ID and invites the member as a learner with a new ID.
+- Seed: all members are stopped, and the one with the most advanced log starts the next generation as
+  its only voter. Clients are kept out until a second voter holds that log.
+
+So every acknowledged entry is on at least two disks, and Raft's election restriction shows that the most
+advanced of all logs contains it as long as one of those disks is intact. No decision reads a clock;
+timeouts only stop a process, which is always safe.
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+
+from spotmesh.store.member.messages import (
+    TERMS_PER_GENERATION,
+    ClusterMember,
+    ClusterView,
+    DiskReport,
+    EtcdStatus,
+    Invitation,
+    LogPosition,
+    Report,
+)
+
+MIN_VOTER_COUNT = 2
+
+Reports = Mapping[str, Report]
+"""By member name, nearest first. Unreachable supervisors are absent."""
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+    may_need_operator: bool = False
+
+
+@dataclass(frozen=True)
+class Seed:
+    name: str
+    generation: int
+
+
+@dataclass(frozen=True)
+class Remove:
+    member_id: int
+
+
+@dataclass(frozen=True)
+class Invite:
+    name: str
+
+
+@dataclass(frozen=True)
+class Promote:
+    member_id: int
+
+
+@dataclass(frozen=True)
+class OpenGate:
+    pass
+
+
+def get_quorum_size(voter_count: int) -> int:
+    return voter_count // 2 + 1
+
+
+def get_disks(reports: Reports) -> dict[str, DiskReport]:
+    return {name: report.disk for name, report in reports.items() if report.disk is not None}
+
+
+def select_seed(disks: Mapping[str, DiskReport]) -> Seed:
+    """Return the member with the most advanced log, and a generation above every one that was used."""
+    positions = {name: disks[name].position or LogPosition(0, 0) for name in sorted(disks)}
+    name = max(positions, key=positions.__getitem__)
+    generations = [disk.generation for disk in disks.values()]
+    return Seed(name, max(*generations, positions[name].term // TERMS_PER_GENERATION) + 1)
+
+
+def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitation | Seed | Wait:
+    """Decide for the stopped member `name`. reports includes its own."""
+    for report in reports.values():
+        if report.invitation and report.invitation.incarnation == reports[name].incarnation:
+            return report.invitation
+    if leader_name := next((key for key, report in reports.items() if report.is_leader), None):
+        return Wait(f"waiting for an invitation from the leader, {leader_name}")
+    if unreachable := [key for key in names if key not in reports]:
+        return Wait(f"no leader is reachable, and {', '.join(unreachable)} did not report", True)
+    disks = get_disks(reports)
+    if running := [key for key in names if key not in disks]:
+        return Wait(f"waiting for {', '.join(running)} to elect a leader or stop")
+    cluster_ids = {disk.cluster_id for disk in disks.values() if disk.position}
+    if len(cluster_ids) > 1:
+        return Wait("the members' disks belong to different clusters", True)
+    lost = [
+        key for key in names if disks[key].is_damaged or not (disks[key].generation or disks[key].position)
+    ]
+    is_first_start = not cluster_ids and not any(disk.is_damaged for disk in disks.values())
+    if len(lost) >= get_quorum_size(len(names)) and not is_first_start:
+        return Wait(f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost", True)
+    seed = select_seed(disks)
+    return seed if seed.name == name else Wait(f"waiting for {seed.name}, which has the most advanced log")
+
+
+def find_stop_reason(member_id: int, view: ClusterView, has_leader: bool, reports: Reports) -> str | None:
+    """Return why a running member must stop, given the latest view that includes it."""
+    leader_views = [report.status.view for report in reports.values() if report.status and report.is_leader]
+    for leader_view in leader_views:
+        is_current = (leader_view.generation, leader_view.applied_index) >= (
+            view.generation,
+            view.applied_index,
+        )
+        if is_current and all(member.member_id != member_id for member in leader_view.members):
+            return "the leader's cluster does not include this member ID"
+    if has_leader or leader_views:
+        return None
+    stopped_count = sum(_is_retired(voter, reports) for voter in view.voters)
+    if len(view.voters) - stopped_count < get_quorum_size(len(view.voters)):
+        return f"{stopped_count} of {len(view.voters)} voters have stopped, so no quorum can form"
+    return None
+
+
+def plan_membership(
+    names: Collection[str],
+    status: EtcdStatus,
+    reports: Reports,
+    invitation: Invitation | None,
+    failed_names: Collection[str],
+) -> OpenGate | Remove | Invite | Promote | None:
+    """Decide the leader's next change. reports must have been requested after status was read.
+
+    Members are replaced one at a time: etcd allows one learner, and each removal shrinks the quorum.
+    failed_names are the supervisors that have been unreachable for some time.
+    """
+    view = status.view
+    if status.is_gated and len(view.voters) >= min(MIN_VOTER_COUNT, len(names)):
+        return OpenGate()
+    if learner := next((member for member in view.members if member.is_learner), None):
+        if learner.name is None or learner.name in failed_names:
+            return Remove(learner.member_id)
+        report = reports.get(learner.name)
+        if report is None:
+            return None
+        if report.member_id == learner.member_id:
+            return Promote(learner.member_id) if report.status else None
+        is_invited = invitation is not None and (invitation.incarnation, invitation.member_id) == (
+            report.incarnation,
+            learner.member_id,
+        )
+        return None if is_invited else Remove(learner.member_id)
+    stopped_names = list(get_disks(reports))
+    voter_ids = {voter.name: voter.member_id for voter in view.voters}
+    for name in stopped_names:
+        if name not in voter_ids:
+            return Invite(name)
+    return Remove(voter_ids[stopped_names[0]]) if stopped_names else None
+
+
+def _is_retired(member: ClusterMember, reports: Reports) -> bool:
+    """Return whether the member's supervisor has confirmed that it does not run this ID."""
+    report = reports.get(member.name) if member.name else None
+    return report is not None and report.member_id != member.member_id

@@ -1,0 +1,88 @@
+"""What supervisors tell each other."""
+
+import msgspec
+
+TERMS_PER_GENERATION = 10**9
+"""Generation g starts at Raft term g times this, so that (term, index) orders logs across recoveries."""
+
+
+class LogPosition(msgspec.Struct, frozen=True, order=True):
+    term: int
+    index: int
+
+
+class DiskReport(msgspec.Struct, frozen=True):
+    generation: int
+    """The highest generation that this member has promised or joined; 0 on an empty disk."""
+    cluster_id: int | None = None
+    position: LogPosition | None = None
+    """The last log entry, committed or not; None without a usable log."""
+    is_damaged: bool = False
+    """The disk has a log, but no usable one."""
+
+
+class ClusterMember(msgspec.Struct, frozen=True):
+    member_id: int
+    name: str | None
+    """None if the configuration has no such member."""
+    is_learner: bool
+
+
+class ClusterView(msgspec.Struct, frozen=True):
+    """The membership as one etcd process sees it. It reflects at least applied_index."""
+
+    cluster_id: int
+    term: int
+    applied_index: int
+    members: tuple[ClusterMember, ...]
+
+    @property
+    def generation(self) -> int:
+        return self.term // TERMS_PER_GENERATION
+
+    @property
+    def voters(self) -> list[ClusterMember]:
+        return [member for member in self.members if not member.is_learner]
+
+
+class EtcdStatus(msgspec.Struct, frozen=True):
+    view: ClusterView
+    has_leader: bool
+    is_leader: bool
+    is_learner: bool
+    is_gated: bool
+    """The cluster refuses clients until its log is on more than one disk."""
+    has_space_alarm: bool = False
+    database_bytes: int = 0
+    used_database_bytes: int = 0
+
+
+class Invitation(msgspec.Struct, frozen=True):
+    """A new learner ID. Only the member whose report has this incarnation may use it, and so only once."""
+
+    incarnation: str
+    member_id: int
+    view: ClusterView
+
+
+class Report(msgspec.Struct, frozen=True):
+    incarnation: str
+    """Random; replaced whenever the supervisor starts or its etcd stops."""
+    disk: DiskReport | None = None
+    """Present only while etcd is stopped, and constant within an incarnation apart from its generation."""
+    member_id: int | None = None
+    """The ID under which etcd runs."""
+    status: EtcdStatus | None = None
+    """None until etcd has caught up and answers."""
+    invitation: Invitation | None = None
+
+    @property
+    def is_leader(self) -> bool:
+        return self.status is not None and self.status.is_leader
+
+
+class Proposal(msgspec.Struct, frozen=True):
+    """Applies only if the receiver has stayed stopped since it reported this incarnation."""
+
+    incarnation: str
+    generation: int

@@ -1,0 +1,153 @@
+"""The supervisor's operations on its own machine: the disk, the etcd process and its API."""
+
+import asyncio
+import logging
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from spotmesh.config.security import MutualTlsConfig
+from spotmesh.config.store import EtcdConfig
+from spotmesh.store.base import StoreUnavailableError
+from spotmesh.store.etcd_endpoint import GATE_ALARM_ID, Endpoint, has_gate_alarm, load_channel_credentials
+from spotmesh.store.member.disk import DataDirectory
+from spotmesh.store.member.messages import (
+    TERMS_PER_GENERATION,
+    ClusterMember,
+    ClusterView,
+    DiskReport,
+    EtcdStatus,
+    Invitation,
+)
+from spotmesh.store.member.process import EtcdProcess, build_command, get_url
+
+logger = logging.getLogger(__name__)
+
+CALL_TIMEOUT_S = 2.0
+DEFRAGMENT_TIMEOUT_S = 300.0
+MAX_QUOTA_SHARE = 0.9
+"""A NOSPACE alarm is cleared once the database file is below this share of the quota."""
+
+
+async def _call(method: Any, request: Any, timeout_s: float = CALL_TIMEOUT_S) -> Any:
+    try:
+        return await method(request, timeout=timeout_s)
+    except grpc.aio.AioRpcError as error:
+        raise StoreUnavailableError(error.details()) from None
+
+
+class Node:
+    """Calls to etcd raise StoreUnavailableError."""
+
+    def __init__(
+        self, config: EtcdConfig, name: str, tls: MutualTlsConfig | None, disk: DataDirectory
+    ) -> None:
+        self._config = config
+        self._name = name
+        self._disk = disk
+        self._command = build_command(config, name, tls)
+        self._peer_urls = {key: get_url(member.peer_address, tls) for key, member in config.members.items()}
+        self._credentials = load_channel_credentials(tls)
+        self._process: EtcdProcess | None = None
+
+    async def read_disk(self) -> DiskReport:
+        return await asyncio.to_thread(self._disk.read_report)
+
+    async def save_generation(self, generation: int) -> None:
+        await asyncio.to_thread(self._disk.save_generation, generation)
+
+    async def delete_old_logs(self, member_id: int) -> None:
+        await asyncio.to_thread(self._disk.delete_other_members, member_id)
+
+    async def start_learner(self, invitation: Invitation) -> None:
+        await asyncio.to_thread(self._disk.prepare_learner, invitation)
+        self._start_process(invitation.member_id)
+
+    async def start_seed(self, generation: int) -> ClusterView:
+        """Return the new cluster, whose only member is this one."""
+        peer_url = self._peer_urls[self._name]
+        log = await asyncio.to_thread(self._disk.prepare_seed, generation, self._name, peer_url)
+        self._start_process(log.member_id, "--force-new-cluster")
+        member = ClusterMember(log.member_id, self._name, is_learner=False)
+        return ClusterView(log.cluster_id, generation * TERMS_PER_GENERATION, log.position.index, (member,))
+
+    def get_exit_code(self) -> int | None:
+        return self._process.get_exit_code() if self._process else None
+
+    async def stop(self, grace_period_s: float = 0) -> None:
+        if self._process is not None:
+            await self._process.stop(grace_period_s)
+            self._process = None
+            await self._endpoint.channel.close()
+
+    async def get_status(self) -> EtcdStatus:
+        status = await _call(self._endpoint.maintenance.Status, rpc.StatusRequest())
+        members = []
+        if not status.isLearner:  # A learner refuses MemberList.
+            members = (await _call(self._endpoint.cluster.MemberList, rpc.MemberListRequest())).members
+        view = ClusterView(
+            status.header.cluster_id,
+            status.raftTerm,
+            status.raftAppliedIndex,
+            tuple(map(self._decode_member, members)),
+        )
+        return EtcdStatus(
+            view,
+            has_leader=status.leader != 0,
+            is_leader=status.leader == status.header.member_id,
+            is_learner=status.isLearner,
+            is_gated=has_gate_alarm(status),
+            has_space_alarm=any("NOSPACE" in error for error in status.errors),
+            database_bytes=status.dbSize,
+            used_database_bytes=status.dbSizeInUse,
+        )
+
+    async def add_learner(self, name: str) -> int:
+        request = rpc.MemberAddRequest(peerURLs=[self._peer_urls[name]], isLearner=True)
+        return int((await _call(self._endpoint.cluster.MemberAdd, request)).member.ID)
+
+    async def promote_learner(self, member_id: int) -> None:
+        await _call(self._endpoint.cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member_id))
+
+    async def remove_member(self, member_id: int) -> None:
+        await _call(self._endpoint.cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member_id))
+
+    async def open_gate(self) -> None:
+        await self._clear_alarm(GATE_ALARM_ID, rpc.CORRUPT)
+
+    async def reclaim_space(self, member_id: int, status: EtcdStatus) -> None:
+        """Handle a NOSPACE alarm, which outlasts its cause: compaction does not shrink the file."""
+        limit_bytes = MAX_QUOTA_SHARE * self._config.quota_bytes
+        if status.database_bytes >= limit_bytes:
+            if status.used_database_bytes < limit_bytes:
+                logger.warning("defragmenting the database after a NOSPACE alarm")
+                await _call(
+                    self._endpoint.maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S
+                )
+            return
+        other_ids = {member.member_id for member in status.view.members} - {member_id}
+        response = await _call(
+            self._endpoint.maintenance.Alarm, rpc.AlarmRequest(action=rpc.AlarmRequest.GET)
+        )
+        for alarm in response.alarms:
+            if alarm.alarm == rpc.NOSPACE and alarm.memberID not in other_ids:
+                await self._clear_alarm(alarm.memberID, rpc.NOSPACE)
+
+    async def _clear_alarm(self, member_id: int, alarm_type: int) -> None:
+        request = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=member_id, alarm=alarm_type)
+        await _call(self._endpoint.maintenance.Alarm, request)
+
+    def _decode_member(self, member: Any) -> ClusterMember:
+        # etcd learns a member's name only when that member has started.
+        names = [
+            name for name, url in self._peer_urls.items() if name == member.name or url in member.peerURLs
+        ]
+        return ClusterMember(member.ID, names[0] if names else None, member.isLearner)
+
+    def _start_process(self, member_id: int, *flags: str) -> None:
+        command = [*self._command, f"--data-dir={self._disk.get_etcd_directory(member_id)}", *flags]
+        self._process = EtcdProcess(command, self._disk.lock_descriptor)
+        # A channel per process: no call that was meant for one etcd process reaches its successor.
+        member = self._config.members[self._name]
+        self._endpoint = Endpoint(member.client_listen_address or member.client_address, self._credentials)

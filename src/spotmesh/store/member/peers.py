@@ -1,0 +1,123 @@
+"""HTTP calls between supervisors, authenticated by the cluster token and, if configured, mutual TLS."""
+
+import asyncio
+import contextlib
+import hmac
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from spotmesh.config.base import split_address
+from spotmesh.config.store import EtcdConfig
+from spotmesh.runtime.certificates import STORE_ACCESS_NAME
+from spotmesh.runtime.credentials import Credentials
+from spotmesh.runtime.link import require_tls_outside_loopback
+from spotmesh.store.member.messages import Proposal, Report
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+Handlers = Mapping[str, Callable[[Any], Awaitable[object]]]
+"""By call name. A handler receives the call's Proposal, or None."""
+
+CALL_TIMEOUT_S = 1.5
+"""Covers the TCP and TLS handshakes and one call at a round trip of 230 ms."""
+
+
+def _get_authorization(credentials: Credentials) -> str:
+    return f"Bearer {credentials.cluster_token.decode()}"
+
+
+class Peers:
+    def __init__(self, config: EtcdConfig, credentials: Credentials) -> None:
+        self._addresses = {name: member.supervisor_address for name, member in config.members.items()}
+        for address in self._addresses.values():
+            require_tls_outside_loopback(address, credentials)
+        self._context = credentials.client_context
+        self._session = aiohttp.ClientSession(
+            headers={"Authorization": _get_authorization(credentials)},
+            timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S),
+            raise_for_status=True,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def collect_reports(self, names: Iterable[str]) -> dict[str, Report]:
+        """Return the reports of the reachable supervisors, in the order of their replies."""
+        reports = {}
+
+        async def fetch_report(name: str) -> None:
+            if report := await self._call(name, "report", None, Report):
+                reports[name] = report
+
+        await asyncio.gather(*map(fetch_report, names))
+        return reports
+
+    async def request_promise(self, name: str, proposal: Proposal) -> bool:
+        return bool(await self._call(name, "promise", proposal, bool))
+
+    async def request_seed(self, name: str, proposal: Proposal) -> bool:
+        return bool(await self._call(name, "seed", proposal, bool))
+
+    async def request_stop(self, name: str) -> None:
+        await self._call(name, "stop", None, bool)
+
+    async def _call(self, name: str, call_name: str, body: Proposal | None, reply_type: type[T]) -> T | None:
+        # The path names the receiver, so a wrong address cannot make one member report for two.
+        url = f"{'https' if self._context else 'http'}://{self._addresses[name]}/{name}/{call_name}"
+        try:
+            async with self._session.post(
+                url,
+                data=msgspec.json.encode(body),
+                ssl=self._context or True,
+                server_hostname=STORE_ACCESS_NAME if self._context else None,
+            ) as response:
+                return msgspec.json.decode(await response.read(), type=reply_type)
+        except (aiohttp.ClientResponseError, aiohttp.ClientSSLError, msgspec.DecodeError) as error:
+            logger.warning("call %r to the supervisor of %s failed: %s", call_name, name, error)
+        except (aiohttp.ClientError, OSError) as error:
+            logger.debug("the supervisor of %s is unreachable: %r", name, error)
+        return None
+
+
+@contextlib.asynccontextmanager
+async def serve_peers(
+    name: str, address: str, credentials: Credentials, handlers: Handlers
+) -> AsyncIterator[None]:
+    authorization = _get_authorization(credentials).encode()
+
+    async def handle_call(request: web.Request) -> web.Response:
+        if not hmac.compare_digest(
+            request.headers.get("Authorization", "").encode(errors="replace"), authorization
+        ):
+            raise web.HTTPUnauthorized(reason="Wrong cluster token")
+        # Replicas hold the cluster token too, but their certificates lack this name.
+        certificate = request.get_extra_info("peercert") or {}
+        if credentials.server_context and ("DNS", STORE_ACCESS_NAME) not in certificate.get(
+            "subjectAltName", ()
+        ):
+            raise web.HTTPForbidden(reason=f"The client certificate lacks the name {STORE_ACCESS_NAME}")
+        call_name = request.match_info["call_name"]
+        if call_name not in handlers:
+            raise web.HTTPNotFound
+        try:
+            body_type: Any = Proposal if call_name in ("promise", "seed") else None
+            body = msgspec.json.decode(await request.read(), type=body_type)
+        except msgspec.DecodeError as error:
+            raise web.HTTPBadRequest(text=str(error)) from None
+        return web.Response(body=msgspec.json.encode(await handlers[call_name](body)))
+
+    application = web.Application()
+    application.add_routes([web.post(f"/{name}/{{call_name}}", handle_call)])
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, *split_address(address), ssl_context=credentials.server_context).start()
+        yield
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,124 @@
+"""The etcd child process and its command line."""
+
+import asyncio
+import os
+import shutil
+import socket
+import subprocess
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+from spotmesh.config.base import ConfigError, split_address
+from spotmesh.config.security import MutualTlsConfig
+from spotmesh.config.store import EtcdConfig
+from spotmesh.runtime.certificates import STORE_ACCESS_NAME
+from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
+
+HEARTBEAT_INTERVAL_MS = 50
+SNAPSHOT_ENTRY_COUNT = 1000
+"""etcd keeps this many log entries, plus 5,000, in memory. Its default is 100,000 ledger batches."""
+
+
+def get_url(address: str, tls: MutualTlsConfig | None) -> str:
+    return f"{'https' if tls else 'http'}://{address}"
+
+
+def _resolve_listen_address(address: str) -> str:
+    """etcd binds only to IP addresses. Raises ConfigError unless this process can bind the address."""
+    try:
+        family, _, _, _, socket_address = socket.getaddrinfo(
+            *split_address(address), type=socket.SOCK_STREAM
+        )[0]
+        socket.create_server(socket_address, family=family).close()
+    except OSError as error:
+        raise ConfigError(f"etcd cannot listen on {address}: {error.strerror}") from None
+    host, port = map(str, socket_address[:2])
+    return f"[{host}]:{port}" if family == socket.AF_INET6 else f"{host}:{port}"
+
+
+def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig | None) -> list[str]:
+    executable = shutil.which(config.executable)
+    if executable is None:
+        raise ConfigError(f"the etcd executable {config.executable!r} was not found; install etcd 3.4")
+    member = config.members[name]
+    client_listen_address = _resolve_listen_address(member.client_listen_address or member.client_address)
+    peer_listen_address = _resolve_listen_address(member.peer_listen_address or member.peer_address)
+    flags: dict[str, object] = {
+        "name": name,
+        "listen-client-urls": get_url(client_listen_address, tls),
+        "advertise-client-urls": get_url(member.client_address, tls),
+        "listen-peer-urls": get_url(peer_listen_address, tls),
+        "initial-advertise-peer-urls": get_url(member.peer_address, tls),
+        # Without the prepared log, etcd then fails instead of creating a cluster.
+        "initial-cluster-state": "existing",
+        "pre-vote": "true",
+        "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
+        "election-timeout": round(config.election_timeout_s * 1000),
+        # The check refuses changes until all peers have been connected for 5 s. Removing a stopped voter
+        # and promoting a running learner cannot cost the quorum.
+        "strict-reconfig-check": "false",
+        "quota-backend-bytes": config.quota_bytes,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": f"{config.history_retention_s}s",
+        "snapshot-count": SNAPSHOT_ENTRY_COUNT,
+        "max-wals": 2,
+        "max-snapshots": 2,
+        "experimental-backend-bbolt-freelist-type": "map",
+        "max-txn-ops": MAX_TRANSACTION_OPERATIONS,
+        "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
+        "grpc-keepalive-min-time": "1s",
+        "grpc-keepalive-interval": "30s",
+        "enable-v2": "false",
+        "enable-grpc-gateway": "false",
+        "logger": "zap",
+        "log-outputs": "stderr",
+        "log-level": "error",
+    }
+    if tls:
+        for prefix in ("", "peer-"):
+            flags[f"{prefix}cert-file"] = tls.certificate_file
+            flags[f"{prefix}key-file"] = tls.key_file
+            flags[f"{prefix}trusted-ca-file"] = tls.ca_file
+            flags[f"{prefix}client-cert-auth"] = "true"
+        flags["client-cert-allowed-hostname"] = flags["peer-cert-allowed-hostname"] = STORE_ACCESS_NAME
+        # Behind NAT a peer's source address is not in its certificate; STORE_ACCESS_NAME identifies it.
+        flags["experimental-peer-skip-client-san-verification"] = "true"
+    return [executable, *(f"--{flag}={value}" for flag, value in flags.items())]
+
+
+class EtcdProcess:
+    """Create it on the main thread: the kernel kills etcd when the creating thread exits."""
+
+    def __init__(self, command: Sequence[str], lock_descriptor: int) -> None:
+        launcher = [
+            sys.executable,
+            "-I",
+            "-S",
+            str(Path(__file__).with_name("launcher.py")),
+            str(os.getpid()),
+        ]
+        # ETCD_* variables would override the supervisor's decisions, and etcd's peer client obeys proxies.
+        environment = {
+            key: value
+            for key, value in os.environ.items()
+            if not key.startswith("ETCD_") and not key.lower().endswith("_proxy")
+        }
+        self._process = subprocess.Popen(
+            [*launcher, *command], stdin=subprocess.DEVNULL, env=environment, pass_fds=[lock_descriptor]
+        )
+
+    def get_exit_code(self) -> int | None:
+        return self._process.poll()
+
+    async def stop(self, grace_period_s: float) -> None:
+        """During the grace period a leader transfers its leadership."""
+        try:
+            if grace_period_s:
+                self._process.terminate()
+                await asyncio.to_thread(self._process.wait, grace_period_s)
+        except subprocess.TimeoutExpired:
+            pass
+        finally:
+            self._process.kill()
+        await asyncio.to_thread(self._process.wait)

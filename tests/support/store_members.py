@@ -1,0 +1,125 @@
+"""Supervised etcd clusters on loopback. Each member runs this module as its supervisor process."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from spotmesh.config.security import SecurityConfig
+from spotmesh.config.store import EtcdConfig
+from spotmesh.runtime.admin import AdminError, call_admin
+from spotmesh.runtime.certificates import create_authority
+from spotmesh.runtime.process import run_process
+from spotmesh.store.factory import open_store
+from spotmesh.store.member.supervisor import supervise_member
+from tests.support.etcd import create_etcd_config
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+
+
+async def wait_until(condition, timeout_s=90):
+    """Return the first true result of the coroutine function `condition`."""
+    async with asyncio.timeout(timeout_s):
+        while not (result := await condition()):
+            await asyncio.sleep(0.05)
+    return result
+
+
+class SupervisedCluster:
+    """`async with SupervisedCluster(tmp_path, 3) as cluster:` waits until every member votes."""
+
+    def __init__(self, directory, member_count=3, *, use_tls=False, **config_fields):
+        self.directory = Path(directory)
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self.config = msgspec.structs.replace(create_etcd_config(directory, member_count), **config_fields)
+        self.names = list(self.config.members)
+        self.processes = {}
+        token_file = self.directory / "token"
+        token_file.write_text(secrets.token_hex(16))
+        self.authority = create_authority(self.directory / "tls") if use_tls else None
+        tls = self.authority.issue_node_certificate("node", ["127.0.0.1"]) if use_tls else None
+        self.security = SecurityConfig(str(token_file), str(token_file), str(token_file), tls)
+
+    async def __aenter__(self):
+        self.store = open_store(self.config, self.security)
+        try:
+            self.start_members(*self.names)
+            await self.wait_until_ready()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *_):
+        self.kill_members(*self.processes)
+        await self.store.close()
+
+    def start_members(self, *names):
+        for name in names:
+            arguments = msgspec.json.encode([self.config, self.security, name])
+            with (self.directory / f"{name}.log").open("ab") as log_file:
+                self.processes[name] = subprocess.Popen(
+                    [sys.executable, "-m", __name__, arguments],
+                    cwd=REPOSITORY_DIRECTORY,
+                    stdout=log_file,
+                    stderr=log_file,
+                    process_group=0,
+                )
+
+    def signal_members(self, signal_number, *names):
+        """Signal each supervisor together with its etcd."""
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.processes[name].pid, signal_number)
+
+    def kill_members(self, *names):
+        self.signal_members(signal.SIGKILL, *names)
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def save_disk(self, name):
+        self.signal_members(signal.SIGSTOP, name)
+        shutil.copytree(self.config.members[name].data_directory, self.directory / f"{name}.copy")
+        self.signal_members(signal.SIGCONT, name)
+
+    def replace_disk(self, name, disk):
+        """disk is "keep", "empty", or "old" for the copy that save_disk() made."""
+        if disk != "keep":
+            shutil.rmtree(self.config.members[name].data_directory)
+        if disk == "old":
+            shutil.copytree(self.directory / f"{name}.copy", self.config.members[name].data_directory)
+
+    async def get_status(self, name):
+        """Return the admin endpoint's status, or None if the supervisor does not answer."""
+        try:
+            body = await call_admin(self.config.members[name].admin_address, self.security, "/status")
+        except AdminError:
+            return None
+        return msgspec.json.decode(body)
+
+    async def wait_until_ready(self, *names):
+        """Wait until the named members, by default all, vote. Return the leader's name."""
+
+        async def find_leader():
+            statuses = {name: await self.get_status(name) for name in names or self.names}
+            if all(status and not status["unready_reason"] for status in statuses.values()):
+                return next((name for name, status in statuses.items() if status["is_leader"]), None)
+            return None
+
+        return await wait_until(find_leader)
+
+
+if __name__ == "__main__":
+    run_process(
+        partial(
+            supervise_member, *msgspec.json.decode(sys.argv[1], type=tuple[EtcdConfig, SecurityConfig, str])
+        )
+    )
