@@ -14,7 +14,7 @@ from tests.support.model_server import ANSWER
 
 @pytest.mark.parametrize(("prefix", "token_interval_s"), [("", 600), ("", 0.5), ("def", 600)])
 async def test_cancel_closes_the_upstream_request(prefix, token_interval_s):
-    """llama.cpp issue 24496: generation continued after the client left. Covers prefill, decode and resume."""
+    """llama.cpp issue 24496: generation continued after the client left."""
     async with open_engine(token_interval_s=token_interval_s, answer="a " * 1000) as (server, engine):
         generation = RecordedGeneration(CHAT_BODY, prefix, len(prefix.split()))
         engine.start(generation)

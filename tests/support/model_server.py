@@ -70,7 +70,7 @@ class ModelServer:
             else:
                 status, parts = self._generate_reply(request)
             self.open_request_count += 1
-            interval_s = self.token_interval_s if request.get("stream") else 0
+            interval_s = self.token_interval_s if request.get("max_tokens") != 1 else 0
             tasks = [
                 asyncio.create_task(self._send_reply(writer, status, parts, interval_s)),
                 asyncio.create_task(reader.read()),
@@ -125,7 +125,10 @@ class ModelServer:
             has_usage = key == "message" or self.has_continuous_usage
             return build_event({}) | {"choices": [choice], "usage": usage if has_usage else None}
 
-        whole_reply = build_reply("message", echo + "".join(tokens), len(tokens), reason, "assistant")
+        # Like llama.cpp, a non-streaming reply always includes the message that it continues.
+        whole_reply = build_reply(
+            "message", (prefix if is_chat else "") + "".join(tokens), len(tokens), reason, "assistant"
+        )
         if not request.get("stream"):
             return 200, [json.dumps(whole_reply).encode()]
         events = [build_reply("delta", "", 0, role="assistant")] if is_chat else []

@@ -61,9 +61,10 @@ def print_priced_plan(config: FleetConfig, stream_count: int | None) -> None:
 
     prices = [region.on_demand_price for region in config.regions.values()]
     baseline_count = max(plan.needed_replicas, config.min_ready_replicas)
+    planned_stream_count = plan.needed_replicas * config.replica.rated_streams
     console = Console(markup=False, highlight=False, soft_wrap=True)
     console.print(
-        f"Policy {config.policy.name}, for {plan.needed_replicas * config.replica.rated_streams:,.0f} streams "
+        f"Policy {config.policy.name}, for {planned_stream_count:,.0f} streams "
         f"({plan.needed_replicas:,.1f} replicas at rated load):"
     )
     console.print(table)

@@ -12,7 +12,7 @@ from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.errors import NotResumableError, RequestRejectedError, UpstreamError
 from spotmesh.agent.http_engine.probe import probe_server
 from spotmesh.agent.http_engine.relay import StreamRelay, encode_reply
-from spotmesh.agent.http_engine.replies import JsonObject, Reply, create_status_error, parse_reply
+from spotmesh.agent.http_engine.replies import JsonObject, create_status_error, parse_reply
 from spotmesh.agent.http_engine.request import (
     ENDPOINT_PATHS,
     ChatContinuation,
@@ -87,7 +87,7 @@ class HttpEngine:
         while True:
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
-                    self._continuation = await probe_server(self._fetch_probe_reply)
+                    self._continuation = await probe_server(self._fetch_body, self._model)
             except (UpstreamError, RequestRejectedError, aiohttp.ClientError, TimeoutError) as error:
                 cause = _describe_error(error)
             else:
@@ -147,25 +147,20 @@ class HttpEngine:
                 raise create_status_error(response.status, await _read_body(response))
         return response
 
-    async def _fetch_whole_reply(self, endpoint: Endpoint, fields: JsonObject) -> tuple[JsonObject, Reply]:
+    async def _fetch_body(self, endpoint: Endpoint, fields: JsonObject) -> bytes:
         async with await self._post_request(endpoint, fields) as response:
-            reply_fields, reply = parse_reply(await _read_body(response))
-        if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
-            raise UpstreamError("the reply lacks a finish_reason")
-        return reply_fields, reply
-
-    async def _fetch_probe_reply(self, endpoint: Endpoint, fields: JsonObject) -> Reply:
-        _, reply = await self._fetch_whole_reply(endpoint, {"model": self._model, "max_tokens": 1, **fields})
-        return reply
+            return await _read_body(response)
 
     async def _run_generation(self, generation: Generation) -> None:
         start = generation.request
         request = build_request(start, self._continuation)
         if request.is_streaming:
             await self._relay_stream(generation, request)
-        else:
-            fields, _ = await self._fetch_whole_reply(start.endpoint, request.fields)
-            generation.respond(200, encode_reply(fields, start, request))
+            return
+        fields, reply = parse_reply(await self._fetch_body(start.endpoint, request.fields))
+        if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
+            raise UpstreamError("the reply lacks a finish_reason")
+        generation.respond(200, encode_reply(fields, start, request))
 
     async def _relay_stream(self, generation: Generation, request: UpstreamRequest) -> None:
         parser, relay = EventParser(), StreamRelay(generation, request)

@@ -1,46 +1,67 @@
 """Measures how a server continues an assistant message, which depends on its version and chat template.
 
-The signal is usage.prompt_tokens, so that no result depends on what the model generates.
+No result depends on what the model generates. The requests are streams, as resumes are, because llama.cpp
+repeats the message in a non-streaming reply but not in a stream.
 """
 
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
-from spotmesh.agent.http_engine.errors import RequestRejectedError
-from spotmesh.agent.http_engine.replies import JsonObject, Reply
+from spotmesh.agent.http_engine.errors import RequestRejectedError, UpstreamError
+from spotmesh.agent.http_engine.replies import JsonObject, parse_reply
 from spotmesh.agent.http_engine.request import CONTINUATION_FIELDS, ChatContinuation
+from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, EventParser
 from spotmesh.protocol.frames import Endpoint
 
-FetchReply = Callable[[Endpoint, JsonObject], Awaitable[Reply]]
+FetchBody = Callable[[Endpoint, JsonObject], Awaitable[bytes]]
 
+COMMON_FIELDS = {"max_tokens": 1, "stream": True, "stream_options": {"include_usage": True}}
 QUESTION = {"role": "user", "content": "Count."}
 PREFIX = "one two three"
 PREFIX_TOKEN_COUNTS = (3, 4)
 """Closing the message and opening another adds at least two more tokens."""
 
 
-async def probe_server(fetch_reply: FetchReply) -> ChatContinuation:
+class ProbeResult(NamedTuple):
+    text: str = ""
+    prompt_token_count: int = 0
+    """0 if the server rejected the request or reported no usage."""
+
+
+def _parse_stream(body: bytes) -> ProbeResult:
+    payloads = EventParser().parse_bytes(body)
+    if not payloads or payloads[-1] != DONE_PAYLOAD:
+        raise UpstreamError("the stream ended before [DONE]")
+    replies = [parse_reply(payload)[1] for payload in payloads[:-1]]
+    return ProbeResult(
+        "".join(choice.get_text() for reply in replies for choice in reply.choices or ()),
+        max((reply.usage.prompt_tokens for reply in replies if reply.usage), default=0),
+    )
+
+
+async def probe_server(fetch_body: FetchBody, model: str) -> ChatContinuation:
     """Raise UpstreamError or RequestRejectedError if neither endpoint generates a token."""
 
-    async def continue_message(content: str) -> Reply:
+    async def generate_token(endpoint: Endpoint, fields: JsonObject) -> ProbeResult:
+        return _parse_stream(await fetch_body(endpoint, {"model": model, **COMMON_FIELDS, **fields}))
+
+    async def continue_message(content: str) -> ProbeResult:
         messages = [QUESTION, {"role": "assistant", "content": content}]
         try:
-            return await fetch_reply("chat", {"messages": messages, **CONTINUATION_FIELDS})
+            return await generate_token("chat", {"messages": messages, **CONTINUATION_FIELDS})
         except RequestRejectedError:
-            return Reply()
+            return ProbeResult()
 
     try:
-        unprefixed = await fetch_reply("chat", {"messages": [QUESTION]})
+        unprefixed = await generate_token("chat", {"messages": [QUESTION]})
     except RequestRejectedError:
         # A base model has no chat template.
-        await fetch_reply("completions", {"prompt": PREFIX})
+        await generate_token("completions", {"prompt": PREFIX})
         return ChatContinuation()
     prefixed = await continue_message(PREFIX)
-    if not (unprefixed.usage and prefixed.usage and prefixed.choices):
-        return ChatContinuation()
-    prefixed_token_count = prefixed.usage.prompt_tokens
-    padded_usage = (await continue_message(PREFIX + "\n")).usage
+    padded = await continue_message(PREFIX + "\n")
     return ChatContinuation(
-        is_supported=prefixed_token_count - unprefixed.usage.prompt_tokens in PREFIX_TOKEN_COUNTS,
-        echoes_prefix=prefixed.choices[0].get_text().startswith(PREFIX),
-        keeps_trailing_whitespace=bool(padded_usage and padded_usage.prompt_tokens > prefixed_token_count),
+        is_supported=prefixed.prompt_token_count - unprefixed.prompt_token_count in PREFIX_TOKEN_COUNTS,
+        echoes_prefix=prefixed.text.startswith(PREFIX),
+        keeps_trailing_whitespace=padded.prompt_token_count > prefixed.prompt_token_count,
     )

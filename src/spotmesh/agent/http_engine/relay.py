@@ -12,6 +12,7 @@ from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.errors import NotResumableError, UpstreamError
 from spotmesh.agent.http_engine.replies import Choice, JsonObject, Reply, Usage, parse_reply
 from spotmesh.agent.http_engine.request import UpstreamRequest
+from spotmesh.agent.http_engine.sse import DONE_PAYLOAD
 from spotmesh.protocol.frames import Start, encode_chunk
 
 PLAIN_EVENT_FIELDS = frozenset(
@@ -68,7 +69,7 @@ class StreamRelay:
         self._is_over_limit = False
 
     def handle_event(self, payload: bytes) -> None:
-        if payload.strip() == b"[DONE]":
+        if payload == DONE_PAYLOAD:
             self._finish_answer()
             return
         fields, reply = parse_reply(payload)
@@ -115,7 +116,8 @@ class StreamRelay:
             self._accounted_token_count += token_count
             self._deliver_text(text, token_count)
         if choice.finish_reason:
-            fields["choices"][0] |= {"delta": {}} if self._start.endpoint == "chat" else {"text": ""}
+            no_text: JsonObject = {"delta": {}} if self._start.endpoint == "chat" else {"text": ""}
+            fields["choices"][0].update(no_text)
             self._finish_events.append(fields)
         elif choice.delta and choice.delta.get("role") and not choice.get_text():
             self._role_event = fields

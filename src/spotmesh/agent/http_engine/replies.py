@@ -25,19 +25,14 @@ class Usage(msgspec.Struct):
     completion_tokens: int = 0
 
 
-class Message(msgspec.Struct):
-    content: Any = None
-
-
 class Choice(msgspec.Struct):
     index: int = 0
     finish_reason: str | None = None
     text: str | None = None
     delta: JsonObject | None = None
-    message: Message | None = None
 
     def get_text(self) -> str:
-        content = self.message.content if self.message else (self.delta or {}).get("content", self.text)
+        content = (self.delta or {}).get("content", self.text)
         return content if isinstance(content, str) else ""
 
 

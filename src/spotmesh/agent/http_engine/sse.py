@@ -2,6 +2,7 @@
 
 from spotmesh.agent.http_engine.errors import UpstreamError
 
+DONE_PAYLOAD = b"[DONE]"
 MAX_EVENT_BYTES = 16 << 20
 
 

@@ -61,7 +61,7 @@ function renderHeader(status) {
   document.title = `${status.service}: ${status.health} · spotmesh`;
   getElement("service").textContent = status.service;
   getElement("source").textContent =
-    `revision ${status.revision ?? "unknown"} · ${status.source} ${status.source_name} · ${formatTime(status.time)}`;
+    `revision ${status.revision ?? "unknown"} · ${status.source} ${status.source_name ?? ""} · ${formatTime(status.time)}`;
 }
 
 function renderFigures(status) {

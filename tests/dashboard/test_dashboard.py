@@ -1,0 +1,147 @@
+import contextlib
+import re
+import shutil
+import time
+from types import SimpleNamespace
+
+import aiohttp
+import msgspec
+import pytest
+from aiohttp import web
+from playwright.async_api import async_playwright, expect
+
+from spotmesh.config.security import SecurityConfig
+from spotmesh.controller.dashboard.routes import FILES, get_routes
+from spotmesh.protocol.slots import Offering
+from spotmesh.protocol.status import CostStatus, Decision, RegionStatus, ServiceStatus, TrafficStatus
+from spotmesh.runtime.admin import serve_admin
+from tests.support.etcd import reserve_address
+
+TOKEN = "0123456789abcdef"
+MARKUP = "<img src=x onerror=\"document.title='injected'\">"
+EMPTY_STATUS = ServiceStatus(
+    time=0,
+    service="coder",
+    source="standby",
+    health="degraded",
+    min_ready_replicas=2,
+    min_regions=1,
+    max_replicas=9,
+)
+REGION = RegionStatus(
+    cloud="aws",
+    geography="us",
+    replicas={"ready": 5, "loading": 2, "launching": 1, "draining": 1},
+    ready_replicas=5,
+    spot_replicas=6,
+    on_demand_replicas=3,
+    replicas_under_notice=2,
+    stream_count=1234,
+    hourly_cost=15,
+    is_cordoned=True,
+    is_api_reachable=True,
+    unavailable_offerings=[Offering("east", "a", "spot")],
+    listed_machines=9,
+    listed_at=0,
+)
+STATUS = msgspec.structs.replace(
+    EMPTY_STATUS,
+    health="healthy",
+    ready_replicas=5,
+    regions={"east": REGION},
+    traffic=TrafficStatus(offered_streams=1500, capacity_streams=2000, refusals_per_s=2.5, ttft_p99_s=0.8),
+    cost=CostStatus(hourly_cost=15, on_demand_hourly_cost=40, savings=0.625),
+    decisions=[
+        Decision(1, "lead", "first"),
+        Decision(2, "launch", "replaces", Offering("east", "b", "spot"), 2),
+    ],
+)
+
+expect.set_options(timeout=30_000)
+
+
+@pytest.fixture
+async def controller(tmp_path):
+    (tmp_path / "token").write_text(TOKEN)
+    controller = SimpleNamespace(address=reserve_address(), status=STATUS)
+
+    async def get_status(_):
+        if controller.status is None:
+            raise web.HTTPServiceUnavailable
+        return web.Response(
+            body=msgspec.json.encode(msgspec.structs.replace(controller.status, time=time.time()))
+        )
+
+    async with serve_admin(
+        controller.address,
+        SecurityConfig(*[str(tmp_path / "token")] * 3),
+        get_unready_reason=lambda: None,
+        collect_metrics=list,
+        routes=[web.get("/status", get_status), *get_routes()],
+    ):
+        yield controller
+
+
+@contextlib.asynccontextmanager
+async def open_dashboard(controller, **page_options):
+    """Fail on a script error, a violation of the content security policy, or a request to another host."""
+    problems = []
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = await browser.new_page(**page_options)
+        page.on("pageerror", lambda error: problems.append(error))
+        page.on("console", lambda message: "503" in message.text or problems.append(message.text))
+        page.on("request", lambda request: controller.address in request.url or problems.append(request.url))
+        await page.goto(f"http://admin:{TOKEN}@{controller.address}/")
+        yield page
+        await browser.close()
+    assert problems == []
+
+
+@pytest.mark.parametrize("path", FILES)
+async def test_every_file_requires_the_admin_token(controller, path):
+    url = f"http://{controller.address}{path}"
+    async with aiohttp.request("GET", url) as response:
+        assert response.status == 401
+    async with aiohttp.request("GET", url, headers={"Authorization": f"Bearer {TOKEN}"}) as response:
+        assert response.status == 200
+        assert "default-src 'none'" in response.headers["Content-Security-Policy"]
+
+
+@pytest.mark.external
+async def test_page_shows_the_status(controller):
+    async with open_dashboard(controller) as page:
+        figures = {"health": "healthy", "ready": "5", "load": "75%", "ttft": "0.80 s", "refusals": "2.5/s"}
+        for element_id, text in (figures | {"cost": "15.00", "savings": "63%"}).items():
+            await expect(page.locator(f"#{element_id}")).to_have_text(text)
+        for state, count in {"ready": 3, "notice": 2, "loading": 3, "draining": 1}.items():
+            await expect(page.locator(f".replica.{state}")).to_have_count(count)
+        await expect(page.locator("#regions .badge")).to_have_text(["cordoned", "stockout"])
+        await expect(page.locator("#regions .number")).to_have_text(["5", "6", "3", "1,234", "15.00"])
+        await expect(page.locator("#decisions li").first).to_contain_text("2 spot in east/b replaces")
+        await expect(page.locator("#streams-chart polyline.demand[points*=' ']")).to_have_count(1)
+
+
+@pytest.mark.external
+async def test_page_marks_stale_figures_and_recovers(controller):
+    async with open_dashboard(controller) as page:
+        await expect(page.locator("#health")).to_have_text("healthy")
+        controller.status = None
+        await expect(page.locator("#health")).to_have_text("unreachable")
+        await expect(page.locator("main.stale")).to_have_count(1)
+        controller.status = EMPTY_STATUS
+        await expect(page.locator("#health")).to_have_text("degraded")
+        await expect(page.locator("#load")).to_have_text("–")  # noqa: RUF001
+        assert re.findall("NaN|null|undefined|stale", await page.inner_html("body")) == []
+
+
+@pytest.mark.external
+async def test_markup_stays_text_and_fits_a_phone(controller):
+    controller.status = msgspec.structs.replace(
+        STATUS, reasons=[MARKUP], regions={MARKUP: REGION}, decisions=[Decision(1, "refused", MARKUP)]
+    )
+    async with open_dashboard(controller, viewport={"width": 375, "height": 700}) as page:
+        for selector in ("#alerts", "#regions", "#decisions"):
+            await expect(page.locator(selector)).to_contain_text(MARKUP)
+        await expect(page.locator("img[src=x]")).to_have_count(0)
+        assert await page.evaluate("document.documentElement.scrollWidth") == 375
