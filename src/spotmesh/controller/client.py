@@ -35,8 +35,7 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
 
     async def query_controller(name: str) -> None:
         try:
-            body = await _get_status_body(config, config.controllers[name].admin_address)
-            replies.append(msgspec.json.decode(body, type=ServiceStatus))
+            replies.append(await _fetch_controller_status(config, name))
         except (AdminError, msgspec.DecodeError) as error:
             failures.append(f"controller {name}: {error}")
 
@@ -77,6 +76,14 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
     return max(replies, key=lambda reply: (ranks.get(reply.source, 0), reply.ready_replicas))
 
 
+async def fetch_controller_statuses(config: ServiceConfig, names: list[str]) -> list[ServiceStatus]:
+    """Return the statuses of those named controllers that answer."""
+    results = await asyncio.gather(
+        *(_fetch_controller_status(config, name) for name in names), return_exceptions=True
+    )
+    return [result for result in results if isinstance(result, ServiceStatus)]
+
+
 async def change_settings(config: ServiceConfig, change: SettingsChange) -> OperatorSettings:
     """Apply the change through any controller that reaches the store, or raise AdminError."""
     failures = []
@@ -99,6 +106,11 @@ async def change_settings(config: ServiceConfig, change: SettingsChange) -> Oper
         else:
             return msgspec.json.decode(body, type=OperatorSettings)
     raise AdminError(f"no controller could store the change ({'; '.join(failures)})")
+
+
+async def _fetch_controller_status(config: ServiceConfig, name: str) -> ServiceStatus:
+    body = await _get_status_body(config, config.controllers[name].admin_address)
+    return msgspec.json.decode(body, type=ServiceStatus)
 
 
 async def _get_status_body(config: ServiceConfig, address: str) -> bytes:

@@ -29,6 +29,9 @@ class SlotRecord(msgspec.Struct, frozen=True, kw_only=True):
     machine_id: str | None = None
     address: str | None = None
     """Where the agent accepts links from routers."""
+    state_changed_at: float = 0.0
+    notice_deadline: float | None = None
+    """When the cloud will reclaim the machine."""
 
 
 def encode_slot(record: SlotRecord) -> bytes:

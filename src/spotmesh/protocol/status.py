@@ -21,6 +21,8 @@ class OperatorSettings(msgspec.Struct, frozen=True):
     cordoned_regions: tuple[str, ...] = ()
     revision: str | None = None
     """The model revision of the last rollout. None selects the revision in the service configuration."""
+    version: int = 0
+    """Rises with each change, so that controllers can restore the settings after the store rolls back."""
 
 
 class SettingsChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

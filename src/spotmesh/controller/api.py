@@ -1,0 +1,41 @@
+"""The operator endpoints: GET /status and POST /settings. Every controller serves both."""
+
+from collections.abc import Callable
+
+import msgspec
+from aiohttp import web
+
+from spotmesh.controller.observer import Observer
+from spotmesh.controller.settings import InvalidChangeError, store_change
+from spotmesh.protocol.status import ServiceStatus, SettingsChange
+from spotmesh.store.base import Store, StoreUnavailableError
+
+
+def create_routes(
+    observer: Observer, store: Store, get_status: Callable[[], ServiceStatus]
+) -> list[web.AbstractRouteDef]:
+    async def serve_status(_: web.Request) -> web.Response:
+        if not observer.has_agent_reports():
+            raise web.HTTPServiceUnavailable(text="the controller is starting\n")
+        return _create_json_response(get_status())
+
+    async def change_settings(request: web.Request) -> web.Response:
+        try:
+            change = msgspec.json.decode(await request.read(), type=SettingsChange)
+            settings = await store_change(store, observer.config, observer.mirror.settings, change)
+        except (msgspec.DecodeError, UnicodeDecodeError, InvalidChangeError) as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from None
+        except StoreUnavailableError as error:
+            raise web.HTTPServiceUnavailable(text=f"the control store is unavailable: {error}\n") from None
+        observer.mirror.apply_settings(settings)
+        return _create_json_response(settings)
+
+    return [web.get("/status", serve_status), web.post("/settings", change_settings)]
+
+
+def _create_json_response(value: msgspec.Struct) -> web.Response:
+    return web.Response(
+        body=msgspec.json.encode(value),
+        content_type="application/json",
+        headers={"Cache-Control": "no-store"},
+    )

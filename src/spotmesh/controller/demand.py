@@ -1,0 +1,184 @@
+"""Demand from the routers' reports: refusals included, retries counted once. No I/O.
+
+Routers cannot tell a retry from a first attempt, because a retry may go to another router. They all sample
+the same IDs, so the share of sampled attempts whose ID is new gives the share of first attempts. Offered
+streams are the open streams plus, by Little's law, the rate of first attempts that were not admitted times
+the mean stream duration.
+"""
+
+import math
+from collections import Counter, deque
+from dataclasses import dataclass, field
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.policy.base import Demand
+from spotmesh.protocol.control import TTFT_BUCKETS_S, DemandReport
+from spotmesh.protocol.status import TrafficStatus
+
+WINDOW_S = 10.0
+ROUTER_TIMEOUT_S = 3.0
+SILENT_ROUTER_RETENTION_S = 120.0
+ID_RETENTION_S = 60.0
+WARM_UP_S = 25.0
+"""Open streams reach their steady count a few stream durations after traffic starts."""
+MIN_IDLE_DURATION_S = 900.0
+"""A service that has never had traffic keeps initial_replicas for this long, or for two load times."""
+DURATION_TIME_CONSTANT_S = 60.0
+INITIAL_STREAM_DURATION_S = 10.0
+"""Assumed until a request has been admitted."""
+MIN_ADMITTED_COUNT = 10.0
+
+
+@dataclass(slots=True)
+class _Totals:
+    """Rates per second, except for open_streams."""
+
+    open_streams: float = 0.0
+    attempts: float = 0.0
+    admitted: float = 0.0
+    refused: float = 0.0
+    prompt_tokens: float = 0.0
+    sampled_attempts: float = 0.0
+    sampled_first_attempts: float = 0.0
+    attempts_by_geography: dict[str, float] = field(default_factory=dict)
+
+    def get_unique_rate(self) -> float:
+        first_share = self.sampled_first_attempts / self.sampled_attempts if self.sampled_attempts else 1.0
+        return min(max(self.attempts * first_share, self.admitted), self.admitted + self.refused)
+
+
+@dataclass(slots=True)
+class _RouterWindow:
+    reports: deque[tuple[DemandReport, int]] = field(default_factory=deque)
+    """Each with the number of its sampled IDs that were new."""
+    duration_s: float = 0.0
+    reported_at: float = 0.0
+
+
+class DemandEstimator:
+    def __init__(self, config: FleetConfig) -> None:
+        self.demand: Demand | None = None
+        """As of the last call of update()."""
+        self.traffic = TrafficStatus()
+        self._config = config
+        self._routers: dict[str, _RouterWindow] = {}
+        self._recent_ids: set[int] = set()
+        self._older_ids: set[int] = set()
+        self._rotated_at = -math.inf
+        self._first_report_at = math.inf
+        self._first_traffic_at = math.inf
+        self._updated_at = -math.inf
+        self._stream_seconds = 0.0
+        self._admitted_count = 0.0
+        self._stream_duration_s = INITIAL_STREAM_DURATION_S
+
+    def record_report(self, report: DemandReport, now: float) -> None:
+        if report.interval_s <= 0 or report.region not in self._config.regions:
+            return
+        if now - self._rotated_at > ID_RETENTION_S:
+            self._older_ids, self._recent_ids, self._rotated_at = self._recent_ids, set(), now
+        first_count = len(set(report.sampled_ids) - self._recent_ids - self._older_ids)
+        self._recent_ids.update(report.sampled_ids)
+        window = self._routers.get(report.router_name)
+        if window is None or now - window.reported_at > WINDOW_S:
+            window = self._routers[report.router_name] = _RouterWindow()
+        window.reports.append((report, first_count))
+        window.duration_s += report.interval_s
+        window.reported_at = now
+        while window.duration_s - window.reports[0][0].interval_s >= WINDOW_S:
+            window.duration_s -= window.reports.popleft()[0].interval_s
+        self._first_report_at = min(self._first_report_at, now)
+        if report.attempt_count or report.open_stream_count:
+            self._first_traffic_at = min(self._first_traffic_at, now)
+
+    def update(self, now: float) -> None:
+        """Recompute demand and traffic. Call it about once a second."""
+        live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
+        totals = self._sum_windows(live)
+        self._update_stream_duration(totals, now)
+        idle_duration_s = max(MIN_IDLE_DURATION_S, 2 * self._config.replica.load_time_s)
+        has_traffic = self._first_traffic_at <= now
+        warm_at = (
+            self._first_traffic_at + WARM_UP_S if has_traffic else self._first_report_at + idle_duration_s
+        )
+        if live and now >= warm_at:
+            retained = [
+                window
+                for window in self._routers.values()
+                if now - window.reported_at <= SILENT_ROUTER_RETENTION_S
+            ]
+            demand = self._compute_demand(totals)
+            if len(retained) > len(live) and self.demand is not None:
+                # A silent router's clients either stay with it or move to the others. Adding its last
+                # window would count those that moved twice, so it only keeps the estimate from falling.
+                upper_bound = self._compute_demand(self._sum_windows(retained))
+                held = min(self.demand, upper_bound, key=lambda item: item.stream_count)
+                demand = max(demand, held, key=lambda item: item.stream_count)
+            self.demand = demand
+        ttft_counts: Counter[int] = Counter()
+        for window in live:
+            for report, _ in window.reports:
+                ttft_counts.update(dict(enumerate(report.ttft_counts)))
+        self.traffic = TrafficStatus(
+            offered_streams=self.demand.stream_count if self.demand else None,
+            open_streams=round(totals.open_streams),
+            requests_per_s=totals.get_unique_rate(),
+            refusals_per_s=totals.refused,
+            ttft_p50_s=_estimate_ttft_quantile(ttft_counts, 0.5),
+            ttft_p99_s=_estimate_ttft_quantile(ttft_counts, 0.99),
+            reporting_routers=len(live),
+        )
+
+    def _sum_windows(self, windows: list[_RouterWindow]) -> _Totals:
+        totals = _Totals()
+        for window in windows:
+            geography = self._config.regions[window.reports[-1][0].region].geography
+            totals.open_streams += window.reports[-1][0].open_stream_count
+            weight = 1 / window.duration_s
+            attempts = sum(report.attempt_count for report, _ in window.reports) * weight
+            totals.attempts += attempts
+            totals.attempts_by_geography[geography] = (
+                totals.attempts_by_geography.get(geography, 0) + attempts
+            )
+            for report, first_count in window.reports:
+                totals.admitted += report.admitted_count * weight
+                totals.refused += report.refused_count * weight
+                totals.prompt_tokens += report.prompt_token_count * weight
+                totals.sampled_attempts += len(report.sampled_ids) * weight
+                totals.sampled_first_attempts += first_count * weight
+        return totals
+
+    def _update_stream_duration(self, totals: _Totals, now: float) -> None:
+        interval_s = min(now - self._updated_at, ROUTER_TIMEOUT_S)
+        self._updated_at = now
+        if totals.admitted > 0:
+            decay = math.exp(-interval_s / DURATION_TIME_CONSTANT_S)
+            self._stream_seconds = self._stream_seconds * decay + totals.open_streams * interval_s
+            self._admitted_count = self._admitted_count * decay + totals.admitted * interval_s
+            if self._admitted_count >= MIN_ADMITTED_COUNT:
+                self._stream_duration_s = self._stream_seconds / self._admitted_count
+
+    def _compute_demand(self, totals: _Totals) -> Demand:
+        unique_rate = totals.get_unique_rate()
+        stream_count = totals.open_streams + (unique_rate - totals.admitted) * self._stream_duration_s
+        if not totals.attempts:
+            return Demand(stream_count, 0.0, {})
+        return Demand(
+            stream_count,
+            totals.prompt_tokens / totals.attempts * unique_rate,
+            {name: rate / totals.attempts for name, rate in totals.attempts_by_geography.items()},
+        )
+
+
+def _estimate_ttft_quantile(counts: Counter[int], quantile: float) -> float | None:
+    """Interpolate within the bucket. Beyond the last bound, return that bound."""
+    remaining_count = counts.total() * quantile
+    if not remaining_count:
+        return None
+    lower_bound = 0.0
+    for index, upper_bound in enumerate(TTFT_BUCKETS_S):
+        if remaining_count <= counts[index]:
+            return lower_bound + (upper_bound - lower_bound) * remaining_count / counts[index]
+        remaining_count -= counts[index]
+        lower_bound = upper_bound
+    return lower_bound

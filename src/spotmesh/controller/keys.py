@@ -1,0 +1,26 @@
+"""The controllers' keys in the control store, other than slot records, and their values."""
+
+import msgspec
+
+from spotmesh.protocol.slots import Offering
+from spotmesh.protocol.status import Decision
+
+WATCHED_PREFIX = "controller/"
+LEADER_KEY = WATCHED_PREFIX + "leader"
+SETTINGS_KEY = WATCHED_PREFIX + "settings"
+SUMMARY_KEY = WATCHED_PREFIX + "summary"
+
+SEQUENCE_KEY = "leader/sequence"
+POLICY_KEY_PREFIX = "leader/policy/"
+
+
+class LeaderSummary(msgspec.Struct, frozen=True):
+    """What only the leader knows. Standbys show it in their status, and the next leader continues from it."""
+
+    needed_replicas: float | None = None
+    target_replicas: int | None = None
+    is_initial_fleet_ready: bool = False
+    decisions: tuple[Decision, ...] = ()
+    refusal_times: tuple[tuple[Offering, float], ...] = ()
+    """The offerings whose last launch was refused, and when."""
+    unavailable_offerings: tuple[Offering, ...] = ()

@@ -1,0 +1,76 @@
+"""One region's API as this controller sees it: the latest listing, and whether the API answers."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from spotmesh.providers.base import CloudProvider, Machine, ProviderError, ThrottledError
+
+LISTING_INTERVAL_S = 10.0
+MIN_LISTING_INTERVAL_S = 2.0
+MAX_LISTING_FAILURES = 2
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Listing:
+    requested_at: float
+    machines: list[Machine]
+
+
+class Market:
+    """Standbys list machines too, so that a new leader acts at once and an isolated one can compare."""
+
+    def __init__(
+        self,
+        region: str,
+        provider: CloudProvider,
+        get_time: Callable[[], float],
+        on_change: Callable[[], None],
+    ) -> None:
+        self.provider = provider
+        self.listing: Listing | None = None
+        self.failing_since: float | None = None
+        self._region = region
+        self._get_time = get_time
+        self._on_change = on_change
+        self._failure_count = 0
+        self._listing_requested = asyncio.Event()
+
+    @property
+    def is_reachable(self) -> bool:
+        """Judged by listings alone, because some launch replies are lost even when the API is healthy."""
+        return self._failure_count < MAX_LISTING_FAILURES
+
+    def request_listing(self) -> None:
+        """Start the next listing as soon as MIN_LISTING_INTERVAL_S allows."""
+        self._listing_requested.set()
+
+    async def run(self) -> None:
+        while True:
+            self._listing_requested.clear()
+            requested_at = self._get_time()
+            await self._update_listing(requested_at)
+            await asyncio.sleep(MIN_LISTING_INTERVAL_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(requested_at + LISTING_INTERVAL_S - self._get_time()):
+                    await self._listing_requested.wait()
+
+    async def _update_listing(self, requested_at: float) -> None:
+        try:
+            self.listing = Listing(requested_at, await self.provider.list_machines())
+        except ThrottledError:
+            self._failure_count, self.failing_since = 0, None
+            self.request_listing()
+        except ProviderError as error:
+            self._failure_count += 1
+            self.failing_since = self.failing_since or requested_at
+            if self._failure_count == MAX_LISTING_FAILURES:
+                logger.warning("the API of %s is unreachable: %s", self._region, error)
+            self.request_listing()
+        else:
+            self._failure_count, self.failing_since = 0, None
+        self._on_change()

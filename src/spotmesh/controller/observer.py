@@ -1,0 +1,81 @@
+"""Everything that a controller observes, whether or not it leads."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Mapping
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.controller.agents import AgentConnection, AgentRegistry
+from spotmesh.controller.demand import DemandEstimator
+from spotmesh.controller.markets import Market
+from spotmesh.controller.mirror import StoreMirror
+from spotmesh.protocol.control import AgentReport
+from spotmesh.providers.base import CloudProvider
+from spotmesh.store.base import Store
+
+UPDATE_INTERVAL_S = 1.0
+CONNECT_PERIOD_S = 3.0
+"""Agents dial a restarted controller within this time."""
+FIRST_LISTING_TIMEOUT_S = 15.0
+
+
+class Observer:
+    def __init__(
+        self,
+        config: ServiceConfig,
+        store: Store,
+        providers: Mapping[str, CloudProvider],
+        get_time: Callable[[], float],
+    ) -> None:
+        self.config = config
+        self.get_time = get_time
+        self.started_at = get_time()
+        self.changed = asyncio.Event()
+        """Set by every observation that the leader should act on before its next periodic pass."""
+        self.registry = AgentRegistry(get_time, self.changed.set)
+        self.mirror = StoreMirror(store, self.registry.send_directive, self.changed.set)
+        self.estimator = DemandEstimator(config)
+        self.markets = {
+            region: Market(region, provider, get_time, self.changed.set)
+            for region, provider in providers.items()
+        }
+
+    @property
+    def revision(self) -> str:
+        return self.mirror.settings.revision or self.config.revision
+
+    def has_agent_reports(self) -> bool:
+        return self.get_time() - self.started_at >= CONNECT_PERIOD_S
+
+    def has_inventory(self) -> bool:
+        """Whether existing machines have had time to appear, so that a lost store causes no second fleet."""
+        return self.has_agent_reports() and (
+            all(market.listing is not None or not market.is_reachable for market in self.markets.values())
+            or self.get_time() - self.started_at >= FIRST_LISTING_TIMEOUT_S
+        )
+
+    def count_ready_replicas(self) -> Counter[str]:
+        """Count by region. The count needs neither the store nor a market."""
+        now = self.get_time()
+        return Counter(
+            agent.report.identity.offering.region
+            for agent in self.registry.agents.values()
+            if agent.is_ready(now)
+        )
+
+    def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
+        self.registry.record_report(connection, report)
+        record = self.mirror.records.get(report.identity.slot_id)
+        if record is not None:
+            self.registry.send_directive(record)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.mirror.run())
+            for market in self.markets.values():
+                tasks.create_task(market.run())
+            while True:
+                await asyncio.sleep(UPDATE_INTERVAL_S)
+                self.estimator.update(self.get_time())
+                self.registry.remove_expired(self.mirror.records)
+                self.changed.set()

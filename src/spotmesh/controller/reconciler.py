@@ -1,0 +1,175 @@
+"""One pass of the leader: observe, call the policy, record. The launcher and the terminator then act."""
+
+import math
+from collections import Counter
+
+from spotmesh.controller.health import Assessment, HealthMonitor
+from spotmesh.controller.launcher import Launcher
+from spotmesh.controller.lifecycle import ACTIVE_STATES
+from spotmesh.controller.observer import Observer
+from spotmesh.controller.sweep import Sweeper
+from spotmesh.controller.table import SlotTable
+from spotmesh.controller.terminator import Terminator
+from spotmesh.policy.base import Launch, MarketEvent, Plan, Policy, Replica, Retire, Snapshot
+from spotmesh.protocol.slots import Offering, SlotRecord
+
+ROLLOUT_SURGE_SHARE = 0.25
+"""The share of the fleet that a rollout replaces at a time, which bounds its cost and a bad revision's."""
+SCALE_IN_DELAY_S = 60.0
+"""A restarted controller needs this long to measure demand, and keeps ready replicas meanwhile."""
+
+
+class Reconciler:
+    def __init__(
+        self,
+        observer: Observer,
+        table: SlotTable,
+        policy: Policy,
+        events: list[MarketEvent],
+        launcher: Launcher,
+        terminator: Terminator,
+        sweeper: Sweeper,
+    ) -> None:
+        self.plan: Plan | None = None
+        self.offerings_in_backoff: set[Offering] = set()
+        self._observer = observer
+        self._config = observer.config
+        self._table = table
+        self._policy = policy
+        self._events = events
+        self._launcher = launcher
+        self._terminator = terminator
+        self._sweeper = sweeper
+        self._health = HealthMonitor(observer.config, observer.registry, observer.get_time())
+        self._offerings = {
+            Offering(name, zone, capacity_type)
+            for name, region in self._config.regions.items()
+            for zone in region.zones
+            for capacity_type in ("spot", "on-demand")
+        }
+
+    def run_pass(self) -> None:
+        now = self._observer.get_time()
+        self._sweeper.apply_observations(now)
+        reachable_regions = {name for name, market in self._observer.markets.items() if market.is_reachable}
+        assessment = self._health.assess_replicas(self._table.records, reachable_regions, now)
+        for record, reason in assessment.expired:
+            self._terminator.terminate_slot(record, reason)
+        for region in assessment.regions_to_list:
+            self._observer.markets[region].request_listing()
+        is_teardown = self._observer.mirror.settings.mode == "teardown"
+        for record in list(self._table.records.values()):
+            if record.offering.region not in self._config.regions:
+                continue
+            if record.state == "draining":
+                self._terminator.advance_drain(record, now)
+            elif is_teardown and record.state in ("loading", "ready"):
+                self._terminator.retire_slot(record, "teardown")
+        if is_teardown:
+            self._events.clear()
+            self.plan = Plan([], [], 0.0, 0)
+        elif self._observer.has_inventory():
+            snapshot = self._build_snapshot(assessment, reachable_regions, now)
+            self.plan = self._policy.plan(snapshot)
+            self._apply_launches(self.plan.launches, snapshot)
+            self._apply_retirements(self.plan.retirements, snapshot)
+
+    def _build_snapshot(self, assessment: Assessment, reachable_regions: set[str], now: float) -> Snapshot:
+        settings, revision = self._observer.mirror.settings, self._observer.revision
+        replicas, outdated_replicas = [], []
+        for record in self._table.records.values():
+            offering, state = record.offering, record.state
+            if state == "draining" or state == "terminating" or record.slot_id in assessment.missing:
+                continue
+            if state == "launching" and offering.region not in reachable_regions:
+                continue
+            needs_replacement = (
+                offering.region in settings.cordoned_regions or record.slot_id in assessment.slow
+            )
+            if offering not in self._offerings:
+                if offering.region not in self._config.regions:
+                    continue
+                # The zone was removed from the configuration, so the policy does not know it.
+                zone = self._config.regions[offering.region].zones[0]
+                offering, needs_replacement = Offering(offering.region, zone, offering.capacity_type), True
+            replica = Replica(record.slot_id, offering, state, record.created_at, record.notice_deadline)
+            replica.needs_replacement = needs_replacement
+            replicas.append(replica)
+            if record.revision != revision:
+                outdated_replicas.append(replica)
+        # The order is stable, so the same replicas stay selected until they are retired.
+        outdated_replicas.sort(key=lambda replica: (replica.state == "ready", replica.slot_id))
+        fleet_size = self.plan.target_replicas if self.plan else len(replicas)
+        for replica in outdated_replicas[: max(1, math.ceil(ROLLOUT_SURGE_SHARE * fleet_size))]:
+            replica.needs_replacement = True
+
+        is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
+        self.offerings_in_backoff = self._launcher.backoff.get_unavailable(now, is_below_floor)
+        usable_regions = reachable_regions.difference(settings.cordoned_regions)
+        unusable_offerings = {
+            offering for offering in self._offerings if offering.region not in usable_regions
+        }
+        events = self._events.copy()
+        self._events.clear()
+        free_slot_count = max(self._config.max_replicas - len(self._table.records), 0)
+        return Snapshot(
+            now=now,
+            replicas=replicas,
+            demand=self._observer.estimator.demand,
+            events=[event for event in events if event.offering in self._offerings],
+            unavailable_offerings=self.offerings_in_backoff | unusable_offerings,
+            launch_limit=free_slot_count if settings.mode == "running" else 0,
+        )
+
+    def _apply_launches(self, launches: list[Launch], snapshot: Snapshot) -> None:
+        remaining_count = snapshot.launch_limit
+        for launch in launches:
+            count = min(launch.count, remaining_count)
+            if count > 0 and launch.offering not in snapshot.unavailable_offerings:
+                remaining_count -= count
+                self._launcher.launch_replicas(Launch(launch.offering, count, launch.reason))
+
+    def _apply_retirements(self, retirements: list[Retire], snapshot: Snapshot) -> None:
+        """Skip what is unsafe now. The policy asks again in a later pass."""
+        if not retirements:
+            return
+        now = snapshot.now
+        may_scale_in = snapshot.demand is not None or now - self._observer.started_at > SCALE_IN_DELAY_S
+        ready_counts = _count_durable_replicas(
+            [
+                replica
+                for replica in snapshot.replicas
+                if self._is_reporting(self._table.records[replica.slot_id])
+            ]
+        )
+        for retirement in retirements:
+            record = self._table.records[retirement.slot_id]
+            if record.state == "launching" or record.state not in ACTIVE_STATES:
+                continue
+            if record.state == "ready":
+                # An agent that does not report cannot be drained, and may be serving.
+                if not may_scale_in or not self._is_reporting(record):
+                    continue
+                if record.notice_deadline is None:
+                    remaining_counts = ready_counts - Counter([record.offering.region])
+                    if not self._holds_floor(remaining_counts):
+                        continue
+                    ready_counts = remaining_counts
+            self._terminator.retire_slot(record, retirement.reason)
+
+    def _is_reporting(self, record: SlotRecord) -> bool:
+        agent = self._observer.registry.get_agent(record)
+        return agent is not None and agent.is_reporting(self._observer.get_time())
+
+    def _holds_floor(self, ready_counts: Counter[str]) -> bool:
+        floor = self._config.min_ready_replicas
+        return ready_counts.total() >= floor and len(ready_counts) >= min(self._config.min_regions, floor)
+
+
+def _count_durable_replicas(replicas: list[Replica]) -> Counter[str]:
+    """Count, by region, the replicas that are ready and not under notice."""
+    return Counter(
+        replica.offering.region
+        for replica in replicas
+        if replica.state == "ready" and replica.notice_deadline is None
+    )

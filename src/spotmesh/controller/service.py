@@ -1,0 +1,77 @@
+"""The controller process: connects its parts to the store, the markets and the network."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import time
+from collections.abc import Callable
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.service import ServiceConfig
+from spotmesh.controller.api import create_routes
+from spotmesh.controller.client import fetch_controller_statuses
+from spotmesh.controller.leadership import Candidate
+from spotmesh.controller.links import ReportLink
+from spotmesh.controller.metrics import collect_metrics
+from spotmesh.controller.observer import Observer
+from spotmesh.controller.status import build_status
+from spotmesh.protocol.status import ServiceStatus
+from spotmesh.providers.base import load_provider_module
+from spotmesh.runtime.admin import serve_admin
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.link import accept_links
+from spotmesh.store.factory import open_store
+
+
+def create_clock() -> Callable[[], float]:
+    """Return Unix time that does not jump when the system clock is set."""
+    offset = time.time() - time.monotonic()
+    return lambda: time.monotonic() + offset
+
+
+async def serve_controller(config: ServiceConfig, name: str) -> None:
+    """Run until cancelled. A leader resigns on its way out, and leaves every machine running."""
+    if name not in config.controllers:
+        raise ConfigError(f"no controller is named {name!r}; choose from {', '.join(config.controllers)}")
+    credentials = load_credentials(config.security)
+    async with contextlib.AsyncExitStack() as stack:
+        store = open_store(config.control_store, config.security)
+        stack.push_async_callback(store.close)
+        providers = {}
+        for region_name, region in config.regions.items():
+            providers[region_name] = load_provider_module(region.provider).create_cloud_provider(
+                config, region_name
+            )
+            stack.push_async_callback(providers[region_name].close)
+        observer = Observer(config, store, providers, create_clock())
+        peer_names = [peer_name for peer_name in config.controllers if peer_name != name]
+        fetch_peer_statuses = functools.partial(fetch_controller_statuses, config, peer_names)
+        candidate = Candidate(name, observer, store, random.SystemRandom(), fetch_peer_statuses)
+
+        def get_status() -> ServiceStatus:
+            return build_status(observer, name, candidate.summary)
+
+        def get_unready_reason() -> str | None:
+            if not observer.mirror.is_current:
+                return "the control store is unreachable"
+            return None if observer.has_agent_reports() else "the controller is starting"
+
+        server = await accept_links(
+            config.controllers[name].address, credentials, lambda: ReportLink(observer)
+        )
+        stack.callback(server.close)
+        await stack.enter_async_context(
+            serve_admin(
+                config.controllers[name].admin_address,
+                config.security,
+                get_unready_reason=get_unready_reason,
+                collect_metrics=lambda: collect_metrics(
+                    get_status(), candidate.counters, observer.mirror.is_current
+                ),
+                routes=create_routes(observer, store, get_status),
+            )
+        )
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(observer.run())
+            tasks.create_task(candidate.run())

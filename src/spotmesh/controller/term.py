@@ -1,0 +1,158 @@
+"""One term of leadership. It starts from the store alone, and nothing of it outlives its cancellation."""
+
+import asyncio
+import logging
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+import msgspec
+
+from spotmesh.controller.decisions import DecisionLog
+from spotmesh.controller.keys import POLICY_KEY_PREFIX, SUMMARY_KEY, LeaderSummary
+from spotmesh.controller.launcher import Launcher
+from spotmesh.controller.observer import Observer
+from spotmesh.controller.reconciler import Reconciler
+from spotmesh.controller.settings import store_change
+from spotmesh.controller.sweep import Sweeper
+from spotmesh.controller.table import SlotTable
+from spotmesh.controller.terminator import Terminator
+from spotmesh.policy.base import MarketEvent, Policy
+from spotmesh.protocol.status import DecisionAction, OperatorSettings, SettingsChange
+from spotmesh.store.base import Compare, Store, StoreUnavailableError, read_value
+
+MIN_PASS_INTERVAL_S = 0.05
+SUMMARY_INTERVAL_S = 2.0
+POLICY_STATE_INTERVAL_S = 10.0
+LOAD_RETRY_INTERVAL_S = 0.2
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class LeaderCounters:
+    """Totals over all terms of this process."""
+
+    term_count: int = 0
+    pass_count: int = 0
+    pass_duration_s: float = 0.0
+    decisions: Counter[DecisionAction] = field(default_factory=Counter)
+
+
+class Term:
+    def __init__(
+        self,
+        observer: Observer,
+        store: Store,
+        fence: Compare,
+        policy: Policy,
+        rng: random.Random,
+        counters: LeaderCounters,
+    ) -> None:
+        self.summary: LeaderSummary | None = None
+        """None until the first pass."""
+        self._observer = observer
+        self._store = store
+        self._policy = policy
+        self._policy_key = POLICY_KEY_PREFIX + observer.config.policy.name
+        self._rng = rng
+        self._counters = counters
+        self._table = SlotTable(store, fence, f"{rng.getrandbits(64):016x}", observer.get_time)
+
+    async def run(self, controller_name: str) -> None:
+        """Lead until cancelled. Raises a group with FencedOutError when the store rejects a write."""
+        observer, table = self._observer, self._table
+        summary = await self._load_state()
+        self._counters.term_count += 1
+        decisions = DecisionLog(observer.get_time, summary.decisions, self._counters.decisions)
+        decisions.record("lead", f"{controller_name} leads, with {len(table.records)} slot records")
+        async with asyncio.TaskGroup() as tasks:
+            events: list[MarketEvent] = []
+            launcher = Launcher(observer, table, decisions, events, tasks, self._rng, summary.refusal_times)
+            terminator = Terminator(observer, table, decisions, tasks)
+            sweeper = Sweeper(observer, table, decisions, events, launcher, terminator)
+            reconciler = Reconciler(observer, table, self._policy, events, launcher, terminator, sweeper)
+            for record in table.records.values():
+                if record.state == "launching" and record.offering.region in observer.markets:
+                    launcher.replay_inherited(record)
+                elif record.state == "terminating" and record.offering.region in observer.markets:
+                    terminator.resume_termination(record)
+            tasks.create_task(table.run())
+            tasks.create_task(self._store_state_periodically())
+            settings = observer.mirror.settings
+            while True:
+                observer.changed.clear()
+                started_at = observer.get_time()
+                if observer.mirror.settings != settings:
+                    settings = observer.mirror.settings
+                    decisions.record("operator", _describe_settings(settings, observer.revision))
+                reconciler.run_pass()
+                self.summary = summary = self._build_summary(summary, reconciler, launcher, decisions)
+                duration_s = observer.get_time() - started_at
+                self._counters.pass_count += 1
+                self._counters.pass_duration_s += duration_s
+                # Passes take at most half of the process's time, so that reports and replies are still read.
+                await asyncio.sleep(max(MIN_PASS_INTERVAL_S, duration_s))
+                await observer.changed.wait()
+
+    async def _load_state(self) -> LeaderSummary:
+        mirror = self._observer.mirror
+        while True:
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._table.load())
+                    policy_state = tasks.create_task(read_value(self._store, self._policy_key))
+                    summary = tasks.create_task(read_value(self._store, SUMMARY_KEY))
+                    # An empty change reads the settings, and restores them if the store has lost them.
+                    settings = tasks.create_task(
+                        store_change(self._store, self._observer.config, mirror.settings, SettingsChange())
+                    )
+            except* StoreUnavailableError as errors:
+                logger.warning("cannot load the leader's state: %s", errors.exceptions[0])
+            else:
+                break
+            await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
+        mirror.apply_settings(settings.result())
+        if (state := policy_state.result()) is not None:
+            try:
+                self._policy.restore_state(state)
+            except (msgspec.DecodeError, ValueError) as error:
+                logger.warning("the policy starts from its priors: its stored state is unusable: %s", error)
+        value = summary.result()
+        return mirror.summary if value is None else msgspec.json.decode(value, type=LeaderSummary)
+
+    def _build_summary(
+        self, previous: LeaderSummary, reconciler: Reconciler, launcher: Launcher, decisions: DecisionLog
+    ) -> LeaderSummary:
+        plan = reconciler.plan
+        is_initial_fleet_ready = previous.is_initial_fleet_ready
+        if plan is not None and not is_initial_fleet_ready:
+            ready_count = sum(record.state == "ready" for record in self._table.records.values())
+            is_settled = ready_count == len(self._table.records) > 0
+            is_initial_fleet_ready = is_settled or ready_count >= plan.target_replicas
+        return LeaderSummary(
+            needed_replicas=round(plan.needed_replicas, 1) if plan else previous.needed_replicas,
+            target_replicas=plan.target_replicas if plan else previous.target_replicas,
+            is_initial_fleet_ready=is_initial_fleet_ready,
+            decisions=tuple(decisions.decisions),
+            refusal_times=tuple(launcher.refusal_times.items()),
+            unavailable_offerings=tuple(sorted(reconciler.offerings_in_backoff)),
+        )
+
+    async def _store_state_periodically(self) -> None:
+        """These writes also detect a rolled-back store when no slot changes."""
+        stored_summary = None
+        policy_stored_at = self._observer.get_time()
+        while True:
+            await asyncio.sleep(SUMMARY_INTERVAL_S)
+            if self.summary is not None and self.summary != stored_summary:
+                stored_summary = self.summary
+                self._table.put_value(SUMMARY_KEY, msgspec.json.encode(stored_summary))
+            if self._observer.get_time() - policy_stored_at >= POLICY_STATE_INTERVAL_S:
+                policy_stored_at = self._observer.get_time()
+                self._table.put_value(self._policy_key, self._policy.export_state())
+
+
+def _describe_settings(settings: OperatorSettings, revision: str) -> str:
+    cordons = ", ".join(settings.cordoned_regions) or "none"
+    return f"mode {settings.mode}, revision {revision}, cordoned regions: {cordons}"

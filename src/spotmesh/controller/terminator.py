@@ -1,0 +1,104 @@
+"""Ends machines: drain, store a `terminating` record, then call until the market confirms."""
+
+import asyncio
+import logging
+
+from spotmesh.controller.decisions import DecisionLog
+from spotmesh.controller.observer import Observer
+from spotmesh.controller.pacer import CallPacer
+from spotmesh.controller.table import SlotTable
+from spotmesh.protocol.slots import SlotRecord
+from spotmesh.providers.base import ProviderError, ThrottledError
+
+MIN_DRAIN_DURATION_S = 2.0
+"""Requests that routers admitted before they learned of the drain arrive within this time."""
+DRAIN_TIMEOUT_S = 300.0
+MIN_RETRY_INTERVAL_S = 0.5
+MAX_RETRY_INTERVAL_S = 10.0
+TOMBSTONE_RETENTION_S = 3600.0
+
+logger = logging.getLogger(__name__)
+
+
+class Terminator:
+    def __init__(
+        self, observer: Observer, table: SlotTable, decisions: DecisionLog, tasks: asyncio.TaskGroup
+    ) -> None:
+        self._observer = observer
+        self._table = table
+        self._decisions = decisions
+        self._tasks = tasks
+        self._pacers = {region: CallPacer(observer.get_time) for region in observer.markets}
+        self._tombstones: dict[tuple[str, str | None], float] = {}
+
+    def retire_slot(self, record: SlotRecord, reason: str) -> None:
+        """Drain a `ready` replica first. A `loading` one has no streams."""
+        self._decisions.record("retire", reason, record.offering, slot_id=record.slot_id)
+        if record.state == "ready":
+            self._table.update(record.slot_id, state="draining")
+        else:
+            self._start_termination(record)
+
+    def terminate_slot(self, record: SlotRecord, reason: str) -> None:
+        self._decisions.record("terminate", reason, record.offering, slot_id=record.slot_id)
+        self._start_termination(record)
+
+    def advance_drain(self, record: SlotRecord, now: float) -> None:
+        agent = self._observer.registry.get_agent(record)
+        duration_s = now - record.state_changed_at
+        if duration_s >= DRAIN_TIMEOUT_S:
+            self.terminate_slot(record, f"not drained after {DRAIN_TIMEOUT_S:.0f} s")
+        elif (
+            duration_s >= MIN_DRAIN_DURATION_S
+            and agent is not None
+            and agent.report.state == "draining"
+            and (agent.report.stream_count == 0 or agent.closed_by_peer_at is not None)
+        ):
+            self._start_termination(record)
+
+    def resume_termination(self, record: SlotRecord) -> None:
+        """Start the calls for a record that is already `terminating`."""
+        self._tasks.create_task(self._call_until_confirmed(record))
+
+    def close_slot(self, record: SlotRecord) -> None:
+        """Close the record of a machine that the market has confirmed gone."""
+        now = self._observer.get_time()
+        self._table.close(record.slot_id)
+        self._tombstones[record.slot_id, record.machine_id] = now
+        while now - self._tombstones[oldest_key := next(iter(self._tombstones))] > TOMBSTONE_RETENTION_S:
+            del self._tombstones[oldest_key]
+        self._observer.changed.set()
+
+    def is_confirmed_gone(self, slot_id: str, machine_id: str) -> bool:
+        """Stale listings and late reports may still show such a machine as running."""
+        return (slot_id, machine_id) in self._tombstones
+
+    def _start_termination(self, record: SlotRecord) -> None:
+        self.resume_termination(self._table.update(record.slot_id, state="terminating"))
+
+    async def _call_until_confirmed(self, record: SlotRecord) -> None:
+        assert record.machine_id is not None
+        region = record.offering.region
+        provider, pacer = self._observer.markets[region].provider, self._pacers[region]
+
+        def is_open() -> bool:
+            return self._table.records.get(record.slot_id) is record
+
+        await self._table.wait_until_stored(record.slot_id)
+        retry_interval_s = MIN_RETRY_INTERVAL_S
+        while await pacer.wait_for_turn(is_open):
+            sent_at = self._observer.get_time()
+            try:
+                is_gone = await provider.terminate_machine(record.machine_id)
+            except ThrottledError:
+                pacer.record_throttled(sent_at)
+                continue
+            except ProviderError as error:
+                logger.warning("termination outcome unknown: %s", error, extra={"slot_id": record.slot_id})
+            else:
+                pacer.record_accepted()
+                if is_gone and is_open():
+                    self.close_slot(record)
+                    return
+            await asyncio.sleep(retry_interval_s)
+            retry_interval_s = min(2 * retry_interval_s, MAX_RETRY_INTERVAL_S)
