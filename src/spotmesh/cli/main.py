@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from spotmesh.cli import check, cluster, demo, keys, ledger, market, roles, setup, simulate
+from spotmesh.cli import check, cluster, demo, keys, ledger, market, operate, roles, setup, simulate, store
 from spotmesh.config.base import ConfigError
 
 USAGE_ERROR_EXIT_CODE = 2
@@ -19,7 +19,7 @@ def create_app() -> typer.Typer:
         pretty_exceptions_enable=False,
         rich_markup_mode=None,
     )
-    for module in (demo, setup, roles, cluster, check, simulate, market, ledger, keys):
+    for module in (demo, setup, roles, operate, cluster, check, simulate, market, ledger, keys, store):
         module.register_commands(app)
     return app
 

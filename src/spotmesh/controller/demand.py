@@ -1,12 +1,14 @@
 """Demand from the routers' reports: refusals included, retries counted once. No I/O.
 
 Routers cannot tell a retry from a first attempt, because a retry may go to another router. They all sample
-the same IDs, so the share of sampled attempts whose ID is new gives the share of first attempts. Offered
-streams are the open streams plus, by Little's law, the rate of first attempts that were not admitted times
-the mean stream duration.
+the same IDs, so the share of sampled attempts whose ID is new gives the share of first attempts. By Little's
+law, offered streams are the rate of first attempts times the mean stream duration, and that duration is open
+streams over admitted requests per second. Its median over minutes is used, because streams that wait on a
+ledger outage or a dead link are open without using a replica.
 """
 
 import math
+import statistics
 from collections import Counter, deque
 from dataclasses import dataclass, field
 
@@ -19,14 +21,16 @@ WINDOW_S = 10.0
 ROUTER_TIMEOUT_S = 3.0
 SILENT_ROUTER_RETENTION_S = 120.0
 ID_RETENTION_S = 60.0
+DURATION_WARM_UP_S = 15.0
+"""Open streams approach their steady count a few stream durations after traffic starts."""
 WARM_UP_S = 25.0
-"""Open streams reach their steady count a few stream durations after traffic starts."""
 MIN_IDLE_DURATION_S = 900.0
 """A service that has never had traffic keeps initial_replicas for this long, or for two load times."""
-DURATION_TIME_CONSTANT_S = 60.0
+DURATION_SAMPLE_COUNT = 180
 INITIAL_STREAM_DURATION_S = 10.0
 """Assumed until a request has been admitted."""
-MIN_ADMITTED_COUNT = 10.0
+MIN_SAMPLED_ATTEMPTS = 30
+"""With fewer in the window, the share of first attempts is too noisy to override the admitted count."""
 
 
 @dataclass(slots=True)
@@ -44,7 +48,8 @@ class _Totals:
 
     def get_unique_rate(self) -> float:
         first_share = self.sampled_first_attempts / self.sampled_attempts if self.sampled_attempts else 1.0
-        return min(max(self.attempts * first_share, self.admitted), self.admitted + self.refused)
+        rate = min(self.attempts * first_share, self.admitted + self.refused)
+        return rate if self.sampled_attempts * WINDOW_S >= MIN_SAMPLED_ATTEMPTS else max(rate, self.admitted)
 
 
 @dataclass(slots=True)
@@ -67,10 +72,7 @@ class DemandEstimator:
         self._rotated_at = -math.inf
         self._first_report_at = math.inf
         self._first_traffic_at = math.inf
-        self._updated_at = -math.inf
-        self._stream_seconds = 0.0
-        self._admitted_count = 0.0
-        self._stream_duration_s = INITIAL_STREAM_DURATION_S
+        self._durations_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
 
     def record_report(self, report: DemandReport, now: float) -> None:
         if report.interval_s <= 0 or report.region not in self._config.regions:
@@ -95,7 +97,8 @@ class DemandEstimator:
         """Recompute demand and traffic. Call it about once a second."""
         live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
         totals = self._sum_windows(live)
-        self._update_stream_duration(totals, now)
+        if totals.admitted > 0 and now >= self._first_traffic_at + DURATION_WARM_UP_S:
+            self._durations_s.append(totals.open_streams / totals.admitted)
         idle_duration_s = max(MIN_IDLE_DURATION_S, 2 * self._config.replica.load_time_s)
         has_traffic = self._first_traffic_at <= now
         warm_at = (
@@ -148,23 +151,13 @@ class DemandEstimator:
                 totals.sampled_first_attempts += first_count * weight
         return totals
 
-    def _update_stream_duration(self, totals: _Totals, now: float) -> None:
-        interval_s = min(now - self._updated_at, ROUTER_TIMEOUT_S)
-        self._updated_at = now
-        if totals.admitted > 0:
-            decay = math.exp(-interval_s / DURATION_TIME_CONSTANT_S)
-            self._stream_seconds = self._stream_seconds * decay + totals.open_streams * interval_s
-            self._admitted_count = self._admitted_count * decay + totals.admitted * interval_s
-            if self._admitted_count >= MIN_ADMITTED_COUNT:
-                self._stream_duration_s = self._stream_seconds / self._admitted_count
-
     def _compute_demand(self, totals: _Totals) -> Demand:
         unique_rate = totals.get_unique_rate()
-        stream_count = totals.open_streams + (unique_rate - totals.admitted) * self._stream_duration_s
+        duration_s = statistics.median(self._durations_s or [INITIAL_STREAM_DURATION_S])
         if not totals.attempts:
-            return Demand(stream_count, 0.0, {})
+            return Demand(totals.open_streams, 0.0, {})
         return Demand(
-            stream_count,
+            unique_rate * duration_s,
             totals.prompt_tokens / totals.attempts * unique_rate,
             {name: rate / totals.attempts for name, rate in totals.attempts_by_geography.items()},
         )

@@ -11,6 +11,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.api import create_routes
 from spotmesh.controller.client import fetch_controller_statuses
+from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
 from spotmesh.controller.leadership import Candidate
 from spotmesh.controller.links import ReportLink
 from spotmesh.controller.metrics import collect_metrics
@@ -69,7 +70,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 collect_metrics=lambda: collect_metrics(
                     get_status(), candidate.counters, observer.mirror.is_current
                 ),
-                routes=create_routes(observer, store, get_status),
+                routes=[*create_routes(observer, store, get_status), *get_dashboard_routes()],
             )
         )
         async with asyncio.TaskGroup() as tasks:
