@@ -1,7 +1,7 @@
 # The scenario of `spotmesh demo`. Load times and notices are far shorter than real ones, to fit in a minute.
 name: demo
 seed: 1
-duration_s: 60
+duration_s: 50
 
 service: {ttft_target_s: 1.5, min_ready_replicas: 4, min_regions: 2, max_replicas: 48}
 
@@ -42,5 +42,5 @@ traffic:
   disconnect_share: 0.02
 
 events:
-  - {at_s: 8, type: reclaim, targets: [gcp-us-east], fraction: 0.6, over_s: 10, for_s: 60}
-  - {at_s: 32, type: reclaim, targets: [aws-us-east], fraction: 0.6, over_s: 6, for_s: 40}
+  - {at_s: 4, type: reclaim, targets: [gcp-us-east], fraction: 0.4, over_s: 8, for_s: 60}
+  - {at_s: 22, type: reclaim, targets: [aws-us-east], fraction: 0.6, over_s: 6, for_s: 40}

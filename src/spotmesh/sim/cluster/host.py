@@ -39,6 +39,7 @@ class HostProcesses:
         self._state = HostState()
 
     def start_processes(self) -> None:
+        """Start every process but the controllers."""
         plan = self.plan
         self.update_state(time_zero=plan.options.hosts.start_time if plan.options.hosts else None)
         for (host_name, store_role), routes in plan.layout.routes.items():
@@ -46,13 +47,18 @@ class HostProcesses:
                 name = f"{store_role.replace('_', '-')}-proxy-{host_name}"
                 self._start_role(Endpoint("proxy", name, routes[0].destination.region), tuple(routes))
         for instance in plan.local_instances:
-            self._start_role(instance.endpoint)
-            self.update_state()
+            if instance.endpoint.role != "controller":
+                self._start_role(instance.endpoint)
         for index, host_name in enumerate(plan.generator_hosts):
             if host_name == plan.host_name:
                 self.roles[f"generator-{index}"] = "generator"
                 command = [sys.executable, "-m", "spotmesh.sim.traffic", str(plan.directory.path), str(index)]
                 self.table.start_process(f"generator-{index}", command)
+
+    def start_controllers(self) -> None:
+        for instance in self.plan.local_instances:
+            if instance.endpoint.role == "controller":
+                self._start_role(instance.endpoint)
 
     def restart_instance(self, name: str) -> None:
         self.table.restart_process(name)
@@ -111,3 +117,4 @@ class HostProcesses:
         self.table.start_process(
             endpoint.name, [sys.executable, "-m", "spotmesh.sim.cluster", str(spec_file)]
         )
+        self.update_state()

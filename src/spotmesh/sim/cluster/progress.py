@@ -57,7 +57,10 @@ def describe_dashboard(cluster: RunningCluster) -> str:
 
 def summarize_progress(cluster: RunningCluster) -> Text:
     plan, status = cluster.plan, cluster.recorder.status
-    parts = [Text(f"{time.time() - cluster.manifest.start_time:.0f} of {plan.scenario.duration_s:g} s")]
+    elapsed_s, duration_s = time.time() - cluster.manifest.start_time, plan.scenario.duration_s
+    parts = [Text(f"{elapsed_s:.0f} s")]
+    if plan.options.has_traffic:
+        parts[0].append(f" of {duration_s:g}" if elapsed_s <= duration_s else " (last requests)")
     if status:
         parts.append(Text(status.health, "green" if status.health == "healthy" else "red"))
         parts.append(Text(f"{status.ready_replicas} replicas ready"))

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import resource
 import signal
 import time
@@ -12,27 +11,21 @@ from typing import Any
 
 import uvloop
 
-from spotmesh.controller.client import fetch_status
-from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.sim.cluster.faults import FaultInjector, sleep_until
 from spotmesh.sim.cluster.host import HostProcesses
 from spotmesh.sim.cluster.manifest import ClusterManifest, write_manifest, write_run_metadata
 from spotmesh.sim.cluster.plan import RunOptions, RunPlan, prepare_run
 from spotmesh.sim.cluster.processes import ClusterError
 from spotmesh.sim.cluster.recorder import Recorder
+from spotmesh.sim.cluster.startup import TIME_ZERO_LEAD_S, prepare_time_zero
 from spotmesh.sim.records import RunEnd, write_json
 from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.scenario.lengths import load_lengths
 
 POLL_INTERVAL_S = 0.4
-TIME_ZERO_LEAD_S = 1.5
-"""Between the announcement of time 0 and time 0. Generators and markets need 1 s."""
-DISK_COPY_LEAD_S = 5.0
 ENGINE_FLUSH_DELAY_S = 1.5
 """Engines end by SIGKILL, so they must have written their last token counts before."""
 CLIENT_TIMEOUT_S = 10.0
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -97,7 +90,7 @@ async def _play_scenario(
     plan = host.plan
     recorder = Recorder(host)
     injector = FaultInjector(host, lambda: recorder.slots)
-    time_zero = await _prepare_time_zero(plan, injector)
+    time_zero = await prepare_time_zero(host, injector)
     start_task(recorder.record_service())
     host.update_state(time_zero=time_zero)
     write_run_metadata(plan, time_zero)
@@ -118,43 +111,6 @@ async def _play_scenario(
         await asyncio.sleep(POLL_INTERVAL_S)
     await asyncio.sleep(ENGINE_FLUSH_DELAY_S)
     await recorder.sample_processes()
-
-
-async def _prepare_time_zero(plan: RunPlan, injector: FaultInjector) -> float:
-    """Wait until the service is ready, and return time 0. Several hosts have agreed on it beforehand."""
-    start_time = time.time()
-    hosts = plan.options.hosts
-    if hosts and plan.is_rejoining:
-        logger.info("rejoining the run at %.0f s", start_time - hosts.start_time)
-        return hosts.start_time
-    deadline = hosts.start_time - DISK_COPY_LEAD_S if hosts else start_time + plan.settings.start_timeout_s
-    while (reason := await _find_unready_reason(plan)) and time.time() < deadline:
-        await asyncio.sleep(POLL_INTERVAL_S)
-    if reason and hosts:
-        logger.warning("the service is not ready for time 0: %s", reason)
-    elif reason:
-        raise ClusterError(
-            f"the service was not ready after {plan.settings.start_timeout_s:g} s: {reason}. "
-            f"See {plan.directory.path / 'logs'}"
-        )
-    else:
-        logger.info("the service is ready after %.1f s", time.time() - start_time)
-    await injector.save_disks()
-    return hosts.start_time if hosts else time.time() + TIME_ZERO_LEAD_S
-
-
-async def _find_unready_reason(plan: RunPlan) -> str | None:
-    for instance in plan.local_instances:
-        if instance.endpoint.role in ("store", "ledger_store", "router"):
-            try:
-                await call_admin(instance.get_address("admin"), plan.config.security, "/readyz")
-            except AdminError as error:
-                return f"{instance.name} is not ready ({error})"
-    status = await fetch_status(plan.config)
-    if not status.is_initial_fleet_ready:
-        reasons = [f"{status.ready_replicas} of {status.target_replicas} replicas are ready", *status.reasons]
-        return "; ".join(reasons)
-    return None
 
 
 def _estimate_last_request_s(scenario: Scenario) -> float:
