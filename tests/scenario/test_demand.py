@@ -69,8 +69,15 @@ def test_lengths_are_scaled(tmp_path):
     assert load_lengths(scenario) == Lengths([7, 1], [20, 60])
 
 
-def test_lengths_saved_by_a_spreadsheet_are_read(tmp_path):
-    content = b'\xef\xbb\xbfGeneratedTokens,Note, ContextTokens\r\n"10","a,b", 100\r\n,,\r\n\r\n20,,200'
+@pytest.mark.parametrize(
+    "content",
+    [
+        b'\xef\xbb\xbfGeneratedTokens,Note, ContextTokens\r\n"10","a,b", 100\r\n,,\r\n\r\n20,,200',
+        b"contexttokens;generatedtokens\n100;10\n200;20\n",
+        b"ContextTokens\tGeneratedTokens\n100.0\t10.0\n200.0\t20.0\n",
+    ],
+)
+def test_lengths_saved_by_a_spreadsheet_are_read(tmp_path, content):
     assert load_lengths(load_with_lengths(tmp_path, content)) == Lengths([100, 200], [10, 20])
 
 
@@ -78,10 +85,10 @@ def test_lengths_saved_by_a_spreadsheet_are_read(tmp_path):
     ("content", "message"),
     [
         (b"", "column named ContextTokens"),
-        (b"ContextTokens;GeneratedTokens\n1;2", "comma-separated"),
+        (b"TIMESTAMP," + HEADER + b"2024-01-01,1,2\nTotal,1,2", "line 3: TIMESTAMP is 'Total'"),
         (HEADER, "no data rows"),
         (HEADER + b"1,2\n1,234,5", "line 3: the row has 3 fields"),
-        (HEADER + b"1.234,5", "line 2: ContextTokens is '1.234'"),
+        (HEADER + b"1.000,5", "line 2: ContextTokens is '1.000'"),
         (HEADER + b"1,-5", "GeneratedTokens is '-5'"),
         (HEADER + b'1,"5', "unexpected end of data"),
     ],

@@ -47,10 +47,14 @@ def parse_json(text: str) -> Any:
     return json.loads(text, object_pairs_hook=build_mapping, parse_constant=_reject_constant)
 
 
-def read_document(path: Path) -> dict[str, Any]:
-    """Return the top-level mapping of a file: JSON if its name ends in .json, otherwise YAML."""
+def has_json_suffix(path: Path) -> bool:
+    return path.suffix.lower() == ".json"
+
+
+def read_document(path: Path, *, is_json: bool = False) -> dict[str, Any]:
+    """Return the top-level mapping of a file: JSON if is_json or its name ends in .json, otherwise YAML."""
     text = read_text(path)
-    if path.suffix == ".json":
+    if is_json or has_json_suffix(path):
         parse = parse_json
     else:
         # Imported here because PyYAML adds to the memory of every replica, and those read JSON.

@@ -1,13 +1,12 @@
 """Reads and writes the service configuration."""
 
-import json
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from spotmesh.config.base import ConfigError
-from spotmesh.config.document import convert_document, read_document
+from spotmesh.config.document import convert_document, has_json_suffix, read_document
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.validation import validate_service
 
@@ -27,19 +26,16 @@ def load_config(path: str | Path) -> ServiceConfig:
     return config
 
 
-def format_config(config: ServiceConfig, *, is_json: bool) -> str:
-    document = msgspec.json.decode(msgspec.json.encode(config))
-    if is_json:
-        return json.dumps(document, indent=2) + "\n"
-    from spotmesh.config.yaml_parser import format_yaml
-
-    return format_yaml(document)
-
-
 def write_config(config: ServiceConfig, path: str | Path) -> None:
     """Write JSON if the name ends in .json, otherwise YAML."""
     path = Path(path)
-    path.write_text(format_config(config, is_json=path.suffix == ".json"), encoding="utf-8")
+    encoded = msgspec.json.encode(config)
+    if has_json_suffix(path):
+        path.write_bytes(msgspec.json.format(encoded) + b"\n")
+    else:
+        from spotmesh.config.yaml_parser import format_yaml
+
+        path.write_text(format_yaml(msgspec.json.decode(encoded)), encoding="utf-8")
 
 
 def _resolve_paths(value: Any, base_directory: Path) -> Any:

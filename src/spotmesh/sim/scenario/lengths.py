@@ -4,6 +4,7 @@ import csv
 import io
 import math
 import random
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +15,8 @@ from spotmesh.sim.scenario.schema import Scenario
 
 COLUMNS = ("ContextTokens", "GeneratedTokens")
 MAX_TOKEN_COUNT = 10_000_000
+# Data frames write 374 as 374.0. Three zeros are rejected, because 1.000 may mean one thousand.
+_TOKEN_COUNT = re.compile(r"([0-9]{1,8})(\.00?)?")
 
 # (mean of ln, standard deviation of ln, maximum) of the conversation trace in Azure's public LLM
 # inference dataset (Patel et al., "Splitwise", ISCA 2024).
@@ -65,20 +68,24 @@ def _generate_fitted_lengths() -> Lengths:
 
 
 def _read_lengths(path: Path) -> Lengths:
-    reader = csv.reader(io.StringIO(read_text(path)), strict=True)
+    text = read_text(path)
+    delimiter = max(",;\t", key=text.lstrip().partition("\n")[0].count)
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, strict=True)
     columns: tuple[list[int], list[int]] = ([], [])
     try:
         rows = (row for row in reader if any(field.strip() for field in row))
-        header = [name.strip() for name in next(rows, [])]
+        header = [name.strip().lower() for name in next(rows, [])]
         for name in COLUMNS:
-            if header.count(name) != 1:
-                raise ValueError(f"expected exactly one column named {name} in a comma-separated header")
-        indexes = [header.index(name) for name in COLUMNS]
+            if header.count(name.lower()) != 1:
+                raise ValueError(f"expected a header with exactly one column named {name}")
         for row in rows:
             if len(row) != len(header):
                 raise ValueError(f"the row has {len(row)} fields and the header has {len(header)}")
-            for column, index in zip(columns, indexes, strict=True):
-                column.append(_parse_token_count(header[index], row[index].strip()))
+            fields = {name: field.strip() for name, field in zip(header, row, strict=True)}
+            if not any(map(str.isdigit, fields.get("timestamp", "0"))):
+                raise ValueError(f"TIMESTAMP is {fields['timestamp'][:40]!r}, so the row is not a request")
+            for column, name in zip(columns, COLUMNS, strict=True):
+                column.append(_parse_token_count(name, fields[name.lower()]))
     except (ValueError, csv.Error) as error:
         raise ConfigError(f"{path}, line {max(1, reader.line_num)}: {error}") from None
     if not columns[0]:
@@ -87,6 +94,7 @@ def _read_lengths(path: Path) -> Lengths:
 
 
 def _parse_token_count(column_name: str, text: str) -> int:
-    if not (text.isascii() and text.isdigit() and len(text) < 20 and int(text) <= MAX_TOKEN_COUNT):
+    match = _TOKEN_COUNT.fullmatch(text)
+    if match is None or int(match[1]) > MAX_TOKEN_COUNT:
         raise ValueError(f"{column_name} is {text[:40]!r}; expected an integer from 0 to {MAX_TOKEN_COUNT}")
-    return max(1, int(text))
+    return max(1, int(match[1]))

@@ -16,7 +16,8 @@ from spotmesh.sim.scenario.targets import resolve_targets
 from spotmesh.sim.scenario.traces import load_trace
 
 MAX_EXTENDS_DEPTH = 32
-_FIELD_NAMES = {name for spec in (*Spec.__subclasses__(), RegionSpec) for name in spec.__struct_fields__}
+_SPEC_TYPES: list[type[Spec]] = [*Spec.__subclasses__(), RegionSpec]
+_FIELD_NAMES = {name for spec_type in _SPEC_TYPES for name in spec_type.__struct_fields__}
 
 
 def load_scenario(

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import msgspec
 
-from spotmesh.config.base import ConfigError, NonNegativeFloat
+from spotmesh.config.base import NonNegativeFloat
 from spotmesh.config.document import convert_document, read_document
 from spotmesh.sim.scenario.schema import ZoneSpec
 
@@ -23,9 +23,7 @@ class Trace(msgspec.Struct, frozen=True):
 
 
 def load_trace(path: str) -> Trace:
-    if not path.endswith(".json"):
-        raise ConfigError(f"{path}: a trace is a file whose name ends in .json")
-    return convert_document(read_document(Path(path)), Trace, path)
+    return convert_document(read_document(Path(path), is_json=True), Trace, path)
 
 
 def iterate_capacity_changes(zone: ZoneSpec) -> Iterator[tuple[float, int]]:
