@@ -145,7 +145,7 @@ def plan_membership(
         if report is None:
             return None
         if report.member_id == learner.member_id:
-            return Promote(learner.member_id) if report.status else None
+            return Promote(learner.member_id) if report.is_caught_up else None
         is_invited = invitation is not None and (invitation.incarnation, invitation.member_id) == (
             report.incarnation,
             learner.member_id,

@@ -72,6 +72,13 @@ class DataDirectory:
             return DiskReport(self._read_generation(), is_damaged=is_damaged)
         return DiskReport(self._read_generation(), log.cluster_id, log.position)
 
+    def read_last_index(self, member_id: int) -> int:
+        """May run beside etcd. Returns 0 if the log is unreadable."""
+        try:
+            return wal.read_log(self.get_etcd_directory(member_id) / "member/wal").position.index
+        except (wal.DamagedLogError, OSError):
+            return 0
+
     def save_generation(self, generation: int) -> None:
         if generation > self._read_generation():
             old_paths = list(self._path.glob("generation-*"))

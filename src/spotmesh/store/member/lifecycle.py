@@ -169,7 +169,7 @@ class Lifecycle:
         member_id = self.report.member_id
         assert member_id is not None
         async with asyncio.TaskGroup() as group:
-            maintenance = group.create_task(self._maintain_etcd(member_id))
+            maintenance = group.create_task(self._maintain_etcd(member_id, view.applied_index))
             reason = await self._coordinate_members(member_id, view)
             maintenance.cancel()
         return reason
@@ -182,8 +182,13 @@ class Lifecycle:
         self.report = replace(self.report, status=status)
         return status
 
-    async def _maintain_etcd(self, member_id: int) -> None:
-        """Keep the reported status current, also while _coordinate_members waits for a slow peer."""
+    async def _maintain_etcd(self, member_id: int, start_index: int) -> None:
+        """Keep the report current, also while _coordinate_members waits for a slow peer."""
+        # The disk is read because a learner that catches up from a snapshot answers no call for over 6 s:
+        # it waits to apply its own first proposal, which that snapshot already contains.
+        while await self._node.read_last_index(member_id) < start_index:
+            await asyncio.sleep(FAST_INTERVAL_S)
+        self.report = replace(self.report, is_caught_up=True)
         has_old_logs = True
         while True:
             status = await self._refresh_status()

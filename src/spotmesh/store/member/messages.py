@@ -73,7 +73,9 @@ class Report(msgspec.Struct, frozen=True):
     member_id: int | None = None
     """The ID under which etcd runs."""
     status: EtcdStatus | None = None
-    """None until etcd has caught up and answers."""
+    """None while etcd does not answer."""
+    is_caught_up: bool = False
+    """The log under member_id has every entry that was committed before the member's invitation."""
     invitation: Invitation | None = None
 
     @property

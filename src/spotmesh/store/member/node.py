@@ -54,6 +54,9 @@ class Node:
     async def read_disk(self) -> DiskReport:
         return await asyncio.to_thread(self._disk.read_report)
 
+    async def read_last_index(self, member_id: int) -> int:
+        return await asyncio.to_thread(self._disk.read_last_index, member_id)
+
     async def save_generation(self, generation: int) -> None:
         await asyncio.to_thread(self._disk.save_generation, generation)
 

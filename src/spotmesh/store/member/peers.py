@@ -44,7 +44,7 @@ class Peers:
             raise_for_status=True,
         )
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         await self._session.close()
 
     async def collect_reports(self, names: Iterable[str]) -> dict[str, Report]:

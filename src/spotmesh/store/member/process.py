@@ -5,14 +5,13 @@ import os
 import shutil
 import socket
 import subprocess
-import sys
 from collections.abc import Sequence
-from pathlib import Path
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.security import MutualTlsConfig
 from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
+from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 
 HEARTBEAT_INTERVAL_MS = 50
@@ -91,13 +90,6 @@ class EtcdProcess:
     """Create it on the main thread: the kernel kills etcd when the creating thread exits."""
 
     def __init__(self, command: Sequence[str], lock_descriptor: int) -> None:
-        launcher = [
-            sys.executable,
-            "-I",
-            "-S",
-            str(Path(__file__).with_name("launcher.py")),
-            str(os.getpid()),
-        ]
         # ETCD_* variables would override the supervisor's decisions, and etcd's peer client obeys proxies.
         environment = {
             key: value
@@ -105,7 +97,10 @@ class EtcdProcess:
             if not key.startswith("ETCD_") and not key.lower().endswith("_proxy")
         }
         self._process = subprocess.Popen(
-            [*launcher, *command], stdin=subprocess.DEVNULL, env=environment, pass_fds=[lock_descriptor]
+            bind_command_to_parent(command),
+            stdin=subprocess.DEVNULL,
+            env=environment,
+            pass_fds=[lock_descriptor],
         )
 
     def get_exit_code(self) -> int | None:

@@ -48,8 +48,7 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
         except OSError as error:
             raise ConfigError(f"data_directory {member.data_directory}: {error.strerror}") from None
         await _lock_disk(disk, member.data_directory)
-        peers = Peers(config, credentials)
-        stack.push_async_callback(peers.close)
+        peers = await stack.enter_async_context(contextlib.aclosing(Peers(config, credentials)))
         lifecycle = Lifecycle(name, list(config.members), Node(config, name, security.tls, disk), peers)
         handlers: Handlers = {
             "report": lifecycle.handle_report,

@@ -72,28 +72,29 @@ class _Segment:
     end_crc: int = 0
 
 
-def _iterate_records(content: bytes) -> Iterator[tuple[Any, int]]:
+def _iterate_records(path: Path) -> Iterator[tuple[Any, int]]:
     """Yield each record and its end offset, up to the preallocated zeros or the first damaged frame."""
     offset = crc = 0
-    while offset + _FRAME_HEADER.size <= len(content):
-        length = _FRAME_HEADER.unpack_from(content, offset)[0] & _LENGTH_MASK
-        start = offset + _FRAME_HEADER.size
-        offset = start + length + -length % 8
-        if length == 0 or offset > len(content):
-            return
-        try:
-            record = Record.FromString(content[start : start + length])
-        except DecodeError:
-            return
-        crc = record.crc if record.type == CRC_RECORD else google_crc32c.extend(crc, record.data)
-        if crc != record.crc or crc >> 32 or not METADATA_RECORD <= record.type <= SNAPSHOT_RECORD:
-            return
-        yield record, offset
+    with path.open("rb") as file:
+        file_size = os.fstat(file.fileno()).st_size
+        while length := int.from_bytes(file.read(_FRAME_HEADER.size), "little") & _LENGTH_MASK:
+            padded_length = length + -length % 8
+            offset += _FRAME_HEADER.size + padded_length
+            if offset > file_size:
+                return
+            try:
+                record = Record.FromString(file.read(padded_length)[:length])
+            except DecodeError:
+                return
+            crc = record.crc if record.type == CRC_RECORD else google_crc32c.extend(crc, record.data)
+            if crc != record.crc or crc >> 32 or not METADATA_RECORD <= record.type <= SNAPSHOT_RECORD:
+                return
+            yield record, offset
 
 
 def _read_segment(path: Path) -> _Segment:
     segment = _Segment()
-    for record, end_offset in _iterate_records(path.read_bytes()):
+    for record, end_offset in _iterate_records(path):
         segment.end_offset, segment.end_crc = end_offset, record.crc
         if record.type == METADATA_RECORD:
             segment.metadata = Metadata.FromString(record.data)
