@@ -3,7 +3,6 @@
 import asyncio
 import json
 import math
-import random
 import selectors
 import subprocess
 import sys
@@ -11,7 +10,7 @@ import sys
 import pytest
 
 from spotmesh.protocol.frames import Start, decode_chunks
-from spotmesh.sim.engine import SleepingEngine, draw_load_time
+from spotmesh.sim.engine import SleepingEngine
 from spotmesh.sim.records.engine_log import HEADER, RECORD, EngineEvent, compute_request_key
 from tests.support.recorded_run import create_scenario
 from tests.support.scripted_router import generate_reference_tokens
@@ -226,14 +225,6 @@ def test_failed_load_never_ends(tmp_path):
         replica.run(asyncio.wait_for(replica.engine.wait_until_ready(), 10_000))
     replica.run(replica.engine.close())
     replica.loop.close()
-
-
-def test_load_times_have_jitter_and_failures():
-    spec = create_scenario(replica={"load_time_jitter": 0.1, "load_failure_rate": 0.2}).replica
-    times_s = [draw_load_time(spec, random.Random(seed)) for seed in range(1000)]
-    finite_times_s = [time_s for time_s in times_s if time_s < math.inf]
-    assert len(finite_times_s) == pytest.approx(800, rel=0.05)
-    assert (min(finite_times_s), max(finite_times_s)) == pytest.approx((27, 33), abs=0.1)
 
 
 def test_engine_does_not_import_numpy():

@@ -23,10 +23,7 @@ def draw_arrivals(scenario, generator_hosts=("a",)):
     )
     schedule = ArrivalSchedule(scenario)
     shares = [GeneratorShare(scenario, metadata, index) for index in range(len(generator_hosts))]
-    return [
-        [arrival for index in range(schedule.slice_count) for arrival in schedule.draw_slice(index, share)]
-        for share in shares
-    ]
+    return [list(schedule.iterate_arrivals(share)) for share in shares]
 
 
 def test_seed_alone_decides_the_arrivals():

@@ -34,10 +34,11 @@ def test_whole_answer_is_complete(is_chat):
         TOKENS + TOKENS[-1:],
         TOKENS[::-1],
         create_events("other", 4)[0],
+        [*TOKENS[:3], TOKENS[3].replace(b"content", b"comment")],
         create_events("hello", 4, is_chat=False)[0],
         [*TOKENS, b"data: {broken\n\n"],
     ],
-    ids=["missing", "repeated", "reordered", "other prompt", "other endpoint", "unreadable"],
+    ids=["missing", "repeated", "reordered", "other prompt", "other field", "other endpoint", "unreadable"],
 )
 def test_wrong_text_under_a_marker_is_detected(tokens):
     assert judge_stream(tokens + MARKER).flags == WRONG_COMPLETION

@@ -6,7 +6,6 @@ replica needs no other code. One timer serves every stream, and none runs while 
 
 import asyncio
 import math
-import random
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
@@ -33,10 +32,6 @@ class EngineSpec(Protocol):
     @property
     def load_time_s(self) -> float: ...
     @property
-    def load_time_jitter(self) -> float: ...
-    @property
-    def load_failure_rate(self) -> float: ...
-    @property
     def rated_streams(self) -> int: ...
     @property
     def tokens_per_s(self) -> float: ...
@@ -44,13 +39,6 @@ class EngineSpec(Protocol):
     def first_token_s(self) -> float: ...
     @property
     def prefill_tokens_per_s(self) -> float: ...
-
-
-def draw_load_time(spec: EngineSpec, rng: random.Random) -> float:
-    """Return a machine's weight load time, or infinity if it never becomes ready."""
-    if rng.random() < spec.load_failure_rate:
-        return math.inf
-    return spec.load_time_s * (1 + rng.uniform(-spec.load_time_jitter, spec.load_time_jitter))
 
 
 class _Stream:
@@ -67,7 +55,7 @@ class _Stream:
 
 
 class SleepingEngine:
-    """Implements spotmesh.agent.engine.Engine. load_time_s is for the first load only."""
+    """Implements spotmesh.agent.engine.Engine. load_time_s is for the first load; infinity fails it."""
 
     streams_every_answer = True
 

@@ -37,6 +37,8 @@ class RunMetadata(Record, frozen=True, kw_only=True):
     store: str = ""
     ca_file: str | None = None
     """Verifies routers whose url is https."""
+    has_emulated_delays: bool = True
+    """False if the network itself has the round trips, so that clients add none."""
     is_streaming: bool = True
     """False, for benchmarks: clients make non-streaming calls, which have only the end deadline."""
     reuses_connections: bool = True

@@ -5,6 +5,7 @@ So the seed alone decides the traffic, however many generators and hosts play it
 """
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -54,10 +55,13 @@ class ArrivalSchedule:
         traffic = scenario.traffic
         ranks = np.arange(1.0, traffic.tenant_count + 1)
         self._tenant_bounds = np.cumsum(ranks**-traffic.tenant_zipf_exponent)
-        self.slice_count = math.ceil(scenario.duration_s * SLICES_PER_S)
 
-    def draw_slice(self, slice_index: int, share: "GeneratorShare") -> list[Arrival]:
-        """Return the share's arrivals in one slice, in order of time."""
+    def iterate_arrivals(self, share: "GeneratorShare") -> Iterator[Arrival]:
+        """Yield the share's arrivals in order of time."""
+        for slice_index in range(math.ceil(self._scenario.duration_s * SLICES_PER_S)):
+            yield from self._draw_slice(slice_index, share)
+
+    def _draw_slice(self, slice_index: int, share: "GeneratorShare") -> list[Arrival]:
         traffic = self._scenario.traffic
         rng = np.random.default_rng([self._scenario.seed, _ARRIVAL_STREAM, slice_index])
         count = rng.poisson(self._rates[slice_index // SLICES_PER_S] / SLICES_PER_S)

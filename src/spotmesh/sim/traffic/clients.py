@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from time import monotonic
@@ -15,6 +16,7 @@ from spotmesh.sim.traffic.arrivals import Arrival
 from spotmesh.sim.traffic.deadlines import check_deadlines
 from spotmesh.sim.traffic.exchange import Exchange
 from spotmesh.sim.traffic.judge import ExpectedAnswer, judge_response
+from spotmesh.sim.traffic.pacer import Pacer
 from spotmesh.sim.traffic.pool import ConnectionPool
 from spotmesh.sim.traffic.requests import RequestEncoder, create_request_id
 from spotmesh.sim.traffic.retries import compute_retry_delay, parse_retry_after
@@ -49,7 +51,12 @@ class Clients:
     """zero_time is time 0 on the monotonic clock."""
 
     def __init__(
-        self, scenario: Scenario, metadata: RunMetadata, history: HistoryWriter, zero_time: float
+        self,
+        scenario: Scenario,
+        metadata: RunMetadata,
+        arrivals: Iterator[Arrival],
+        history: HistoryWriter,
+        zero_time: float,
     ) -> None:
         self._scenario = scenario
         self._metadata = metadata
@@ -74,6 +81,7 @@ class Clients:
         self.open_request_count = 0
         self.good_count = 0
         self.bad_count = 0
+        self.pacer = Pacer(arrivals, zero_time, self._start_request)
 
     @property
     def open_stream_count(self) -> int:
@@ -82,22 +90,6 @@ class Clients:
     @property
     def local_error_count(self) -> int:
         return sum(pool.local_error_count for pool in self._pools)
-
-    def start_request(self, arrival: Arrival) -> None:
-        has_duplicate = arrival.duplicate_delay_s >= 0
-        request = _Request(
-            arrival,
-            create_request_id(self._metadata.start_time + arrival.due_s, arrival.seed),
-            self._encoder.create_expected_answer(arrival),
-            open_count=1 + has_duplicate,
-        )
-        self.request_count += 1
-        self.open_request_count += 1
-        due_time = self._zero_time + arrival.due_s
-        self._start_attempt(request, arrival.router_index, False)
-        if has_duplicate:
-            router_index = random.Random(arrival.seed).randrange(len(self._pools))
-            self._schedule_attempt(request, router_index, due_time + arrival.duplicate_delay_s, True)
 
     def expire_timeouts(self) -> None:
         """Call several times a second: one scan is far cheaper than a timer reset on each read."""
@@ -115,6 +107,22 @@ class Clients:
         for pool in self._pools:
             pool.close_idle(0)
 
+    def _start_request(self, arrival: Arrival) -> None:
+        has_duplicate = arrival.duplicate_delay_s >= 0
+        request = _Request(
+            arrival,
+            create_request_id(self._metadata.start_time + arrival.due_s, arrival.seed),
+            self._encoder.create_expected_answer(arrival),
+            open_count=1 + has_duplicate,
+        )
+        self.request_count += 1
+        self.open_request_count += 1
+        due_time = self._zero_time + arrival.due_s
+        self._start_attempt(request, arrival.router_index, False)
+        if has_duplicate:
+            router_index = random.Random(arrival.seed).randrange(len(self._pools))
+            self._schedule_attempt(request, router_index, due_time + arrival.duplicate_delay_s, True)
+
     def _schedule_attempt(
         self, request: _Request, router_index: int, time: float, is_duplicate: bool
     ) -> None:
@@ -131,13 +139,14 @@ class Clients:
         exchange = Exchange(
             self._encoder.encode_request(pool.authority, request.request_id, arrival.tenant, request.answer),
             partial(self._end_attempt, attempt),
+            self.pacer,
             hang_up_tokens=arrival.hang_up_tokens,
             pause_tokens=arrival.pause_tokens,
         )
         if not self._metadata.is_streaming:
             exchange.last_read_time += arrival.output_tokens / self._scenario.replica.tokens_per_s
         self._exchanges.add(exchange)
-        if round_trip_s:
+        if round_trip_s and self._metadata.has_emulated_delays:
             # Delaying the request by both directions gives the same times on the client's clock.
             self._loop.call_later(round_trip_s, pool.send, exchange)
         else:

@@ -12,6 +12,7 @@ from typing import cast
 import httptools
 
 from spotmesh.sim.records.history import Outcome
+from spotmesh.sim.traffic.pacer import Pacer
 
 TOKEN_START = b'":" '
 """Every token begins with a space, and no other JSON string of an event does."""
@@ -24,6 +25,7 @@ class Exchange(asyncio.Protocol):
     __slots__ = (
         "_is_message_complete",
         "_on_end",
+        "_pacer",
         "_parser",
         "_request",
         "_trigger_count",
@@ -45,12 +47,14 @@ class Exchange(asyncio.Protocol):
         self,
         request: bytes,
         on_end: Callable[["Exchange"], None],
+        pacer: Pacer,
         *,
         hang_up_tokens: int = 0,
         pause_tokens: int = 0,
     ) -> None:
         self._request = request
         self._on_end = on_end
+        self._pacer = pacer
         self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
         self._trigger_count = hang_up_tokens or pause_tokens
         self._trigger_pauses = not hang_up_tokens
@@ -94,7 +98,7 @@ class Exchange(asyncio.Protocol):
         parser = self._parser
         if parser is None:
             return
-        self.last_read_time = monotonic()
+        self.last_read_time = now = monotonic()
         try:
             parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
@@ -104,6 +108,8 @@ class Exchange(asyncio.Protocol):
             self.end(Outcome.CLEAN_END)
         elif self._trigger_count < 0:
             self._run_trigger()
+        if now >= self._pacer.due_time:
+            self._pacer.start_due_requests()
 
     def on_header(self, name: bytes, value: bytes) -> None:
         self.headers[name.lower()] = value

@@ -12,7 +12,7 @@ from spotmesh.sim.records import RunDirectory, RunMetadata, read_json, write_jso
 from spotmesh.sim.records.history import HistoryWriter, TrafficProgress
 from spotmesh.sim.scenario import Scenario, read_scenario
 from spotmesh.sim.scenario.lengths import load_lengths
-from spotmesh.sim.traffic.arrivals import SLICES_PER_S, ArrivalSchedule, GeneratorShare
+from spotmesh.sim.traffic.arrivals import ArrivalSchedule, GeneratorShare
 from spotmesh.sim.traffic.clients import Clients
 
 TOKENS_PER_GENERATOR_S = 75_000
@@ -21,7 +21,6 @@ REQUEST_COST_TOKENS = 20
 """Sending and recording an attempt takes as much CPU as receiving this many tokens."""
 POLL_INTERVAL_S = 0.05
 HOUSEKEEPING_INTERVAL_S = 0.25
-_TIMER_RESOLUTION_S = 0.001
 
 
 def count_generators(scenario: Scenario) -> int:
@@ -50,7 +49,7 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     share = GeneratorShare(scenario, metadata, generator_index)
     zero_time = monotonic() + metadata.start_time - time.time()
     history = HistoryWriter(directory.get_history_file(generator_index))
-    clients = Clients(scenario, metadata, history, zero_time)
+    clients = Clients(scenario, metadata, schedule.iterate_arrivals(share), history, zero_time)
     gc.freeze()
     start_cpu_s = time.process_time()
 
@@ -68,7 +67,7 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
         )
         write_json(directory.get_progress_file(generator_index), progress)
 
-    sender = asyncio.create_task(_send_requests(schedule, share, clients, zero_time))
+    sender = asyncio.create_task(clients.pacer.run())
     is_finished = False
     try:
         while not sender.done() or (sender.exception() is None and clients.open_request_count):
@@ -82,18 +81,3 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
         clients.close()
         write_progress(is_finished=is_finished)
         history.close()
-
-
-async def _send_requests(
-    schedule: ArrivalSchedule, share: GeneratorShare, clients: Clients, zero_time: float
-) -> None:
-    for slice_index in range(schedule.slice_count):
-        await _sleep_until(zero_time + (slice_index - 1) / SLICES_PER_S)
-        for arrival in schedule.draw_slice(slice_index, share):
-            await _sleep_until(zero_time + arrival.due_s)
-            clients.start_request(arrival)
-
-
-async def _sleep_until(due_time: float) -> None:
-    while (delay_s := due_time - monotonic()) > 0:
-        await asyncio.sleep(max(delay_s, _TIMER_RESOLUTION_S))

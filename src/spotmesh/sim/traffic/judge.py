@@ -1,5 +1,6 @@
 """Decides what a response was from its bytes alone. No I/O."""
 
+import re
 from typing import NamedTuple
 
 import msgspec
@@ -8,6 +9,7 @@ from spotmesh.sim.records.history import Flag, Outcome
 from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens, generate_answer
 
 _DONE = b"[DONE]"
+_TOKEN_EVENT = re.compile(rb'(data: .*?"(?:content|text)":") [0-9a-f]{4}(".*\n\n)')
 
 
 class _Content(msgspec.Struct, gc=False):
@@ -61,7 +63,10 @@ def judge_response(status: int, body: bytes, ending: Outcome, expected: Expected
     if not expected.is_streaming and ending != Outcome.CLEAN_END:
         return Judgement(ending)
     try:
-        events, has_done = _parse_stream(body) if expected.is_streaming else ([_DECODER.decode(body)], True)
+        if expected.is_streaming:
+            events, has_done = _parse_stream(body, expected.token_count)
+        else:
+            events, has_done = [_DECODER.decode(body)], True
     except ValueError:
         # Text that cannot be read is wrong text, and a client that skips bad events would take the marker.
         return Judgement(Outcome.MALFORMED, Flag.WRONG_TEXT | (Flag.MARKED_COMPLETE if _DONE in body else 0))
@@ -104,9 +109,9 @@ def _join_text(choices: list[_Choice], expected: ExpectedAnswer) -> bytes:
     return "".join(parts).encode()
 
 
-def _parse_stream(body: bytes) -> tuple[list[_Event], bool]:
+def _parse_stream(body: bytes, token_count: int) -> tuple[list[_Event], bool]:
     """Return the whole events, and whether [DONE] followed them. Like any SSE client, drop a partial one."""
-    blocks = body.split(b"\n\n")[:-1]
+    blocks = _merge_token_events(body, token_count - 1).split(b"\n\n")[:-1]
     has_done = bool(blocks) and blocks[-1] == b"data: " + _DONE
     if has_done:
         blocks.pop()
@@ -114,6 +119,28 @@ def _parse_stream(body: bytes) -> tuple[list[_Event], bool]:
     if len(payloads) != len(blocks) and not all(block.startswith((b"data:", b":")) for block in blocks):
         raise ValueError("an event is neither data nor a comment")
     return list(map(_DECODER.decode, payloads)), has_done
+
+
+def _merge_token_events(body: bytes, event_count: int) -> bytes:
+    """Join the event_count events after the first into one, if they differ only in their token.
+
+    That is so in a whole answer, where a few strided copies then replace parsing each event.
+    """
+    start = body.find(b"\n\n") + 2
+    match = _TOKEN_EVENT.match(body, start)
+    if match is None or not event_count:
+        return body
+    head, tail = match.groups()
+    stride = len(match[0])
+    events = body[start : start + event_count * stride]
+    if len(events) < event_count * stride:
+        return body
+    copies, text = bytearray(match[0] * event_count), bytearray(event_count * TOKEN_BYTES)
+    for index in range(TOKEN_BYTES):
+        copies[len(head) + index :: stride] = text[index::TOKEN_BYTES] = events[len(head) + index :: stride]
+    if copies != events:
+        return body
+    return b"".join((body[:start], head, text, tail, body[start + len(events) :]))
 
 
 def _read_error_flags(body: bytes) -> int:

@@ -1,0 +1,157 @@
+"""Measures one traffic generator: CPU and schedule lag at a given number of open streams.
+
+    python -m benchmarks.simulation.generator --streams 2500 --tokens-per-read 1
+
+The peer is a minimal server in several processes, so that only the generator is near its limit.
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import httptools
+import numpy as np
+import psutil
+import uvloop
+
+from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
+from spotmesh.sim.records.history import RECORD_FIELDS
+from spotmesh.sim.scenario import write_scenario
+from spotmesh.sim.tokens import TOKEN_BYTES, generate_answer
+from spotmesh.sim.traffic import read_progress
+from tests.support.recorded_run import create_scenario
+from tests.support.scripted_router import FINAL_CHUNK, STREAM_HEAD, create_events, encode_http_chunk
+
+TOKENS_PER_S = 30
+OUTPUT_TOKENS = 234
+PHASE_COUNT = 8
+"""Streams are served in this many groups per interval, as if from replicas that are out of step."""
+WARM_UP_S = 20
+EVENT_START = b'data: {"id":"chatcmpl-0123456789abcdef01234567","object":"chat.completion.chunk",'
+EVENT_START += b'"created":1800000000,"model":"model","choices":[{"index":0,'
+
+
+class AnswerProtocol(asyncio.Protocol):
+    def __init__(self, streams, tokens_per_read):
+        self._streams = streams
+        self._read_bytes = tokens_per_read * TOKEN_BYTES
+        self._parser = httptools.HttpRequestParser(self)
+        self._body = b""
+
+    def connection_made(self, transport):
+        self._transport = transport
+
+    def connection_lost(self, error):
+        self._streams.discard(self)
+
+    def data_received(self, data):
+        self._parser.feed_data(data)
+
+    def on_body(self, data):
+        self._body += data
+
+    def on_message_complete(self):
+        body, self._body = json.loads(self._body), b""
+        is_chat = "messages" in body
+        prompt = body["messages"][0]["content"] if is_chat else body["prompt"]
+        content = b'"delta":{"content":"%b"}' if is_chat else b'"text":"%b"'
+        self._event_format = EVENT_START + content + b',"finish_reason":null}]}\n\n'
+        self._answer, self._offset = generate_answer(prompt.encode(), body["max_tokens"]), 0
+        self._marker = b"".join(create_events(prompt, 0, is_chat)[1])
+        self._transport.write(STREAM_HEAD)
+        self._streams.add(self)
+
+    def send_tokens(self):
+        start, self._offset = self._offset, min(self._offset + self._read_bytes, len(self._answer))
+        tokens = [
+            self._answer[index : index + TOKEN_BYTES] for index in range(start, self._offset, TOKEN_BYTES)
+        ]
+        if tokens:
+            self._transport.write(
+                encode_http_chunk(b"".join([self._event_format % token for token in tokens]))
+            )
+        else:
+            self._transport.write(encode_http_chunk(self._marker) + FINAL_CHUNK)
+            self._streams.discard(self)
+
+
+async def serve_answers(port, tokens_per_read):
+    phases = [set() for _ in range(PHASE_COUNT)]
+    loop = asyncio.get_running_loop()
+    await loop.create_server(
+        lambda: AnswerProtocol(min(phases, key=len), tokens_per_read), "127.0.0.1", port, reuse_port=True
+    )
+    due_time = time.monotonic()
+    while True:
+        for streams in phases:
+            due_time += tokens_per_read / TOKENS_PER_S / PHASE_COUNT
+            await asyncio.sleep(max(0.0, due_time - time.monotonic()))
+            for stream in list(streams):
+                stream.send_tokens()
+
+
+def run_server(port, tokens_per_read):
+    uvloop.run(serve_answers(port, tokens_per_read))
+
+
+def measure_generator(directory, port, arguments):
+    scenario = create_scenario(
+        duration_s=WARM_UP_S + arguments.duration_s,
+        requests_per_s=[[0, arguments.streams * TOKENS_PER_S / OUTPUT_TOKENS]],
+        mean_output_tokens=OUTPUT_TOKENS,
+        disconnect_share=0.02,
+    )
+    router = RouterEndpoint(name="router", url=f"http://127.0.0.1:{port}", region="east")
+    start_time = time.time() + 3
+    write_scenario(scenario, directory.scenario_file)
+    write_json(
+        directory.metadata_file,
+        RunMetadata(
+            start_time=start_time, api_key="k", model="m", routers=[router], generator_hosts=["local"]
+        ),
+    )
+    with subprocess.Popen([sys.executable, "-m", "spotmesh.sim.traffic", directory.path, "0"]) as generator:
+        time.sleep(start_time + WARM_UP_S - time.time())
+        process = psutil.Process(generator.pid)
+        user_s, system_s = process.cpu_times()[:2]
+        time.sleep(arguments.duration_s)
+        times, progress, memory = process.cpu_times(), read_progress(directory), process.memory_info().rss
+        generator.terminate()
+    attempts = np.fromfile(directory.get_history_file(0), RECORD_FIELDS)
+    lags_ms = np.percentile(attempts["send_s"], [50, 99, 100]) * 1000
+    print(
+        f"{progress.open_stream_count} open streams, {arguments.tokens_per_read} tokens per read: "
+        f"CPU {(times.user - user_s) / arguments.duration_s:.0%} user + "
+        f"{(times.system - system_s) / arguments.duration_s:.0%} system, {memory >> 20} MiB, "
+        f"lag p50 {lags_ms[0]:.1f} p99 {lags_ms[1]:.1f} max {lags_ms[2]:.1f} ms, "
+        f"{progress.good_count} good, {progress.bad_count} bad"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--streams", type=int, default=2500)
+    parser.add_argument("--tokens-per-read", type=int, default=1)
+    parser.add_argument("--servers", type=int, default=3)
+    parser.add_argument("--duration-s", type=float, default=15)
+    arguments = parser.parse_args()
+    with socket.socket() as reserved, tempfile.TemporaryDirectory() as path:
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        reserved.bind(("127.0.0.1", 0))
+        port = reserved.getsockname()[1]
+        for _ in range(arguments.servers):
+            multiprocessing.Process(
+                target=run_server, args=(port, arguments.tokens_per_read), daemon=True
+            ).start()
+        measure_generator(RunDirectory(Path(path)), port, arguments)
+
+
+if __name__ == "__main__":
+    main()
