@@ -40,7 +40,8 @@ class LoadGenerator:
     def __init__(self, clients):
         self._clients = clients
         self._streams = collections.deque()
-        self.pending_count = self.wrong_count = 0
+        self.pending_count = 0
+        self.unexpected_verdicts = collections.Counter()
         self.claim_samples, self.commit_samples = array("d"), array("d")
         """Pairs of due time and latency."""
 
@@ -65,26 +66,27 @@ class LoadGenerator:
             await asyncio.sleep(0.1)
 
     def _record_claim(self, due_time, verdict):
-        self.wrong_count += verdict is not Verdict.GRANTED
+        self._check_verdict("claim", Verdict.GRANTED, verdict)
         self.claim_samples.extend((due_time, time.monotonic() - due_time))
 
     def _record_commit(self, due_time, key, verdict):
         self.pending_count -= 1
-        self.wrong_count += verdict is not Verdict.GRANTED
+        self._check_verdict("commit", Verdict.GRANTED, verdict)
         self.commit_samples.extend((due_time, time.monotonic() - due_time))
         if len(self.commit_samples) % (2 * DUPLICATE_INTERVAL) == 0:
             self.pending_count += 1
             client = self._clients[0]
             commit_duplicate = lambda: client.commit(key, token, self._record_duplicate)  # noqa: E731
-            token = client.claim(key, self._check_duplicate)
+            token = client.claim(key, partial(self._check_verdict, "duplicate claim", Verdict.COMPLETED))
             asyncio.get_running_loop().call_later(1, commit_duplicate)
 
-    def _check_duplicate(self, verdict):
-        self.wrong_count += verdict is not Verdict.COMPLETED
+    def _check_verdict(self, call, expected, verdict):
+        if verdict is not expected:
+            self.unexpected_verdicts[f"{call} {verdict.name}"] += 1
 
     def _record_duplicate(self, verdict):
         self.pending_count -= 1
-        self._check_duplicate(verdict)
+        self._check_verdict("duplicate commit", Verdict.COMPLETED, verdict)
 
 
 def generate_load(config, security, worker_count, ids_per_s, start_time, end_time):
@@ -97,7 +99,7 @@ def generate_load(config, security, worker_count, ids_per_s, start_time, end_tim
         for task in tasks:
             task.cancel()
         cpu_s = time.process_time() - start_cpu_s
-        return generator.claim_samples, generator.commit_samples, generator.wrong_count, cpu_s
+        return generator.claim_samples, generator.commit_samples, generator.unexpected_verdicts, cpu_s
 
     gc.disable()
     return uvloop.run(run())
@@ -166,13 +168,12 @@ async def run_benchmark(options, directory):
         cluster.start_server(name)
         await cluster.wait_for_state("standby", [name])
         report["cold_start_s"] = time.monotonic() - restart_time
-    claim_samples, commit_samples, wrong_counts, cpu_times_s = zip(*results, strict=True)
+    claim_samples, commit_samples, unexpected_verdicts, cpu_times_s = zip(*results, strict=True)
     claims, commits = (np.concatenate(item).reshape(-1, 2) for item in (claim_samples, commit_samples))
     reply_times = commits.sum(axis=1)
     report["committed_ids_per_s"] = (
         (reply_times >= steady_time) & (reply_times < fault_time)
     ).sum() / options.duration_s
-    report["wrong_verdicts"] = sum(wrong_counts)
     report["generator_us_per_id"] = sum(cpu_times_s) / len(commits) * 1e6
     for kind, samples in (("claim", claims), ("commit", commits)):
         latencies_ms = np.percentile(select_latencies(samples, steady_time, fault_time) * 1000, [50, 99, 100])
@@ -182,7 +183,8 @@ async def run_benchmark(options, directory):
     for fault, injected_time in fault_times.items():
         latencies_s = select_latencies(commits, injected_time - 2, injected_time - 2 + FAULT_INTERVAL_S)
         report[f"{fault} max_commit_s"] = latencies_s.max()
-    return {key: round(float(value), 2) for key, value in report.items()}
+    figures = {key: round(float(value), 2) for key, value in report.items()}
+    return figures | {"unexpected_verdicts": sum(unexpected_verdicts, collections.Counter())}
 
 
 def main():

@@ -15,7 +15,7 @@ from collections.abc import Callable
 import msgspec
 
 from spotmesh.config.ledger import LedgerConfig
-from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, SUSPICION_TICKS, TICK_S, Throttle
+from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, REQUEST_INTERVAL_S, SUSPICION_TICKS, TICK_S, Throttle
 from spotmesh.protocol.ledger import (
     RECOVERY_COMMAND,
     Checkpoint,
@@ -31,6 +31,9 @@ from spotmesh.runtime.link import Link, maintain_link
 
 UNAVAILABLE_AFTER_TICKS = round(5 / TICK_S)
 COMMIT_TIMEOUT_TICKS = round(8 / TICK_S)
+STALL_TOLERANCE_TICKS = 4
+"""When etcd elects a leader, all servers stall and recover together, and a takeover would only add delay. So
+a worker leaves a stalled server only after a standby has been healthy for this long."""
 RECONNECT_INTERVAL_S = 0.3
 
 VerdictCallback = Callable[[Verdict], None]
@@ -75,12 +78,13 @@ class _ShardClient:
         self._selected: _ServerLink | None = None
         self._tick_count = 0
         self._last_active_tick = 0
+        self._last_tick_without_alternative = 0
         self._claims: dict[int, bytes] = {}
         self._claim_callbacks: dict[int, VerdictCallback] = {}
         self._commits: dict[int, tuple[bytes, VerdictCallback, int]] = {}
         """The key, the callback and the deadline tick, in deadline order."""
         self._unsent = Request(self.checkpoint, is_selected=True)
-        self._flush_throttle = Throttle(self._flush)
+        self._flush_throttle = Throttle(self._flush, REQUEST_INTERVAL_S)
 
     def claim(self, key: bytes, token: int, on_verdict: VerdictCallback) -> None:
         self._claims[token] = self._unsent.claims[token] = key
@@ -132,11 +136,18 @@ class _ShardClient:
         links = [
             link for link in self.links.values() if link and link.silent_interval_count < SUSPICION_TICKS
         ]
+        standby_links = [link for link in links if link.state is ServerState.STANDBY]
+        is_stalled = any(link is self._selected and link.state is ServerState.STALLED for link in links)
+        if not (is_stalled and standby_links):
+            self._last_tick_without_alternative = self._tick_count
+        may_leave = (
+            not is_stalled or self._tick_count - self._last_tick_without_alternative > STALL_TOLERANCE_TICKS
+        )
         if active_links := [link for link in links if link.state is ServerState.ACTIVE]:
             self.is_available = True
             self._last_active_tick = self._tick_count
             selected = max(active_links, key=lambda link: link.checkpoint)
-        elif standby_links := [link for link in links if link.state is ServerState.STANDBY]:
+        elif standby_links and may_leave:
             selected = standby_links[0]
         else:
             return

@@ -38,7 +38,7 @@ from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, read_value
 
 MAX_ID_LEAD_MS = 60_000
-MAX_BATCH_RECORDS = 32_768
+MAX_BATCH_RECORDS = 65_536
 TAIL_BATCH_COUNT = 32
 PAGE_BYTES = 4 << 20
 MAX_PAGE_BATCH_COUNT = 1000
@@ -89,7 +89,7 @@ class RequestLog:
         self.batches = RetainedBatches()
         self.is_loaded = False
         self.is_current = False
-        """False while the store is known to be ahead of this process."""
+        """False after a conflict or a failed call, until a read has reached the head."""
         self.halt_reason: str | None = None
         self._epoch = epoch
         self._log_time_offset_ms = -self._get_monotonic_ms()
@@ -173,10 +173,11 @@ class RequestLog:
         if first_position > head.first_position:
             writes.append(Delete(get_batch_key(head.first_position), get_batch_key(first_position)))
         compare = Compare(HEAD_KEY, encode_header(head) if head.position else None)
+        self.is_current = False
         if await self._store.commit([compare], writes) is None:
             self.conflict_count += 1
-            self.is_current = False
             return False
+        self.is_current = True
         self._apply_batch(header, records)
         return True
 

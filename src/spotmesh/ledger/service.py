@@ -17,16 +17,24 @@ import numpy as np
 from spotmesh.ledger.format import Records, build_records
 from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
 from spotmesh.ledger.session import Session
-from spotmesh.ledger.timing import FLUSH_INTERVAL_S, SUSPICION_TICKS, TICK_S, Throttle
+from spotmesh.ledger.timing import (
+    APPEND_INTERVAL_S,
+    CLAIM_REPLY_INTERVAL_S,
+    SUSPICION_TICKS,
+    TICK_S,
+    Throttle,
+)
 from spotmesh.protocol.ledger import ServerState, Status, Verdict, Verdicts
 from spotmesh.store.base import StoreUnavailableError
 
 POLL_INTERVAL_S = 0.15
-RETRY_INTERVAL_S = 0.05
 IDLE_APPEND_INTERVAL_S = 2.0
 """Only appends trim, so an idle writer appends empty batches."""
-STALL_MARGIN_S = 0.45
+STALL_MARGIN_S = 0.2
 """A server is stalled once the store is silent for this long, plus 1.5 times its usual latency."""
+BURST_STALL_MARGIN_S = 1.5
+"""The margin for a batch far above the previous one, which waits for the connection's window to grow."""
+BURST_RECORD_COUNT = 2048
 MAX_LATENCY_SAMPLE_S = 1.0
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
@@ -59,9 +67,11 @@ class LedgerService:
         self.takeover_count = 0
         self.store_latency_s = 0.0
         self._store_wait_start_time: float | None = None
+        self._stall_margin_s = STALL_MARGIN_S
+        self._last_record_count = 0
         self._last_store_error = ""
         self._has_work = asyncio.Event()
-        self._claim_throttle = Throttle(self._answer_claims)
+        self._claim_throttle = Throttle(self._answer_claims, CLAIM_REPLY_INTERVAL_S)
 
     def create_session(self) -> Session:
         return Session(self.claim_owners, self._handle_session_change)
@@ -82,8 +92,8 @@ class LedgerService:
                 self._has_work.clear()
                 is_success = await self._run_store_step()
                 self._update_state()
-                interval_s = FLUSH_INTERVAL_S if is_success else RETRY_INTERVAL_S
-                await asyncio.sleep(start_time + interval_s - time.monotonic())
+                self._claim_throttle.schedule()
+                await asyncio.sleep(start_time + APPEND_INTERVAL_S - time.monotonic())
                 if is_success and not self._has_pending_write():
                     with contextlib.suppress(TimeoutError):
                         async with asyncio.timeout(POLL_INTERVAL_S):
@@ -105,7 +115,9 @@ class LedgerService:
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
         unverified = [session.checkpoint for session in self.sessions if not log.contains(session.checkpoint)]
         try:
+            self._stall_margin_s = STALL_MARGIN_S
             if unverified or not log.is_current or not self._has_pending_write():
+                self._last_record_count = 0
                 await log.catch_up(unverified)
             else:
                 await self._commit_attempts()
@@ -144,7 +156,11 @@ class LedgerService:
             keys = dict(itertools.islice(session.unanswered_commits.items(), share))
             attempts.append((session, keys))
             free_count -= len(keys)
-        verdicts = await self.log.commit_records(_build_attempt_records(attempts))
+        records = _build_attempt_records(attempts)
+        if len(records) > 2 * self._last_record_count + BURST_RECORD_COUNT:
+            self._stall_margin_s = BURST_STALL_MARGIN_S
+        self._last_record_count = len(records)
+        verdicts = await self.log.commit_records(records)
         self._update_state()
         for session, keys, codes in _split_verdicts(attempts, verdicts.tobytes()):
             tokens = list(keys)
@@ -157,10 +173,14 @@ class LedgerService:
         self._count_verdicts(self.commit_counts, verdicts.tobytes())
 
     def _answer_claims(self) -> None:
-        """A standby's index may lag, so its claims wait until it has taken over."""
+        """Claims wait while the index may lag: until a takeover, and while their worker knows a later head."""
         if not self.log.is_writer or self.log.halt_reason:
             return
-        attempts = [(item, item.unanswered_claims) for item in self.sessions if item.unanswered_claims]
+        attempts = [
+            (session, session.unanswered_claims)
+            for session in self.sessions
+            if session.unanswered_claims and self.log.contains(session.checkpoint)
+        ]
         if not attempts:
             return
         log_verdicts = self.log.get_verdicts(_build_attempt_records(attempts)).tobytes()
@@ -199,7 +219,7 @@ class LedgerService:
         if not self.log.is_loaded:
             return ServerState.LOADING
         start_time = self._store_wait_start_time
-        if start_time and time.monotonic() - start_time > STALL_MARGIN_S + 1.5 * self.store_latency_s:
+        if start_time and time.monotonic() - start_time > self._stall_margin_s + 1.5 * self.store_latency_s:
             return ServerState.STALLED
         return ServerState.ACTIVE if self.log.is_writer else ServerState.STANDBY
 
@@ -209,7 +229,6 @@ class LedgerService:
             logger.info("the ledger is %s at position %d", state.value, self.log.head.position)
             self.state = state
             self._send_status(self.sessions)
-            self._claim_throttle.schedule()
 
     def _send_status(self, sessions: Iterable[Session]) -> None:
         head = self.log.head
