@@ -15,7 +15,8 @@ from spotmesh.runtime.certificates import create_authority
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context
 from spotmesh.sim.cluster.ports import PortReservation
 from spotmesh.sim.network.loop import EmulatedLoop
-from spotmesh.sim.network.proxy import find_socket_owner, serve_proxies
+from spotmesh.sim.network.proxy import serve_proxies
+from spotmesh.sim.network.socket_owner import find_socket_inode, has_socket
 from spotmesh.sim.network.topology import Endpoint, Listener, Partition, Route, Topology
 
 HOST = "127.0.0.1"
@@ -155,10 +156,12 @@ async def test_bytes_stay_in_order_through_random_partitions(port, is_proxied):
         listen_address=f"{HOST}:{port + 1}", target_address=f"{HOST}:{port}", destination=SERVER, source=None
     )
 
-    async def find_source(_, peer_address):
-        return await asyncio.to_thread(
-            find_socket_owner, peer_address, (HOST, port + 1), {os.getpid(): CLIENT}
-        )
+    def find_source(_, peer_address):
+        inode = find_socket_inode(peer_address, (HOST, port + 1))
+        assert has_socket(os.getpid(), inode)
+        assert not has_socket(os.getppid(), inode)
+        assert find_socket_inode(peer_address, (HOST, port)) is None
+        return CLIENT
 
     proxy = asyncio.create_task(serve_proxies([route], find_source))
     await asyncio.sleep(0.1)

@@ -2,19 +2,16 @@
 
 import asyncio
 import contextlib
-import socket
-import sys
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from functools import partial
-from pathlib import Path
 from typing import cast
 
 from spotmesh.config.base import split_address
 from spotmesh.sim.network.loop import EmulatedLoop
+from spotmesh.sim.network.socket_owner import SocketAddress
 from spotmesh.sim.network.topology import Endpoint, Route
 
-SocketAddress = tuple[str, int]
-SourceFinder = Callable[[Route, SocketAddress], Awaitable[Endpoint]]
+SourceFinder = Callable[[Route, SocketAddress], Endpoint]
 
 
 class _Relay(asyncio.Protocol):
@@ -57,7 +54,7 @@ async def _connect_target(route: Route, client: _Relay, find_source: SourceFinde
         target.transport.write(bytes(client.early_data))
 
     try:
-        source = route.source or await find_source(route, client.transport.get_extra_info("peername"))
+        source = route.source or find_source(route, client.transport.get_extra_info("peername"))
         await cast(EmulatedLoop, asyncio.get_running_loop()).connect_endpoints(
             source, route.destination, partial(_Relay, pair_relays), *split_address(route.target_address)
         )
@@ -84,27 +81,3 @@ async def serve_proxies(routes: Iterable[Route], find_source: SourceFinder) -> N
                 server = await loop.create_server(create_relay, *split_address(route.listen_address))
                 servers.callback(server.close)
             await asyncio.Future()
-
-
-def find_socket_owner(
-    local_address: SocketAddress, remote_address: SocketAddress, candidates: Mapping[int, Endpoint]
-) -> Endpoint | None:
-    """Return the endpoint of the pid in candidates that holds this IPv4 connection. Linux only.
-
-    psutil offers the same, but parses every socket of the machine once per candidate, under the GIL.
-    """
-
-    def format_address(address: SocketAddress) -> str:
-        return f"{int.from_bytes(socket.inet_aton(address[0]), sys.byteorder):08X}:{address[1]:04X}"
-
-    table = Path("/proc/net/tcp").read_text()
-    offset = table.find(f" {format_address(local_address)} {format_address(remote_address)} ")
-    if offset < 0:
-        return None
-    inode = table[offset : table.index("\n", offset)].split()[8]
-    for pid, endpoint in candidates.items():
-        for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
-            with contextlib.suppress(OSError):
-                if str(descriptor.readlink()) == f"socket:[{inode}]":
-                    return endpoint
-    return None
