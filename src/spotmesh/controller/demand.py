@@ -8,6 +8,7 @@ ledger outage or a dead link are open without using a replica.
 """
 
 import math
+import operator
 import statistics
 from collections import Counter, deque
 from dataclasses import dataclass, field
@@ -58,6 +59,8 @@ class _RouterWindow:
     """Each with the number of its sampled IDs that were new."""
     duration_s: float = 0.0
     reported_at: float = 0.0
+    service_demand: Demand | None = None
+    """The estimate for the whole service at reported_at."""
 
 
 class DemandEstimator:
@@ -86,7 +89,7 @@ class DemandEstimator:
             window = self._routers[report.router_name] = _RouterWindow()
         window.reports.append((report, first_count))
         window.duration_s += report.interval_s
-        window.reported_at = now
+        window.reported_at, window.service_demand = now, self.demand
         while window.duration_s - window.reports[0][0].interval_s >= WINDOW_S:
             window.duration_s -= window.reports.popleft()[0].interval_s
         self._first_report_at = min(self._first_report_at, now)
@@ -105,19 +108,7 @@ class DemandEstimator:
             self._first_traffic_at + WARM_UP_S if has_traffic else self._first_report_at + idle_duration_s
         )
         if live and now >= warm_at:
-            retained = [
-                window
-                for window in self._routers.values()
-                if now - window.reported_at <= SILENT_ROUTER_RETENTION_S
-            ]
-            demand = self._compute_demand(totals)
-            if len(retained) > len(live) and self.demand is not None:
-                # A silent router's clients either stay with it or move to the others. Adding its last
-                # window would count those that moved twice, so it only keeps the estimate from falling.
-                upper_bound = self._compute_demand(self._sum_windows(retained))
-                held = min(self.demand, upper_bound, key=lambda item: item.stream_count)
-                demand = max(demand, held, key=lambda item: item.stream_count)
-            self.demand = demand
+            self.demand = self._account_for_silent_routers(self._compute_demand(totals), now)
         ttft_counts: Counter[int] = Counter()
         for window in live:
             for report, _ in window.reports:
@@ -131,6 +122,27 @@ class DemandEstimator:
             ttft_p99_s=_estimate_ttft_quantile(ttft_counts, 0.99),
             reporting_routers=len(live),
         )
+
+    def _account_for_silent_routers(self, live_demand: Demand, now: float) -> Demand:
+        """Keep the estimate from falling, but never raise it.
+
+        A silent router's clients either stay with it or move to the others. Adding its last window would
+        count those that moved twice.
+        """
+        retained = [
+            item for item in self._routers.values() if now - item.reported_at <= SILENT_ROUTER_RETENTION_S
+        ]
+        earlier_demands = [
+            item.service_demand
+            for item in retained
+            if item.service_demand and now - item.reported_at > ROUTER_TIMEOUT_S
+        ]
+        if not earlier_demands:
+            return live_demand
+        get_streams = operator.attrgetter("stream_count")
+        upper_bound = self._compute_demand(self._sum_windows(retained))
+        held_demand = min(max(earlier_demands, key=get_streams), upper_bound, key=get_streams)
+        return max(live_demand, held_demand, key=get_streams)
 
     def _sum_windows(self, windows: list[_RouterWindow]) -> _Totals:
         totals = _Totals()

@@ -23,7 +23,7 @@ def get_rollout_progress(status: ServiceStatus, revision: str) -> Progress:
     current_count = status.replicas_by_revision.get(revision, 0)
     return Progress(
         current_count == slot_count,
-        f"{current_count} of {slot_count} replicas have revision {revision}; {status.ready_replicas} are ready.",
+        f"{current_count} of {slot_count} replicas have revision {revision}.",
     )
 
 

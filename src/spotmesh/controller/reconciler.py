@@ -64,7 +64,10 @@ class Reconciler:
             if record.state == "draining":
                 self._terminator.advance_drain(record, now)
             elif is_teardown and record.state in ("loading", "ready"):
-                self._terminator.retire_slot(record, "teardown")
+                if self._is_reporting(record):
+                    self._terminator.retire_slot(record, "teardown")
+                else:
+                    self._terminator.terminate_slot(record, "teardown")
         if is_teardown:
             self._events.clear()
             self.plan = Plan([], [], 0.0, 0)

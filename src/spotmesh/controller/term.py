@@ -114,10 +114,7 @@ class Term:
             await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
         mirror.apply_settings(settings.result())
         if (state := policy_state.result()) is not None:
-            try:
-                self._policy.restore_state(state)
-            except (msgspec.DecodeError, ValueError) as error:
-                logger.warning("the policy starts from its priors: its stored state is unusable: %s", error)
+            self._policy.restore_state(state)
         value = summary.result()
         return mirror.summary if value is None else msgspec.json.decode(value, type=LeaderSummary)
 

@@ -1,0 +1,102 @@
+"""The demand estimate, from two routers that are each offered 800 requests/s of 8 s streams."""
+
+import itertools
+
+import pytest
+
+from spotmesh.controller.demand import DemandEstimator
+from spotmesh.protocol.control import ID_SAMPLE_PERIOD, TTFT_BUCKETS_S, DemandReport
+from tests.support.control_plane.world import build_config
+
+RATE = 800
+OFFERED_STREAMS = 2 * RATE * 8
+
+
+class Routers:
+    def __init__(self):
+        self.estimator = DemandEstimator(build_config())
+        self._now = 0
+        self._ids = itertools.count()
+
+    def report_for(
+        self, duration_s, names=("a", "b"), *, rate=RATE, admitted=None, retries=0, open_streams=None
+    ):
+        """Each refused request is retried `retries` times. Return the estimates, one per second."""
+        admitted = rate if admitted is None else admitted
+        estimates = []
+        for _ in range(duration_s):
+            self._now += 1
+            for name in names:
+                ids = list(itertools.islice(self._ids, rate // ID_SAMPLE_PERIOD))
+                attempt_count = rate + (rate - admitted) * retries
+                ttft_counts = [admitted if bound == 0.3 else 0 for bound in (*TTFT_BUCKETS_S, None)]
+                report = DemandReport(
+                    router_name=name,
+                    region="r0",
+                    interval_s=1.0,
+                    open_stream_count=8 * admitted if open_streams is None else open_streams,
+                    attempt_count=attempt_count,
+                    admitted_count=admitted,
+                    refused_count=attempt_count - admitted,
+                    prompt_token_count=100 * attempt_count,
+                    sampled_ids=ids + ids[admitted // ID_SAMPLE_PERIOD :] * retries,
+                    ttft_counts=ttft_counts,
+                )
+                self.estimator.record_report(report, self._now)
+            self.estimator.update(self._now)
+            demand = self.estimator.demand
+            estimates.append(demand and demand.stream_count)
+        return estimates
+
+
+@pytest.fixture
+def routers():
+    routers = Routers()
+    routers.report_for(90)
+    return routers
+
+
+def test_demand_is_unknown_until_traffic_has_warmed_up():
+    routers = Routers()
+    assert set(routers.report_for(600, rate=0) + routers.report_for(20)) == {None}
+    assert routers.report_for(10)[-1] == pytest.approx(OFFERED_STREAMS)
+
+
+def test_demand_is_zero_after_a_long_time_without_traffic():
+    assert Routers().report_for(910, rate=0)[-1] == 0
+
+
+@pytest.mark.parametrize("admitted", [400, 0])
+def test_refusals_count_and_blind_retries_count_once(routers, admitted):
+    estimates = routers.report_for(300, admitted=admitted, retries=4)
+    assert estimates == pytest.approx([OFFERED_STREAMS] * 300, rel=0.02)
+    assert routers.estimator.demand.prompt_tokens_per_s == pytest.approx(2 * RATE * 100, rel=0.02)
+
+
+def test_streams_that_wait_on_an_outage_do_not_raise_demand(routers):
+    assert max(routers.report_for(20, open_streams=20 * RATE)) == pytest.approx(OFFERED_STREAMS)
+
+
+def test_demand_follows_the_request_rate_within_the_window(routers):
+    assert routers.report_for(10, rate=2 * RATE)[-1] == pytest.approx(2 * OFFERED_STREAMS)
+
+
+def test_silent_router_lowers_demand_only_after_two_minutes(routers):
+    assert routers.report_for(115, ["a"]) == pytest.approx([OFFERED_STREAMS] * 115)
+    assert routers.report_for(10, ["a"])[-1] == pytest.approx(OFFERED_STREAMS / 2)
+
+
+def test_clients_that_leave_a_dead_router_are_counted_once(routers):
+    estimates = routers.report_for(60, ["a"], rate=2 * RATE)
+    assert max(estimates) <= 1.16 * OFFERED_STREAMS
+    assert estimates[-1] == pytest.approx(OFFERED_STREAMS)
+
+
+def test_demand_stands_while_every_router_is_silent(routers):
+    assert routers.report_for(600, [])[-1] == pytest.approx(OFFERED_STREAMS)
+    assert routers.estimator.traffic.reporting_routers == 0
+
+
+def test_ttft_quantiles_lie_in_their_bucket(routers):
+    assert routers.estimator.traffic.ttft_p50_s == pytest.approx(0.25)
+    assert routers.estimator.traffic.ttft_p99_s == pytest.approx(0.299)

@@ -1,0 +1,82 @@
+"""Changes of leader, and the loss of the control store."""
+
+import pytest
+
+from tests.support.control_plane.world import build_config
+
+
+def count_terms(world):
+    return sum(controller.candidate.counters.term_count for controller in world.controllers.values())
+
+
+@pytest.mark.parametrize("peers", [{"r0", "r1", "r2"}, {"agents"}, {"store"}])
+def test_isolated_leader_gives_way_to_a_standby(start_world, peers):
+    world = start_world(build_config())
+    former_leader = world.leader
+    former_leader.unreachable_peers |= peers
+    world.run_until(lambda: world.leader not in (None, former_leader), 30)
+    world.run_for(60)
+    assert count_terms(world) == 2
+    assert len(world.list_machines()) == 6
+
+
+def test_leader_stays_when_no_controller_reaches_the_markets(start_world):
+    world = start_world(build_config(), controller_count=3)
+    for controller in world.controllers.values():
+        controller.unreachable_peers |= set(world.markets)
+    world.run_for(120)
+    assert count_terms(world) == 1
+    assert world.leader.get_status().warnings == ["the API is unreachable in r0, r1, r2"]
+
+
+def test_standby_reports_the_leaders_plan_and_decisions(start_world):
+    world = start_world(build_config())
+    standby = next(controller for controller in world.controllers.values() if controller is not world.leader)
+    status = standby.get_status()
+    assert (status.source, status.leader, status.health) == ("standby", world.leader.name, "healthy")
+    assert (status.ready_replicas, status.target_replicas, status.is_initial_fleet_ready) == (6, 6, True)
+    assert sum(decision.count for decision in status.decisions if decision.action == "launch") == 6
+
+
+@pytest.mark.parametrize("restarts_controllers", [False, True])
+@pytest.mark.parametrize("has_agent_links", [True, False])
+def test_wiped_store_is_rebuilt_without_a_termination_or_a_second_fleet(
+    start_world, restarts_controllers, has_agent_links
+):
+    world = start_world(build_config())
+    for machine in world.list_machines():
+        machine.is_silent = not has_agent_links
+    world.run_for(10)
+    if restarts_controllers:
+        for controller in world.controllers.values():
+            controller.crash(restart_after_s=2)
+    world.store.restore({})
+    world.run_until(world.is_converged, 15)
+    world.run_for(60)
+    assert len(world.list_machines()) == len(world.list_ready_machines()) == 6
+
+
+def test_rolled_back_store_regains_newer_machines_and_settings(start_world):
+    world = start_world(build_config())
+    backup = dict(world.store.values)
+    world.change_settings(revision="2")
+    world.run_until(lambda: {record.revision for record in world.read_records()} == {"2"}, 200)
+    world.run_until(world.is_converged, 30)
+    machines, machine_count = world.list_running_machines(), len(world.list_machines())
+    world.store.restore(backup)
+    world.run_for(30)
+    assert world.is_converged()
+    assert (world.list_running_machines(), len(world.list_machines())) == (machines, machine_count)
+    assert b'"revision":"2"' in world.store.values["controller/settings"]
+
+
+def test_next_leader_continues_from_the_stored_policy_state(start_world):
+    world = start_world(build_config(policy="risk"))
+    world.demand_replicas = 9
+    world.run_for(120)
+    needed_replicas = world.leader.get_status().needed_replicas
+    for controller in world.controllers.values():
+        controller.crash(restart_after_s=1)
+    world.run_for(15)
+    assert world.leader.observer.estimator.demand is None
+    assert world.leader.get_status().needed_replicas == needed_replicas == 8.5

@@ -1,0 +1,119 @@
+"""When the controller replaces a replica, and when it must not."""
+
+from spotmesh.protocol.slots import Offering
+from tests.support.control_plane.world import build_config
+
+
+def test_notice_starts_a_replacement_within_one_second(start_world):
+    world = start_world(build_config())
+    market = world.markets["r0"]
+    market.reclaim_machine(market.machines[0], 30)
+    world.run_for(1)
+    assert len(world.list_machines()) > 6
+    world.run_until(world.is_converged, 60)
+    assert market.machines[0].termination_cause == "reclaimed"
+
+
+def test_loss_without_notice_degrades_status_and_is_replaced_before_the_listing_shows_it(start_world):
+    world = start_world(build_config(min_ready_replicas=4))
+    for market in world.markets.values():
+        market.list_delay_s = 20
+    world.run_for(30)
+    machine_count = len(world.list_machines())
+    for market in world.markets.values():
+        market.reclaim_machine(market.machines[0], 0)
+    world.run_for(0.5)
+    assert {controller.get_status().health for controller in world.controllers.values()} == {"degraded"}
+    world.run_until(lambda: len(world.list_machines()) > machine_count, 5)
+    world.run_until(world.is_converged, 40)
+    assert world.leader.get_status().health == "healthy"
+
+
+def test_machine_that_never_loads_is_replaced_then_terminated(start_world):
+    world = start_world(build_config(load_time_s=100), is_converged=False)
+    world.run_for(5)
+    machine = world.list_machines()[0]
+    machine.ready_at = float("inf")
+    world.run_until(lambda: len(world.list_ready_machines()) >= 6, 250)
+    world.run_until(world.is_converged, 60)
+    assert machine.termination_cause == "terminated"
+
+
+def test_short_hang_or_partition_replaces_nothing(start_world):
+    world = start_world(build_config(12))
+    for is_faulty in (True, False):
+        for machine in world.markets["r0"].machines:
+            machine.speed = 0.0 if is_faulty else 1.0
+        for machine in world.markets["r1"].machines:
+            machine.is_silent = is_faulty
+        world.run_for(60)
+    assert len(world.list_machines()) == len(world.list_ready_machines()) == 12
+
+
+def test_slow_replicas_are_replaced_at_a_limited_rate_and_new_before_old(start_world):
+    world = start_world(build_config(12))
+    slow_machines = world.list_machines()[:6]
+    for machine in slow_machines:
+        machine.speed = 0.1
+    world.run_for(130)
+    assert sum(not machine.is_running for machine in slow_machines) == 2
+    while any(machine.is_running for machine in slow_machines):
+        assert len(world.list_ready_machines()) >= 12
+        assert world.now - slow_machines[0].launched_at < 600
+        world.run_for(1)
+
+
+def test_long_partition_terminates_no_replica_that_was_cut_off(start_world):
+    world = start_world(build_config(9))
+    cut_off_machines = list(world.markets["r0"].machines)
+    for controller in world.controllers.values():
+        controller.unreachable_peers.add("r0")
+    for machine in cut_off_machines:
+        machine.is_silent = True
+    world.run_for(900)
+    assert len(world.list_running_machines()) == 12
+    for controller in world.controllers.values():
+        controller.unreachable_peers.clear()
+    cut_off_machines[0].is_silent = False
+    world.run_for(20)
+    assert all(machine.is_running for machine in cut_off_machines[1:])
+
+
+def test_machine_with_a_dead_agent_is_terminated(start_world):
+    world = start_world(build_config())
+    machine = world.list_machines()[0]
+    machine.is_silent = True
+    world.run_for(290)
+    assert machine.is_running
+    world.run_until(lambda: not machine.is_running and world.is_converged(), 30)
+
+
+def test_max_replicas_counts_machines_under_notice(start_world):
+    world = start_world(build_config(6, max_replicas=7))
+    for market in world.markets.values():
+        for machine in market.machines:
+            market.reclaim_machine(machine, 30)
+    for _ in range(240):
+        world.run_for(0.25)
+        assert len(world.list_running_machines()) <= 7
+    assert len(world.list_ready_machines()) >= 6
+
+
+def test_second_machine_with_one_slot_id_is_terminated(start_world):
+    world = start_world(build_config())
+    original = world.markets["r0"].machines[0]
+    clone = world.markets["r1"].create_machine(original.identity.slot_id, Offering("r1", "a", "spot"), "1")
+    world.run_for(10)
+    assert (original.is_running, clone.termination_cause) == (True, "terminated")
+    assert world.is_converged()
+
+
+def test_launches_in_a_region_with_an_unreachable_api_move_elsewhere(start_world):
+    world = start_world(build_config())
+    for controller in world.controllers.values():
+        controller.unreachable_peers.add("r0")
+    world.markets["r0"].machines[0].is_draining = True
+    world.run_until(lambda: len(world.list_running_machines()) > 6, 25)
+    for controller in world.controllers.values():
+        controller.unreachable_peers.clear()
+    world.run_until(world.is_converged, 90)

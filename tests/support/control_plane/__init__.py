@@ -1,0 +1,1 @@
+"""The real controller on a fake store, fake markets and fake agents, in simulated time."""
