@@ -1,7 +1,7 @@
 """Generates tuning and validation scenarios from a base scenario that replays traces.
 
-Each trace is cut in two. Tuning scenarios replay the first part, with new offsets. Validation scenarios
-replay the second part, and also have other capacities, prices and traffic.
+Each trace is cut in two. Tuning scenarios replay the first part and validation scenarios the second, with
+new offsets. All validation scenarios and half of the others also have other capacities, prices and traffic.
 """
 
 import json
@@ -33,7 +33,7 @@ def generate_scenario(base_file, split, seed, work_directory):
     if split == "base":
         return scenario
     generator = random.Random(f"{scenario.name}/{split}/{seed}")
-    variation = 0.2 if split == "validation" else 0.0
+    variation = 0.0 if split == "tuning" and seed % 2 else 0.2
     regions = {}
     for name, region in scenario.regions.items():
         offset_s = generator.uniform(0, 1e8)
@@ -56,3 +56,18 @@ def generate_scenario(base_file, split, seed, work_directory):
     traffic_factor = 1 + variation * generator.uniform(-1, 1)
     rates = [(time_s, rate * traffic_factor) for time_s, rate in scenario.traffic.requests_per_s]
     return replace(scenario, regions=regions, traffic=replace(scenario.traffic, requests_per_s=rates))
+
+
+def add_scenario_arguments(parser):
+    parser.add_argument("scenario", type=Path, help="a scenario whose zones all replay traces")
+    parser.add_argument("--split", choices=["base", "tuning", "validation"], default="base")
+    parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--processes", type=int)
+    parser.add_argument("--work-directory", type=Path, required=True, help="for the parts of the traces")
+
+
+def generate_scenarios(arguments):
+    return [
+        generate_scenario(arguments.scenario, arguments.split, seed, arguments.work_directory)
+        for seed in range(arguments.seeds)
+    ]

@@ -17,11 +17,12 @@ MIN_WINDOW_SHARE = 0.25
 class Exposure:
     """Loss probabilities at one moment. Each is partly the zone's own, and partly shared by its region."""
 
-    def __init__(self, config: FleetConfig, topology: Topology, hazard: HazardModel, lead_s: float) -> None:
-        """`lead_s` is how long before its own notice a replica's successor is launched, on average."""
+    def __init__(self, config: FleetConfig, topology: Topology, hazard: HazardModel) -> None:
         self._topology = topology
         self._total_loss_share, self._partial_loss_fraction = hazard.get_severity()
         load_time_s = config.replica.load_time_s
+        # Successors are launched near the start of a drop, on average this long before the notices.
+        lead_s = hazard.get_drop_duration_s() / 2
         self.probabilities = [0.0] * topology.zone_count
         self._correlations = [hazard.get_correlation(region) for region in range(len(topology.regions))]
         for region, zones in zip(topology.regions, topology.zones_by_region, strict=True):

@@ -3,6 +3,7 @@
 The floor is one requirement over all regions, plus one per cloud over the regions outside that cloud.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -40,7 +41,7 @@ def build_floor_requirements(config: FleetConfig, topology: Topology) -> list[Re
     floor = config.min_ready_replicas
     region_count = min(config.min_regions, floor)
     all_regions = frozenset(range(len(topology.regions)))
-    replica_count = floor + int(FLOOR_SLACK_SHARE * floor)
+    replica_count = _get_replica_count(config)
     reason = f"floor: {floor} ready across {region_count} regions"
     requirements = [Requirement(all_regions, replica_count, min(region_count, len(all_regions)), reason)]
     for cloud, name in enumerate(topology.clouds):
@@ -49,6 +50,32 @@ def build_floor_requirements(config: FleetConfig, topology: Topology) -> list[Re
             reason = f"floor: {floor} ready must survive the loss of {name}"
             requirements.append(Requirement(regions, replica_count, min(region_count, len(regions)), reason))
     return requirements
+
+
+def build_balance_requirements(config: FleetConfig, topology: Topology) -> list[Requirement]:
+    """Return each cloud's equal share of the floor. Without it, two clouds would each keep a whole floor."""
+    cloud_count = len(topology.clouds)
+    if cloud_count < 3:
+        return []
+    return [
+        Requirement(
+            frozenset(region for region, index in enumerate(topology.cloud_by_region) if index == cloud),
+            _get_replica_count(config) // (cloud_count - 1),
+            0,
+            "floor: spreading it over all clouds takes the fewest replicas",
+        )
+        for cloud in range(cloud_count)
+    ]
+
+
+def get_floor_size(config: FleetConfig, topology: Topology) -> int:
+    """Return the size of the smallest fleet that has the floor's count after the loss of any cloud."""
+    replica_count, cloud_count = _get_replica_count(config), len(topology.clouds)
+    return replica_count + (math.ceil(replica_count / (cloud_count - 1)) if cloud_count > 1 else 0)
+
+
+def _get_replica_count(config: FleetConfig) -> int:
+    return config.min_ready_replicas + int(FLOOR_SLACK_SHARE * config.min_ready_replicas)
 
 
 def meet_requirements(

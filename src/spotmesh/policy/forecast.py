@@ -16,6 +16,8 @@ from spotmesh.config.service import FleetConfig
 from spotmesh.policy.base import Demand
 
 MIN_TIMESCALE_S = 20.0
+MIN_FIT_TIMESCALE_S = 120.0
+"""Open streams vary together for a stream's duration, so a shorter fit would take noise for a trend."""
 BUCKETS_PER_TIMESCALE = 36
 WINDOW_TIMESCALES = (0.25, 1.0, 4.0)
 MIN_BUCKETS_PER_FIT = 3
@@ -58,9 +60,12 @@ class DemandForecaster:
     def __init__(self, config: FleetConfig) -> None:
         self._replica = config.replica
         self._timescale_s = max(config.replica.load_time_s, MIN_TIMESCALE_S)
-        self._bucket_s = max(self._timescale_s / BUCKETS_PER_TIMESCALE, 1.0)
-        self._trend_deviation = TREND_PRIOR_DEVIATION * config.replica.load_time_s / self._timescale_s
-        self.state = ForecastState(config.initial_replicas, self._trend_deviation * config.initial_replicas)
+        self._fit_timescale_s = max(config.replica.load_time_s, MIN_FIT_TIMESCALE_S)
+        self._bucket_s = self._fit_timescale_s / BUCKETS_PER_TIMESCALE
+        self._trend_deviation = TREND_PRIOR_DEVIATION * config.replica.load_time_s / self._fit_timescale_s
+        self.state = ForecastState(
+            config.initial_replicas, self._get_prior_deviation(config.initial_replicas)
+        )
         self._samples: list[tuple[float, float]] = []
 
     @property
@@ -81,15 +86,20 @@ class DemandForecaster:
             state.first_sample_at = now
             state.recent_estimates.append((now, state.replicas))
         self._samples.append((now, replicas))
-        last_bucket_at = state.recent_estimates[-1][0]
-        if abs(now - last_bucket_at) < self._bucket_s:
+        elapsed_s = now - state.recent_estimates[-1][0]
+        if elapsed_s < -self._bucket_s:
+            # The clock stepped back, or the last leader's clock was ahead.
+            state.bucket_times, state.bucket_demands = [], []
+            state.recent_estimates = [(now, state.replicas)]
+            self._samples.clear()
+        if elapsed_s < self._bucket_s:
             return
         times, demands = zip(*self._samples, strict=True)
         self._samples.clear()
         demand = sum(demands) / len(demands)
         state.bucket_times.append(sum(times) / len(times))
         state.bucket_demands.append(demand)
-        while state.bucket_times[0] < now - WINDOW_TIMESCALES[-1] * self._timescale_s:
+        while state.bucket_times[0] < now - WINDOW_TIMESCALES[-1] * self._fit_timescale_s:
             del state.bucket_times[0], state.bucket_demands[0]
             if not state.bucket_times:
                 return
@@ -98,17 +108,21 @@ class DemandForecaster:
     def _estimate_demand(self, now: float) -> float:
         ages = now - np.array(self.state.bucket_times)
         demands = np.array(self.state.bucket_demands)
+        latest = float(demands[-1])
         if len(demands) < MIN_BUCKETS_PER_FIT:
-            self.state.deviation = self._trend_deviation * float(demands[-1])
+            self.state.deviation = self._get_prior_deviation(latest)
             return float(demands[-2:].mean())
         # Second differences cancel a trend, and their median ignores steps. 1.65 = 0.6745 * sqrt(6).
         differences = np.sort(np.abs(demands[2:] - 2 * demands[1:-1] + demands[:-2]))
         noise = float(differences[len(differences) // 2]) / 1.65
         if len(demands) < MIN_BUCKETS_FOR_NOISE:
-            noise = PRIOR_NOISE_SHARE * float(demands[-1])
+            noise = PRIOR_NOISE_SHARE * latest
+        noise = max(noise, self._get_arrival_noise(latest))
         fits: list[_Fit] = []
         for timescales in WINDOW_TIMESCALES:
-            count = max(int(np.count_nonzero(ages <= timescales * self._timescale_s)), MIN_BUCKETS_PER_FIT)
+            count = max(
+                int(np.count_nonzero(ages <= timescales * self._fit_timescale_s)), MIN_BUCKETS_PER_FIT
+            )
             fit = _fit_line(ages[-count:], demands[-count:], self._replica.load_time_s, noise)
             if any(
                 abs(fit.projection - shorter.projection)
@@ -117,11 +131,17 @@ class DemandForecaster:
             ):
                 break
             fits.append(fit)
-        latest = float(demands[-1])
         projection_error = min(noise * fits[-1].error_factor, self._trend_deviation * latest)
         self.state.deviation = math.hypot(noise, projection_error)
         level = min(max(fits[-1].level, latest - 4 * noise), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
         return max(level, min(fits[-1].projection, level * (1 + MAX_GROWTH)), 0.0)
+
+    def _get_arrival_noise(self, replicas: float) -> float:
+        """Return the least possible noise, in replicas: open streams have a Poisson distribution."""
+        return math.sqrt(max(replicas, 0.0) / self._replica.rated_streams)
+
+    def _get_prior_deviation(self, replicas: float) -> float:
+        return math.hypot(self._get_arrival_noise(replicas), self._trend_deviation * replicas)
 
     def _apply_estimate(self, now: float, estimate: float) -> None:
         """Follow a rise at once, and a fall at a bounded rate until it has lasted one timescale."""

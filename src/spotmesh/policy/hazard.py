@@ -7,7 +7,6 @@ times a factor per zone. Each estimate is a ratio of decayed counts that starts 
 
 import bisect
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import msgspec
 
@@ -38,32 +37,32 @@ MAX_EXPOSURE_GAP_S = 120.0
 """No exposure is counted beyond this gap between passes, because its preemptions may have been missed."""
 
 
-class HazardPriors(NamedTuple):
-    """Each weight is the number of observed drops that count as much as the prior."""
+UNKNOWN_AGE_S = 4 * 3600.0
+"""Assumed for a zone that has capacity when it is first tried, since such a zone is mostly in a long run."""
+PRIOR_CORRELATION = 0.25
+PRIOR_TOTAL_LOSS_SHARE = 0.7
+PRIOR_PARTIAL_LOSS_FRACTION = 0.4
+PRIOR_DROP_DURATION_S = 90.0
 
-    age_weight: float = 8.0
-    zone_weight: float = 3.0
-    context_weight: float = 15.0
-    fleet_weight: float = 16.0
-    fleet_memory_s: float = 1800.0
-    uses_context: bool = True
-    correlation_weight: float = 4.0
-    severity_weight: float = 1.5
-    correlation: float = 0.25
-    total_loss_share: float = 0.7
-    partial_loss_fraction: float = 0.4
-    drop_duration_s: float = 90.0
-    unknown_age_s: float = 4 * 3600.0
-    """Assumed for a zone that had capacity when it was first tried: such a zone is mostly in a long run."""
-    zone_memory_s: float = 3 * 86400.0
-    pooled_memory_s: float = 14 * 86400.0
+# Each weight is the number of observed drops that count as much as the prior.
+AGE_WEIGHT = 8.0
+CONTEXT_WEIGHT = 15.0
+ZONE_WEIGHT = 3.0
+FLEET_WEIGHT = 16.0
+CORRELATION_WEIGHT = 4.0
+SEVERITY_WEIGHT = 1.5
+
+FLEET_MEMORY_S = 1800.0
+ZONE_MEMORY_S = 3 * 86400.0
+POOLED_MEMORY_S = 14 * 86400.0
+DECAY_PER_DROP = 0.99
 
 
 class Ratio(msgspec.Struct, array_like=True):
     observed: float = 0.0
     exposure: float = 0.0
 
-    def add_observation(self, observed: float, exposure: float, decay: float = 1.0) -> None:
+    def add_observation(self, observed: float, exposure: float, decay: float) -> None:
         self.observed = self.observed * decay + observed
         self.exposure = self.exposure * decay + exposure
 
@@ -101,10 +100,9 @@ class HazardState(msgspec.Struct):
 
 
 class HazardModel:
-    def __init__(self, topology: Topology, priors: HazardPriors, state: HazardState | None = None) -> None:
+    def __init__(self, topology: Topology, state: HazardState | None = None) -> None:
         self.state = state = state or HazardState()
         self._topology = topology
-        self._priors = priors
         offerings = topology.offerings[: topology.zone_count]
         self._names = [f"{offering.region}/{offering.zone}" for offering in offerings]
         self._zones = [state.zones.setdefault(name, ZoneState()) for name in self._names]
@@ -155,23 +153,18 @@ class HazardModel:
 
     def get_correlation(self, region: int) -> float:
         """Return the share of a zone's hazard that it has in common with its riskier siblings."""
-        priors = self._priors
-        return min(
-            self._correlations[region].estimate_ratio(priors.correlation, priors.correlation_weight), 0.95
-        )
+        return min(self._correlations[region].estimate_ratio(PRIOR_CORRELATION, CORRELATION_WEIGHT), 0.95)
 
     def get_severity(self) -> tuple[float, float]:
         """Return the share of drops that empty their zone, and the fraction that the others take."""
-        priors, state = self._priors, self.state
+        state = self.state
         return (
-            state.total_loss_share.estimate_ratio(priors.total_loss_share, priors.severity_weight),
-            state.partial_loss_fraction.estimate_ratio(priors.partial_loss_fraction, priors.severity_weight),
+            state.total_loss_share.estimate_ratio(PRIOR_TOTAL_LOSS_SHARE, SEVERITY_WEIGHT),
+            state.partial_loss_fraction.estimate_ratio(PRIOR_PARTIAL_LOSS_FRACTION, SEVERITY_WEIGHT),
         )
 
     def get_drop_duration_s(self) -> float:
-        return self.state.drop_duration_s.estimate_ratio(
-            self._priors.drop_duration_s, self._priors.severity_weight
-        )
+        return self.state.drop_duration_s.estimate_ratio(PRIOR_DROP_DURATION_S, SEVERITY_WEIGHT)
 
     def predict_preemptions(self, now: float, held_counts: Sequence[int]) -> dict[int, int]:
         """Return, for each zone in a drop, how many more notices follow if its rate of notices continues."""
@@ -192,12 +185,12 @@ class HazardModel:
     def _get_age_s(self, zone: ZoneState, now: float) -> float:
         if zone.stable_since is not None:
             return now - zone.stable_since
-        return 0.0 if zone.has_refused else self._priors.unknown_age_s
+        return 0.0 if zone.has_refused else UNKNOWN_AGE_S
 
     def _get_context(self, index: int, now: float) -> str:
         region_zones = self._topology.zones_by_region[self._topology.region_by_pool[index]]
         siblings = [self._zones[sibling] for sibling in region_zones if sibling != index]
-        if not siblings or not self._priors.uses_context:
+        if not siblings:
             return "no siblings"
         down_count = 0
         for zone in siblings:
@@ -209,20 +202,18 @@ class HazardModel:
         return "all siblings down" if down_count == len(siblings) else "some siblings down"
 
     def _update_rates(self, now: float) -> None:
-        state, priors = self.state, self._priors
+        state = self.state
         self._terms = []
-        fleet_factor = state.fleet_factor.estimate_ratio(1, priors.fleet_weight)
+        fleet_factor = state.fleet_factor.estimate_ratio(1, FLEET_WEIGHT)
         for index, zone in enumerate(self._zones):
             age_s = self._get_age_s(zone, now)
             age_bin = bisect.bisect(AGE_BIN_EDGES_S, age_s)
             age_ratio, prior_rate = state.age_rates[age_bin], PRIOR_DROPS_PER_HOUR[age_bin] / 3600
-            age_rate = age_ratio.estimate_ratio(prior_rate, priors.age_weight / prior_rate)
+            age_rate = age_ratio.estimate_ratio(prior_rate, AGE_WEIGHT / prior_rate)
             context = ("young/" if age_s < YOUNG_AGE_S else "old/") + self._get_context(index, now)
             context_ratio = state.context_factors[context]
-            context_factor = context_ratio.estimate_ratio(
-                PRIOR_CONTEXT_FACTORS[context], priors.context_weight
-            )
-            zone_factor = zone.factor.estimate_ratio(1, priors.zone_weight)
+            context_factor = context_ratio.estimate_ratio(PRIOR_CONTEXT_FACTORS[context], CONTEXT_WEIGHT)
+            zone_factor = zone.factor.estimate_ratio(1, ZONE_WEIGHT)
             self._terms.append(
                 (
                     (age_ratio, age_rate),
@@ -235,18 +226,18 @@ class HazardModel:
 
     def _account_exposure(self, now: float, held_counts: Sequence[int]) -> None:
         """Add to each estimate's exposure the drops that the other estimates predicted."""
-        state, priors = self.state, self._priors
+        state = self.state
         elapsed_s = 0.0 if self._accounted_at is None else now - self._accounted_at
         elapsed_s = min(max(elapsed_s, 0), MAX_EXPOSURE_GAP_S)
         self._accounted_at = now
         for ratio in (*state.age_rates, *state.context_factors.values()):
-            ratio.add_observation(0, 0, 1 - elapsed_s / priors.pooled_memory_s)
-        state.fleet_factor.add_observation(0, 0, 1 - elapsed_s / priors.fleet_memory_s)
+            ratio.add_observation(0, 0, 1 - elapsed_s / POOLED_MEMORY_S)
+        state.fleet_factor.add_observation(0, 0, 1 - elapsed_s / FLEET_MEMORY_S)
         for index, zone in enumerate(self._zones):
             if held_counts[index] and not zone.drop:
                 if zone.stable_since is None:
                     zone.stable_since = now - self._get_age_s(zone, now)
-                zone.factor.add_observation(0, 0, 1 - elapsed_s / priors.zone_memory_s)
+                zone.factor.add_observation(0, 0, 1 - elapsed_s / ZONE_MEMORY_S)
                 for ratio, estimate in self._terms[index]:
                     ratio.exposure += self.rates_per_s[index] / estimate * elapsed_s
 
@@ -276,17 +267,19 @@ class HazardModel:
     def _finish_drop(self, index: int, drop: Drop) -> None:
         self._zones[index].drop = None
         self._dropping_zones.discard(index)
-        state, decay = self.state, 0.99
+        state = self.state
         # With a few replicas, the fraction and the duration say little about the market.
         if drop.held_count >= 4:
             fraction = drop.preempted_count / drop.held_count
-            state.total_loss_share.add_observation(fraction >= 0.9, 1, decay)
+            state.total_loss_share.add_observation(fraction >= 0.9, 1, DECAY_PER_DROP)
             if fraction < 0.9:
-                state.partial_loss_fraction.add_observation(fraction, 1, decay)
+                state.partial_loss_fraction.add_observation(fraction, 1, DECAY_PER_DROP)
         if drop.preempted_count >= 4:
-            state.drop_duration_s.add_observation(drop.last_preemption_at - drop.started_at, 1, decay)
+            state.drop_duration_s.add_observation(
+                drop.last_preemption_at - drop.started_at, 1, DECAY_PER_DROP
+            )
         correlation = self._correlations[self._topology.region_by_pool[index]]
         for name, expected in drop.sibling_rates.items():
             last_drop_at = self._zone_by_name.get(name, ZoneState()).last_drop_at
             has_dropped = last_drop_at is not None and last_drop_at >= drop.started_at - DROP_GAP_S
-            correlation.add_observation(has_dropped, expected, decay)
+            correlation.add_observation(has_dropped, expected, DECAY_PER_DROP)

@@ -4,7 +4,6 @@ A replica launched now serves one load time later. So the spare replicas must co
 within one load time, less the warning that notices give. This is a base-stock inventory policy.
 """
 
-import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -32,7 +31,7 @@ def compute_expected_shortfalls(
     loss_distribution: npt.NDArray[np.float64], demand_deviation: float
 ) -> npt.NDArray[np.float64]:
     """Return, for each headroom h, the expectation of max(0, loss + demand noise - h)."""
-    radius = math.ceil(4 * demand_deviation)
+    radius = round(4 * demand_deviation)
     if radius:
         noise = np.exp(-0.5 * (np.arange(-radius, radius + 1) / demand_deviation) ** 2)
         loss_distribution = np.convolve(loss_distribution, noise / noise.sum())[radius:]
@@ -40,6 +39,6 @@ def compute_expected_shortfalls(
     return np.append(np.cumsum(at_least)[::-1][1:], 0.0)
 
 
-def find_headroom(expected_shortfalls: npt.NDArray[np.float64], budget: float) -> int:
-    """Return the smallest headroom whose expected shortfall is at most `budget`."""
-    return int(np.count_nonzero(expected_shortfalls > budget))
+def find_headroom(risks: npt.NDArray[np.float64], budget: float) -> int:
+    """Return the smallest headroom whose entry in `risks`, a falling sequence, is at most `budget`."""
+    return int(np.count_nonzero(risks > budget))

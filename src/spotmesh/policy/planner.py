@@ -2,7 +2,7 @@
 
 import abc
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -12,13 +12,15 @@ from spotmesh.policy.base import Plan, Retire, Snapshot
 from spotmesh.policy.draft import FleetDraft, PoolRank
 from spotmesh.policy.floor import (
     Requirement,
+    build_balance_requirements,
     build_floor_requirements,
     can_remove_replica,
     get_deficits,
+    get_floor_size,
     meet_requirements,
 )
 from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
-from spotmesh.policy.hazard import HazardState
+from spotmesh.policy.hazard import HazardState, Ratio
 from spotmesh.policy.topology import Topology
 from spotmesh.protocol.slots import Offering
 
@@ -32,6 +34,7 @@ class PolicyState(msgspec.Struct):
     forecast: ForecastState
     refusing_offerings: list[Offering]
     hazard: HazardState | None = None
+    shortfall_share: Ratio | None = None
 
 
 class FleetSize(NamedTuple):
@@ -51,7 +54,12 @@ class Planner(abc.ABC):
         self._forecaster = DemandForecaster(config)
         self._floor = build_floor_requirements(config, self._topology)
         self._requirements: list[Requirement] = self._floor
+        self._floor_size = get_floor_size(config, self._topology)
+        self._balance = build_balance_requirements(config, self._topology)
+        self._preferred_requirements = self._floor
+        """What the policy's preferred capacity type alone should meet."""
         self._spot_pools: Iterable[int] = self._topology.spot_pools if self.uses_spot else ()
+        self._fallback_pools: Iterable[int] = self._topology.on_demand_pools
         self._refusing_pools: set[int] = set()
         self._max_size = config.max_replicas
         self._has_inherited_fleet: bool | None = None
@@ -72,18 +80,13 @@ class Planner(abc.ABC):
             self._max_size -= max(1, int(ROLLOUT_RESERVE_SHARE * self._max_size))
 
         self._observe_snapshot(snapshot, draft, forecast)
-        held = draft.held
-        # Spot alone should meet the floor, so that on-demand bought for the floor is replaced too.
-        rank = self._get_rank(draft)
-        if self.uses_spot:
-            meet_requirements(draft, self._requirements, held.spot_by_region, self._spot_pools, rank)
-        meet_requirements(draft, self._requirements, held.by_region, self._topology.on_demand_pools, rank)
+        self._meet_floor(draft, forecast)
         size = self._scale_out(draft, forecast)
         self._retire_outdated(draft, size)
         # An inherited fleet was sized for a demand that this policy has not seen yet.
         if self._forecaster.has_measurement or not self._has_inherited_fleet:
             self._scale_in(draft, size)
-        target = min(max(size.target, self._get_floor_size(draft)), self._config.max_replicas)
+        target = min(max(size.target, self._floor_size), self._config.max_replicas)
         return Plan(draft.get_launches(), draft.retirements, forecast.replicas, target)
 
     def export_state(self) -> bytes:
@@ -129,11 +132,16 @@ class Planner(abc.ABC):
 
         return get_pool_rank
 
-    def _get_floor_size(self, draft: FleetDraft) -> int:
-        """Return the size of the smallest fleet that meets the floor."""
-        floor = self._floor[0].replica_count
-        cloud_count = len(self._topology.clouds)
-        return floor if cloud_count == 1 else floor - (-floor // (cloud_count - 1))
+    def _meet_floor(self, draft: FleetDraft, forecast: Forecast) -> None:
+        held, rank = draft.held, self._get_rank(draft)
+        is_floor_binding = forecast.replicas < 2 * self._config.min_ready_replicas
+        self._preferred_requirements = self._requirements + (self._balance if is_floor_binding else [])
+        if not self.uses_spot:
+            meet_requirements(draft, self._preferred_requirements, held.by_region, self._fallback_pools, rank)
+            return
+        # Spot alone should meet the floor, so that on-demand bought for the floor is replaced too.
+        meet_requirements(draft, self._preferred_requirements, held.spot_by_region, self._spot_pools, rank)
+        meet_requirements(draft, self._requirements, held.by_region, self._fallback_pools, rank)
 
     def _retire_outdated(self, draft: FleetDraft, size: FleetSize) -> None:
         """Retire replicas that need replacement, as far as their successors are ready."""
@@ -151,9 +159,11 @@ class Planner(abc.ABC):
 
     def _can_release(self, draft: FleetDraft, pool: int) -> bool:
         """Return True if the next pass would not have to launch a replica for the floor instead."""
-        is_spot = self._topology.is_spot(pool) and self.uses_spot
+        is_spot, region = self._topology.is_spot(pool), self._topology.region_by_pool[pool]
+        if is_spot != self.uses_spot:
+            return can_remove_replica(self._requirements, draft.held.by_region, region)
         counts = draft.held.spot_by_region if is_spot else draft.held.by_region
-        return can_remove_replica(self._requirements, counts, self._topology.region_by_pool[pool])
+        return can_remove_replica(self._preferred_requirements, counts, region)
 
     def _cancel_newest(
         self, draft: FleetDraft, count: int, pools: range, reason: str, max_age_s: float = float("inf")
@@ -170,7 +180,7 @@ class Planner(abc.ABC):
         return cancelled_count
 
     def _retire_worst(
-        self, draft: FleetDraft, count: int, pools: Iterable[int], rank: Callable[[int], float], reason: str
+        self, draft: FleetDraft, count: int, pools: Iterable[int], rank: PoolRank, reason: str
     ) -> int:
         """Retire up to `count` ready replicas, each from the pool of highest `rank`, and return how many."""
         if count <= 0:

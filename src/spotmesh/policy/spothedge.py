@@ -6,6 +6,7 @@ and min(N, N + E - ready spot) on demand. Unlike the paper's version, it reacts 
 
 import math
 import random
+from collections import deque
 from typing import Literal, NamedTuple
 
 from spotmesh.config.service import FleetConfig
@@ -17,6 +18,8 @@ from spotmesh.policy.planner import FleetSize, Planner
 
 DEFAULT_EXTRA_SHARE = 0.2
 """E as a share of N, when policy.extra_replicas is not set."""
+GROWTH_LOAD_TIMES = 1.1
+"""Replicas for growth may take this many load times before on-demand stands in for them."""
 
 
 class SpotHedgeVariant(NamedTuple):
@@ -35,6 +38,7 @@ class SpotHedgePolicy(Planner):
         self._random = random.Random(seed)
         self._failure_times: dict[int, float] = {}
         self._on_demand_target = 0
+        self._low_targets: deque[tuple[float, int]] = deque()
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
         for event in snapshot.events:
@@ -54,15 +58,26 @@ class SpotHedgePolicy(Planner):
         target = min(needed + extra_count, self._max_size)
         self._launch_spot(draft, target, f"demand of {needed} plus {extra_count} extra replicas")
 
-        # Growth in demand is loaded on spot ahead of time, so only the current size needs a fallback.
-        self._on_demand_target = max(0, min(needed, target - draft.ready.spot))
-        is_first_load = not self._forecaster.has_measurement and not draft.ready.total
-        missing_count = (
-            target - draft.held.total if is_first_load else self._on_demand_target - draft.held.on_demand
+        # Growth in demand loads on spot ahead of time, and needs a fallback only if spot refuses it.
+        has_started = self._forecaster.has_measurement or draft.ready.total > 0
+        due_count = self._get_lowest_recent_target(draft.now, target) if has_started else 0
+        self._on_demand_target = max(
+            0, min(needed, max(due_count - draft.ready.spot, target - draft.held.spot))
         )
         reason = f"fallback: {draft.ready.spot} of {target} spot replicas are ready"
+        missing_count = self._on_demand_target - draft.held.on_demand
         draft.launch_replicas(missing_count, self._topology.on_demand_pools, self._get_rank(draft), reason)
         return FleetSize(target, target)
+
+    def _get_lowest_recent_target(self, now: float, target: int) -> int:
+        """Return the lowest target within the last load time: the count that should be ready by now."""
+        targets = self._low_targets
+        while targets and targets[-1][1] >= target:
+            targets.pop()
+        targets.append((now, target))
+        while targets[0][0] < now - GROWTH_LOAD_TIMES * self._config.replica.load_time_s:
+            targets.popleft()
+        return targets[0][1]
 
     def _launch_spot(self, draft: FleetDraft, target: int, reason: str) -> None:
         if draft.held.spot >= target:

@@ -1,0 +1,93 @@
+"""Turns an availability target and the fleet's exposure into headroom, and into each zone's share of it."""
+
+import math
+from collections.abc import Sequence
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.policy.exposure import Exposure
+from spotmesh.policy.forecast import Forecast
+from spotmesh.policy.hazard import Ratio
+from spotmesh.policy.headroom import compute_expected_shortfalls, compute_loss_distribution, find_headroom
+
+BUDGET_SHARE = 1.0
+MAX_HEADROOM_SHARE = 0.7
+"""With very few zones no amount of spot reaches the target, so headroom stops at this share of demand."""
+SHORTFALL_MEMORY_S = 86400.0
+TILT = 9.0
+"""The tilt of Exposure.get_risk_odds() times the headroom: near ln(1 / probability of a shortfall)."""
+NORMALIZATION_ROUNDS = 4
+
+
+class HeadroomSizer:
+    def __init__(self, config: FleetConfig, on_demand_price_ratio: float) -> None:
+        self.headroom = 0
+        self.fallback_headroom = 0
+        """Smaller than `headroom`: the part that is worth buying at the on-demand price."""
+        self.shortfall_share = Ratio()
+        """The mean share of demand that is unserved during a shortfall."""
+        self._config = config
+        self._price_ratio = on_demand_price_ratio
+        self._updated_at = -math.inf
+        self._tilt = 0.0
+        self._odds_scale = 1.0
+
+    def update_headroom(
+        self, now: float, exposure: Exposure, counts: Sequence[int], forecast: Forecast
+    ) -> None:
+        """`counts` are the spot replicas in each zone."""
+        extra_count = self._config.policy.extra_replicas
+        if extra_count is not None or forecast.replicas <= 0:
+            self.headroom = self.fallback_headroom = extra_count or 0
+        else:
+            self._size_by_risk(now, exposure, counts, forecast)
+        # When the floor sets the fleet's size, the headroom for demand says little about placement.
+        spare_count = max(self.headroom, 0.1 * sum(counts), 1.0)
+        self._tilt = TILT / spare_count
+        self._normalize_odds(exposure, counts, min(spare_count, 0.5 * sum(counts)))
+
+    def get_headroom_per_replica(
+        self, exposure: Exposure, zone: int, counts: Sequence[int], extra_count: int
+    ) -> float:
+        """Return the headroom that one more replica of demand needs if it runs in `zone`."""
+        return self._odds_scale * exposure.get_risk_odds(zone, counts, extra_count, self._tilt)
+
+    def _size_by_risk(
+        self, now: float, exposure: Exposure, counts: Sequence[int], forecast: Forecast
+    ) -> None:
+        """Hold the probability of a shortfall constant: the cheapest way to meet a long-run target."""
+        needed = forecast.replicas
+        distribution = compute_loss_distribution(exposure.get_loss_sources(counts), sum(counts) + 1)
+        shortfalls = compute_expected_shortfalls(distribution, forecast.deviation)
+        probabilities = shortfalls[:-1] - shortfalls[1:]
+        budget_share = BUDGET_SHARE * (1 - self._config.policy.availability_target)
+
+        index = max(find_headroom(shortfalls, budget_share * needed) - 1, 0)
+        mean_shortfall = shortfalls[index] / probabilities[index] if probabilities[index] > 0 else 1.0
+        elapsed_s = min(max(now - self._updated_at, 1e-3), 60.0)
+        self._updated_at = now
+        decay = 1 - elapsed_s / SHORTFALL_MEMORY_S
+        self.shortfall_share.add_observation(
+            elapsed_s * min(float(mean_shortfall) / needed, 1.0), elapsed_s, decay
+        )
+        probability = budget_share / self.shortfall_share.estimate_ratio(0, 0)
+
+        self.headroom = min(
+            max(find_headroom(probabilities, probability), 1), math.ceil(MAX_HEADROOM_SHARE * needed)
+        )
+        self.fallback_headroom = min(
+            find_headroom(probabilities, probability * self._price_ratio), self.headroom
+        )
+
+    def _normalize_odds(self, exposure: Exposure, counts: Sequence[int], spare_count: float) -> None:
+        """Scale the odds to add up to `spare_count` over all replicas, so that they compare with prices."""
+        terms = [
+            (count, exposure.get_risk_odds(zone, counts, 0, self._tilt))
+            for zone, count in enumerate(counts)
+            if count
+        ]
+        if not terms:
+            return
+        scale = spare_count / sum(count * odds for count, odds in terms)
+        for _ in range(NORMALIZATION_ROUNDS):
+            scale *= spare_count / sum(count * scale * odds / (1 + scale * odds) for count, odds in terms)
+        self._odds_scale = scale

@@ -1,0 +1,76 @@
+import random
+
+import pytest
+
+from spotmesh.policy.base import Demand
+from spotmesh.policy.forecast import DemandForecaster
+from spotmesh.sim.scenario import derive_fleet_config
+from tests.support.policy import build_scenario
+
+LOAD_TIME_S = 360
+CONFIG = derive_fleet_config(build_scenario(100, load_time_s=LOAD_TIME_S))
+
+
+def compute_forecasts(get_demand, duration_s, noise=0.01):
+    """Return the forecast at each second. `get_demand` returns replicas, or None for no report."""
+    forecaster, generator = DemandForecaster(CONFIG), random.Random(1)
+    forecasts = []
+    for now in range(duration_s):
+        replicas = get_demand(now)
+        demand = None if replicas is None else Demand(400 * replicas * generator.gauss(1, noise), 0, {})
+        forecasts.append(forecaster.update_forecast(now, demand).replicas)
+    return forecasts
+
+
+def test_initial_replicas_stand_until_demand_is_measured():
+    assert set(compute_forecasts(lambda now: None, 2000)) == {CONFIG.initial_replicas}
+
+
+def test_noise_is_not_taken_for_a_trend():
+    forecasts = compute_forecasts(lambda now: 100, 4000)[LOAD_TIME_S:]
+    assert min(forecasts) > 99.5
+    assert max(forecasts) < 102
+
+
+def test_ramp_is_projected_one_load_time_ahead():
+    forecasts = compute_forecasts(lambda now: 100 + 0.04 * now, 900)
+    for now in range(120, 900):
+        assert forecasts[now] == pytest.approx(100 + 0.04 * (now + LOAD_TIME_S), rel=0.03)
+
+
+def test_step_is_followed_within_30_s_with_bounded_overshoot():
+    forecasts = compute_forecasts(lambda now: 100 if now < 2000 else 200, 4500)
+    assert min(forecasts[2030:]) > 195
+    assert max(forecasts) < 245
+    assert forecasts[-1] == pytest.approx(200, rel=0.02)
+
+
+def test_short_dip_barely_lowers_the_forecast():
+    assert min(compute_forecasts(lambda now: 0 if 1000 <= now < 1030 else 100, 2000)) > 93
+
+
+def test_lasting_fall_is_followed_after_one_load_time():
+    forecasts = compute_forecasts(lambda now: 100 if now < 1000 else 10, 1500)
+    assert forecasts[1200] > 80
+    assert forecasts[-1] == pytest.approx(10, rel=0.1)
+
+
+def test_first_report_after_a_long_gap_does_not_collapse_the_forecast():
+    forecasts = compute_forecasts(lambda now: 100 if now < 500 else None if now < 5000 else 20, 5030)
+    assert min(forecasts) > 93
+
+
+def test_prompt_tokens_set_the_need_when_they_exceed_streams():
+    forecaster = DemandForecaster(CONFIG)
+    for now in range(60):
+        forecast = forecaster.update_forecast(now, Demand(400, 150e6, {}))
+    assert forecast.replicas == pytest.approx(150)
+
+
+def test_clock_that_steps_back_does_not_freeze_or_inflate_the_forecast():
+    forecaster = DemandForecaster(CONFIG)
+    for now in range(10_000, 10_500):
+        forecaster.update_forecast(now, Demand(400 * 100, 0, {}))
+    for now in range(600):
+        forecast = forecaster.update_forecast(now, Demand(400 * 50, 0, {}))
+    assert forecast.replicas == pytest.approx(50, rel=0.02)
