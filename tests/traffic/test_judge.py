@@ -49,6 +49,11 @@ def test_any_part_of_the_marker_after_a_partial_answer_is_a_wrong_completion(eve
     assert judge_stream([*TOKENS[:2], event]) == (Outcome.CLEAN_END, WRONG_COMPLETION, 2)
 
 
+def test_engine_abort_that_looks_like_success_is_a_wrong_completion():
+    events = [*TOKENS[:2], MARKER[0].replace(b"length", b"abort"), *MARKER[1:]]
+    assert judge_stream(events).flags & WRONG_COMPLETION == WRONG_COMPLETION
+
+
 def test_wrong_usage_is_flagged():
     marker = create_events("a longer prompt", 4)[1]
     assert judge_stream(TOKENS + marker).flags == Flag.MARKED_COMPLETE | Flag.WRONG_USAGE

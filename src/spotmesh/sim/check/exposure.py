@@ -103,14 +103,17 @@ class FaultIndex:
         """Return a matrix: by kind and attempt, whether a visit and its fault fall within the attempt."""
         if self._visits is None:
             visits = np.concatenate(self._visit_parts)
-            self._visits = visits[np.argsort(visits["request_key"])]
+            self._visits = visits.take(np.argsort(visits["request_key"]))
             self._visit_keys = np.ascontiguousarray(self._visits["request_key"])
             self._visit_parts.clear()
-        first_indexes = np.searchsorted(self._visit_keys, attempts.request_key, side="left")
-        counts = np.searchsorted(self._visit_keys, attempts.request_key, side="right") - first_indexes
-        attempt_indexes = np.repeat(np.arange(len(attempts)), counts)
+        # Searching for sorted keys avoids a cache miss at each step.
+        order = np.argsort(attempts.request_key)
+        keys = attempts.request_key[order]
+        first_indexes = np.searchsorted(self._visit_keys, keys, side="left")
+        counts = np.searchsorted(self._visit_keys, keys, side="right") - first_indexes
+        attempt_indexes = np.repeat(order, counts)
         offsets = np.arange(len(attempt_indexes)) - np.repeat(np.cumsum(counts) - counts, counts)
-        visits = self._visits[first_indexes[attempt_indexes] + offsets]
+        visits = self._visits.take(np.repeat(first_indexes, counts) + offsets)
         matches = visits["time"] >= start_s[attempt_indexes]
         matches &= np.maximum(visits["time"], visits["fault_start_s"]) <= end_s[attempt_indexes]
         has_visit = np.zeros((_RESUME + 1, len(attempts)), bool)

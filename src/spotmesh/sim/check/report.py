@@ -149,6 +149,8 @@ class Report(msgspec.Struct, kw_only=True):
 
     router_cpu_s: float
     generator_cpu_s: float
+    busiest_generator_cpu_share: float
+    """Near 1, the generator reads late, which adds to every latency and gap that it records."""
     resources: dict[str, dict[str, ResourceTrend]]
     windows: list[Window]
 

@@ -43,7 +43,7 @@ class RequestScores:
         self._causes: Counter[str] = Counter()
         self._outcomes: Counter[str] = Counter()
         self._totals = Counter(unscored_requests=0, wrong_usage_responses=0, received_tokens=0)
-        self._cpu_s = 0.0
+        self._cpu_times_s = [0.0]
         self.good_streams = np.zeros(math.floor(run.end_s) + 1)
         """The mean number of engine streams that good requests held, in each second."""
         self.hang_up_streams = np.zeros_like(self.good_streams)
@@ -55,7 +55,7 @@ class RequestScores:
         is_marked = history.has_flag(Flag.MARKED_COMPLETE)
         # The response that the client ends up with: the complete one, or else its last retry.
         last_indexes = history.choose_attempts(2 * is_complete.astype(np.int64) + is_own)
-        last = attempts[last_indexes]
+        last = attempts.take(last_indexes)
         is_prompt, ends_on_time = check_deadlines(
             last, scenario, is_streaming=self._run.metadata.is_streaming
         )
@@ -67,7 +67,7 @@ class RequestScores:
         scores = np.zeros(len(last), _SCORE_FIELDS)
         scores["due_s"], scores["ttft_s"], scores["tenant"] = last.due_s, last.first_content_s, last.tenant
         scores["tokens"], scores["is_bad"] = last.output_tokens, ~is_good
-        self._scores.append(scores[is_scored])
+        self._scores.append(scores.compress(is_scored))
         self._count_causes(history, is_scored & ~is_good, is_wrong, is_prompt)
         self._lags_s.append(attempts.send_s[history.choose_first_attempts(is_own)])
         for outcome, count in enumerate(np.bincount(attempts.outcome)):
@@ -78,8 +78,8 @@ class RequestScores:
             wrong_usage_responses=int(np.count_nonzero(history.has_flag(Flag.WRONG_USAGE))),
             received_tokens=int(last.received_tokens.sum(dtype=np.int64)),
         )
-        self._cpu_s += history.cpu_s
-        self.good_streams += self._compute_occupancy(last[is_scored & is_good])
+        self._cpu_times_s.append(history.cpu_s)
+        self.good_streams += self._compute_occupancy(last.compress(is_scored & is_good))
         self.hang_up_streams += self._compute_occupancy(last[~is_scored & (last.received_tokens > 0)])
 
     def finish(self) -> ReportFields:
@@ -107,14 +107,15 @@ class RequestScores:
             "ttft_s": ttft_s,
             "ttft_p99_s": ttft_s.p99,
             "schedule_lag_s": lag_s,
-            "generator_cpu_s": round(self._cpu_s, 3),
+            "generator_cpu_s": round(sum(self._cpu_times_s), 3),
+            "busiest_generator_cpu_share": max(self._cpu_times_s) / self._run.scenario.duration_s,
             "windows": self._build_windows(scores),
         }
 
     def _count_causes(self, history: History, is_bad: Mask, is_wrong: Mask, is_prompt: Mask) -> None:
         is_sent = ~history.has_flag(Flag.DUPLICATE) & ~history.has_outcome(Outcome.CONNECT_FAILED)
         first_indexes = history.choose_first_attempts(is_sent)
-        first = history.attempts[first_indexes]
+        first = history.attempts.take(first_indexes)
         is_cut = np.isin(first.outcome, [Outcome.ERROR_EVENT, Outcome.BROKEN, Outcome.CLEAN_END])
         conditions = [
             is_wrong,

@@ -60,7 +60,10 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
             f"at least {report.min_ready_replicas} ready, {report.reclaims} reclaimed, "
             f"{report.launches} launched, {report.engine_crashes} engine crashes",
         ),
-        ("router CPU", f"{report.router_cpu_s:,.1f} s"),
+        (
+            "CPU",
+            f"routers {report.router_cpu_s:,.1f} s, busiest generator {report.busiest_generator_cpu_share:.0%}",
+        ),
     ]
     distributions = {
         "time to first token": report.ttft_s,

@@ -16,7 +16,7 @@ from spotmesh.sim.traffic.arrivals import ArrivalSchedule, GeneratorShare
 from spotmesh.sim.traffic.clients import Clients
 
 TOKENS_PER_GENERATOR_S = 75_000
-"""What one process receives within its schedule when every token arrives in a read of its own."""
+"""About 2,300 streams, or two thirds of a core at three tokens per read (journal/traffic-and-checker.md)."""
 REQUEST_COST_TOKENS = 20
 """Sending and recording an attempt takes as much CPU as receiving this many tokens."""
 POLL_INTERVAL_S = 0.05
