@@ -9,6 +9,7 @@ import urllib.request
 from pathlib import Path
 
 from spotmesh.config.store import EtcdConfig, EtcdMemberConfig
+from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.store.etcd import EtcdStore
 
 _OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -88,7 +89,9 @@ class EtcdCluster:
         ]
         self.directory.mkdir(parents=True, exist_ok=True)
         with (self.directory / f"{name}.log").open("ab") as log_file:
-            self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+            self.processes[name] = subprocess.Popen(
+                bind_command_to_parent(command), stdout=log_file, stderr=log_file
+            )
 
     def kill_member(self, name):
         process = self.processes.pop(name)

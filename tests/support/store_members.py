@@ -17,6 +17,7 @@ from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.certificates import create_authority
+from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.process import run_process
 from spotmesh.store.factory import open_store
 from spotmesh.store.member.supervisor import supervise_member
@@ -67,7 +68,7 @@ class SupervisedCluster:
             arguments = msgspec.json.encode([self.config, self.security, name])
             with (self.directory / f"{name}.log").open("ab") as log_file:
                 self.processes[name] = subprocess.Popen(
-                    [sys.executable, "-m", __name__, arguments],
+                    bind_command_to_parent([sys.executable, "-m", __name__, arguments.decode()]),
                     cwd=REPOSITORY_DIRECTORY,
                     stdout=log_file,
                     stderr=log_file,
@@ -104,6 +105,13 @@ class SupervisedCluster:
         except AdminError:
             return None
         return msgspec.json.decode(body)
+
+    async def wait_for_unready_reason(self, name, text):
+        async def has_reason():
+            status = await self.get_status(name)
+            return status and text in (status["unready_reason"] or "")
+
+        await wait_until(has_reason)
 
     async def wait_until_ready(self, *names):
         """Wait until the named members, by default all, vote. Return the leader's name."""

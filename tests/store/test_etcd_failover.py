@@ -1,0 +1,49 @@
+import asyncio
+
+import pytest
+
+from spotmesh.store.base import Put, StoreUnavailableError, WatchInterruptedError, read_value
+from spotmesh.store.etcd import EtcdStore
+from tests.support.etcd import EtcdCluster, reserve_address
+
+
+async def test_calls_and_watches_leave_a_paused_leader(tmp_path, monkeypatch):
+    monkeypatch.setenv("grpc_proxy", f"http://{reserve_address()}")  # Nothing listens there.
+    monkeypatch.delenv("no_proxy", raising=False)
+    with EtcdCluster(tmp_path, 3) as cluster:
+        store = cluster.open_store()
+        revision = await store.commit([], [Put("key", b"1")])
+        watch = store.watch_range("key", "kez", revision - 1)
+        assert (await anext(watch))[0].value == b"1"
+        for name in cluster.names:
+            cluster.pause_member(name)
+        with pytest.raises(WatchInterruptedError):
+            await anext(watch)
+        for name in cluster.names:
+            cluster.resume_member(name)
+        leader = cluster.wait_for_leader()
+        assert await read_value(store, "key") == b"1"
+        cluster.pause_member(leader)
+        assert await read_value(store, "key") == b"1"
+        assert await store.commit([], [Put("key", b"2")])
+        assert (await anext(store.watch_range("key", "kez", revision)))[0].value == b"2"
+        await store.close()
+
+
+async def test_watch_from_a_compacted_revision_is_interrupted(etcd_cluster, prefix):
+    store = etcd_cluster.open_store()
+    revisions = [await store.commit([], [Put(prefix, b"")]) for _ in range(3)]
+    etcd_cluster.call_member(etcd_cluster.names[0], "kv/compaction", {"revision": revisions[-1]})
+    with pytest.raises(WatchInterruptedError, match="compacted"):
+        await anext(store.watch_range(prefix, prefix + "\0", revisions[0]))
+    await store.close()
+
+
+async def test_unreachable_store_fails_with_its_addresses():
+    address = reserve_address()
+    store = EtcdStore([address])
+    calls = [read_value(store, "key"), store.commit([], []), anext(store.watch_range("a", "b", 1))]
+    for error in await asyncio.gather(*calls, return_exceptions=True):
+        assert isinstance(error, StoreUnavailableError)
+        assert address in str(error)
+    await store.close()

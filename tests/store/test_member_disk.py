@@ -1,0 +1,104 @@
+"""The write-ahead log and the data directory."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from spotmesh.store.base import Put
+from spotmesh.store.member import wal
+from spotmesh.store.member.disk import DataDirectory
+from spotmesh.store.member.messages import (
+    TERMS_PER_GENERATION,
+    ClusterView,
+    DiskReport,
+    Invitation,
+    LogPosition,
+)
+from tests.support.etcd import EtcdCluster
+
+
+@pytest.fixture
+def disk(tmp_path):
+    with contextlib.closing(DataDirectory(tmp_path)) as disk:
+        yield disk
+
+
+def append_entry(directory, term, entry_type=wal.NORMAL_ENTRY, message=None):
+    wal.commit_entries(
+        wal.read_log(directory), term, [(entry_type, message or wal.AlarmCommand(request_id=term))]
+    )
+
+
+async def test_position_matches_etcds_own_across_segments(tmp_path):
+    with EtcdCluster(tmp_path) as cluster:
+        (name,) = cluster.names
+        store = cluster.open_store()
+        for _ in range(18):
+            await store.commit([], [Put("key", bytes(4_000_000))])
+        await store.close()
+        await asyncio.sleep(0.1)
+        status = cluster.call_member(name, "maintenance/status", {})
+    directory = Path(cluster.config.members[name].data_directory) / "member/wal"
+    assert len(list(directory.glob("*.wal"))) == 2
+    log = wal.read_log(directory)
+    assert log.position == LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
+    assert log.member_id == int(status["header"]["member_id"])
+
+
+@settings(derandomize=True, deadline=None, max_examples=150)
+@given(st.floats(0, 1, exclude_max=True), st.binary(max_size=12), st.booleans())
+def test_damage_leaves_a_valid_prefix_that_can_be_extended(tmp_path_factory, fraction, garbage, is_truncated):
+    directory = tmp_path_factory.mktemp("wal")
+    wal.create_log(directory, member_id=7, cluster_id=9)
+    header_size = wal.read_log(directory).end_offset
+    end_offsets = []
+    for term in range(1, 5):
+        append_entry(directory, term)
+        end_offsets.append(wal.read_log(directory).end_offset)
+    (path,) = directory.iterdir()
+    content = path.read_bytes()
+    offset = int(fraction * len(content))
+    path.write_bytes(content[:offset] + garbage + (b"" if is_truncated else content[offset + len(garbage) :]))
+    try:
+        position = wal.read_log(directory).position
+    except wal.DamagedLogError:
+        assert offset < header_size
+        return
+    assert position.term == position.index >= sum(end_offset <= offset for end_offset in end_offsets)
+    append_entry(directory, 10)
+    assert wal.read_log(directory).position == LogPosition(10, position.index + 1)
+
+
+def test_previous_log_is_reported_until_the_new_one_is_more_advanced(disk):
+    assert disk.read_report() == DiskReport(0)
+    seed_log = disk.prepare_seed(1, "member", "http://127.0.0.1:1")
+    position = disk.read_report().position
+    view = ClusterView(seed_log.cluster_id, 2 * TERMS_PER_GENERATION, 100, ())
+    disk.prepare_learner(Invitation("incarnation", 5, view))
+    directory = disk.get_etcd_directory(5) / "member/wal"
+    append_entry(directory, 1)
+    assert disk.read_report() == DiskReport(2, seed_log.cluster_id, position)
+    append_entry(directory, view.term)
+    assert disk.read_report().position == LogPosition(view.term, 2)
+
+
+def test_log_that_removes_its_own_member_is_not_offered(disk):
+    log = disk.prepare_seed(1, "member", "http://127.0.0.1:1")
+    removal = wal.ConfChange(type=wal.REMOVE_NODE, member_id=log.member_id)
+    append_entry(log.last_segment.parent, TERMS_PER_GENERATION, wal.CONF_CHANGE_ENTRY, removal)
+    assert disk.read_report() == DiskReport(0, is_damaged=True)
+
+
+def test_unreadable_log_is_damaged_and_not_empty(disk):
+    disk.prepare_seed(1, "member", "http://127.0.0.1:1").last_segment.write_bytes(b"x" * 100)
+    assert disk.read_report() == DiskReport(0, is_damaged=True)
+
+
+def test_second_supervisor_cannot_lock_the_directory(disk, tmp_path):
+    assert disk.try_lock()
+    with contextlib.closing(DataDirectory(tmp_path)) as second_disk:
+        assert not second_disk.try_lock()

@@ -1,0 +1,65 @@
+import asyncio
+import sqlite3
+import sys
+
+import pytest
+
+from spotmesh.store.base import Put, StoreUnavailableError, WatchInterruptedError, read_value
+from spotmesh.store.sqlite import SqliteStore
+
+INCREMENT_SCRIPT = """
+import asyncio, os, sys
+from spotmesh.store.base import Compare, Put, read_value
+from spotmesh.store.sqlite import SqliteStore
+
+async def increment_counter(store, count):
+    while count:
+        value = await read_value(store, "counter")
+        new_value = b"%d" % (int(value or 0) + 1)
+        count -= bool(await store.commit([Compare("counter", value)], [Put("counter", new_value)]))
+    os._exit(0)
+
+asyncio.run(increment_counter(SqliteStore(sys.argv[1]), 25))
+"""
+
+
+async def test_processes_that_exit_without_closing_lose_no_increment(tmp_path):
+    path = tmp_path / "new" / "store.db"
+    command = [sys.executable, "-c", INCREMENT_SCRIPT, path]
+    processes = [await asyncio.create_subprocess_exec(*command) for _ in range(4)]
+    assert [await process.wait() for process in processes] == [0] * 4
+    store = SqliteStore(str(path))
+    assert await read_value(store, "counter") == b"100"
+    assert path.stat().st_mode & 0o777 == 0o600
+    await store.close()
+
+
+async def test_change_log_is_bounded_and_a_lagging_watch_is_interrupted(tmp_path):
+    store = SqliteStore(str(tmp_path / "store.db"), change_log_bytes=100_000)
+    revisions = [await store.commit([], [Put("key", bytes(10_000))]) for _ in range(200)]
+    with pytest.raises(WatchInterruptedError):
+        await anext(store.watch_range("a", "z", revisions[0]))
+    changes = await anext(store.watch_range("a", "z", revisions[-6]))
+    assert [change.revision for change in changes] == revisions[-5:]
+    await store.close()
+    assert (tmp_path / "store.db").stat().st_size < 300_000
+
+
+async def test_held_write_lock_blocks_neither_reads_nor_the_event_loop(tmp_path):
+    store = SqliteStore(str(tmp_path / "store.db"))
+    await store.commit([], [Put("key", b"1")])
+    other_connection = sqlite3.connect(tmp_path / "store.db", isolation_level=None)
+    other_connection.execute("BEGIN IMMEDIATE")
+    commit = asyncio.create_task(store.commit([], [Put("key", b"2")]))
+    assert await read_value(store, "key") == b"1"
+    other_connection.close()
+    assert await commit
+    await store.close()
+
+
+async def test_file_that_is_no_database_is_named(tmp_path):
+    (tmp_path / "store.db").write_text("x" * 1000)
+    store = SqliteStore(str(tmp_path / "store.db"))
+    with pytest.raises(StoreUnavailableError, match=r"store\.db: file is not a database"):
+        await read_value(store, "key")
+    await store.close()

@@ -1,0 +1,175 @@
+"""Supervised members as real processes."""
+
+import asyncio
+import contextlib
+import os
+import random
+import signal
+
+import msgspec
+import psutil
+import pytest
+
+from spotmesh.config.base import ConfigError
+from spotmesh.runtime.admin import call_admin
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.store.base import Compare, Delete, Put, StoreUnavailableError, read_value
+from spotmesh.store.factory import open_store
+from spotmesh.store.member.peers import Peers
+from spotmesh.store.member.recovery import RecoveryError, recover_store
+from spotmesh.store.member.supervisor import supervise_member
+from tests.support.store_members import SupervisedCluster, wait_until
+
+
+def open_peers(cluster, **security_fields):
+    security = msgspec.structs.replace(cluster.security, **security_fields)
+    return contextlib.aclosing(Peers(cluster.config, load_credentials(security)))
+
+
+async def commit_with_retries(store, *writes):
+    async def try_commit():
+        with contextlib.suppress(StoreUnavailableError):
+            return await store.commit([], writes)
+
+    return await wait_until(try_commit)
+
+
+async def test_etcd_dies_with_its_supervisor_and_a_single_member_restarts(tmp_path):
+    async with SupervisedCluster(tmp_path, 1) as cluster:
+        (name,) = cluster.names
+        await commit_with_retries(cluster.store, Put("key", b"value"))
+        (etcd,) = psutil.Process(cluster.processes[name].pid).children()
+        cluster.processes[name].kill()
+
+        async def has_etcd_exited():
+            try:
+                return etcd.status() == psutil.STATUS_ZOMBIE
+            except psutil.NoSuchProcess:
+                return True
+
+        await wait_until(has_etcd_exited)
+        cluster.kill_members(name)
+        cluster.start_members(name)
+        await cluster.wait_until_ready()
+        assert await read_value(cluster.store, "key") == b"value"
+        metrics = await call_admin(cluster.config.members[name].admin_address, cluster.security, "/metrics")
+        assert b"spotmesh_store_generation 2.0" in metrics
+        cluster.processes[name].terminate()
+        assert cluster.processes[name].wait(30) == 0
+
+
+async def test_tls_admits_nodes_and_refuses_replicas_and_plaintext(tmp_path):
+    async with SupervisedCluster(tmp_path, use_tls=True) as cluster:
+        await commit_with_retries(cluster.store, Put("key", b"value"))
+        replica_tls = cluster.authority.issue_replica_certificate("replica")
+
+        async def check_refusal(tls):
+            store = open_store(cluster.config, msgspec.structs.replace(cluster.security, tls=tls))
+            with pytest.raises(StoreUnavailableError):
+                await read_value(store, "key")
+            await store.close()
+            async with open_peers(cluster, tls=tls) as peers:
+                assert await peers.collect_reports(cluster.names) == {}
+
+        await asyncio.gather(check_refusal(replica_tls), check_refusal(None))
+        (tmp_path / "other-token").write_text("x" * 32)
+        async with open_peers(cluster, cluster_token_file=str(tmp_path / "other-token")) as peers:
+            assert await peers.collect_reports(cluster.names) == {}
+        async with open_peers(cluster) as peers:
+            with pytest.raises(RecoveryError, match="needs no recovery"):
+                await recover_store(peers, cluster.names, None)
+
+
+async def test_missing_executable_is_named(tmp_path):
+    cluster = SupervisedCluster(tmp_path, executable="no-such-etcd")
+    with pytest.raises(ConfigError, match="no-such-etcd"):
+        await supervise_member(cluster.config, cluster.security, cluster.names[0])
+
+
+@pytest.mark.scenario
+async def test_member_that_runs_without_a_quorum_stops_and_reports(tmp_path):
+    async with SupervisedCluster(tmp_path) as cluster:
+        await commit_with_retries(cluster.store, Put("key", b"value"))
+        cluster.kill_members(*cluster.names[1:])
+        cluster.replace_disk(cluster.names[1], "empty")
+        cluster.start_members(*cluster.names[1:])
+        await cluster.wait_until_ready()
+        assert await read_value(cluster.store, "key") == b"value"
+
+
+@pytest.mark.scenario
+@pytest.mark.parametrize("fault", ["empty disks", "absent member"])
+async def test_operator_recovers_a_store_that_failed_closed(tmp_path, fault):
+    async with SupervisedCluster(tmp_path) as cluster:
+        await commit_with_retries(cluster.store, Put("key", b"value"))
+        survivor = await cluster.wait_until_ready()
+        first, second = (name for name in cluster.names if name != survivor)
+        cluster.kill_members(first, second)
+        cluster.replace_disk(first, "empty")
+        cluster.replace_disk(second, "empty")
+        cluster.start_members(*((first, second) if fault == "empty disks" else (first,)))
+        await cluster.wait_for_unready_reason(
+            survivor, "are empty" if fault == "empty disks" else "not report"
+        )
+        async with open_peers(cluster) as peers:
+            assert (await recover_store(peers, cluster.names, None)).name == survivor
+        if fault == "absent member":
+            await cluster.wait_until_ready(survivor, first)
+            cluster.start_members(second)
+        await cluster.wait_until_ready()
+        assert await read_value(cluster.store, "key") == b"value"
+
+
+@pytest.mark.scenario
+async def test_writes_resume_unattended_after_the_quota_was_exceeded(tmp_path):
+    async with SupervisedCluster(tmp_path, quota_bytes=8 << 20, history_retention_s=1) as cluster:
+        with pytest.raises(StoreUnavailableError, match="space exceeded"):
+            for index in range(200):
+                await cluster.store.commit([], [Put(f"key/{index}", os.urandom(200_000))])
+        await cluster.wait_for_unready_reason(cluster.names[0], "quota_bytes")
+        await commit_with_retries(cluster.store, Delete("key/", "key0"))
+        await commit_with_retries(cluster.store, Put("key", os.urandom(200_000)))
+        await cluster.wait_until_ready()
+
+
+@pytest.mark.scenario
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize(("seed", "member_count"), [(1, 3), (2, 3), (3, 5)])
+async def test_random_faults_under_load_never_repeat_a_counter_value(tmp_path, seed, member_count):
+    """Each round has one bad disk, and further crashes during the recovery from it."""
+    generator = random.Random(seed)
+    won_values = []
+
+    async def increment_counter(store):
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                value = await read_value(store, "counter")
+                new_value = int(value or 0) + 1
+                writes = [Put("counter", b"%d" % new_value), Put("padding", bytes(20_000))]
+                if await store.commit([Compare("counter", value)], writes):
+                    won_values.append(new_value)
+            await asyncio.sleep(0.005)
+
+    async with SupervisedCluster(tmp_path, member_count) as cluster:
+        for name in cluster.names:
+            cluster.save_disk(name)
+        writer = asyncio.create_task(increment_counter(cluster.store))
+        for _ in range(8):
+            leader = await cluster.wait_until_ready()
+            win_count = len(won_values)
+            await wait_until(lambda count=win_count: asyncio.sleep(0, len(won_values) > count + 200))
+            cluster.signal_members(signal.SIGSTOP, generator.choice(cluster.names))
+            await asyncio.sleep(generator.uniform(0, 1))
+            cluster.kill_members(*cluster.names)
+            cluster.replace_disk(leader, generator.choice(["old", "empty"]))
+            cluster.start_members(*cluster.names)
+            for _ in range(generator.randint(0, 3)):
+                await asyncio.sleep(generator.uniform(0.5, 4))
+                victims = generator.sample(cluster.names, generator.randint(1, member_count))
+                cluster.kill_members(*victims)
+                cluster.start_members(*victims)
+        await cluster.wait_until_ready()
+        assert not writer.done()
+        writer.cancel()
+        assert won_values == sorted(set(won_values))
+        assert int(await read_value(cluster.store, "counter")) >= won_values[-1]
