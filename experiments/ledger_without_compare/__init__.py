@@ -1,11 +1,12 @@
-"""Negative control: a ledger whose appends are unconditional.
+"""Negative control: a ledger that trusts that it is the only writer, instead of comparing the head.
 
-A server that has been superseded then appends from a stale index, and grants IDs a second time. Run a cluster
-with it through `RunOptions(entry_points={"ledger": ENTRY_POINT})`, or a single process with
-`python -m experiments.ledger_without_compare CONFIG_FILE NAME`.
+Removing the compare alone is mostly masked in a cluster, because an idle server polls the head and halts when
+it finds a fork. So once this variant has written, it also stops reading, as the holder of a lease would.
 """
 
+from spotmesh.ledger.format import HEAD_KEY
 from spotmesh.ledger.server import serve_ledger
+from spotmesh.store.base import Entry, RangeResult
 from spotmesh.store.factory import open_store
 
 ENTRY_POINT = f"{__name__}:serve_ledger_role"
@@ -22,9 +23,23 @@ class UnconditionalStore:
         return await self._store.commit([], writes)
 
 
-async def serve_ledger_without_compare(config, name):
-    await serve_ledger(config, name, lambda *arguments: UnconditionalStore(open_store(*arguments)))
+class SoleWriterStore(UnconditionalStore):
+    _own_head = None
+
+    async def commit(self, compares, writes):
+        revision = await super().commit(compares, writes)
+        self._own_head = next(
+            Entry(HEAD_KEY, write.value, revision) for write in writes if write.key == HEAD_KEY
+        )
+        return revision
+
+    async def read_range(self, start_key, end_key, limit=0):
+        if self._own_head:
+            return RangeResult([self._own_head], self._own_head.revision)
+        return await self._store.read_range(start_key, end_key, limit)
 
 
 async def serve_ledger_role(spec):
-    await serve_ledger_without_compare(spec.config, spec.endpoint.name)
+    await serve_ledger(
+        spec.config, spec.endpoint.name, lambda *arguments: SoleWriterStore(open_store(*arguments))
+    )

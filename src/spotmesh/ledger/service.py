@@ -173,7 +173,7 @@ class LedgerService:
         self._count_verdicts(self.commit_counts, verdicts.tobytes())
 
     def _answer_claims(self) -> None:
-        """Claims wait while the index may lag: until a takeover, and while their worker knows a later head."""
+        """Claims wait while the index may lag: until a takeover, or while their worker knows a later head."""
         if not self.log.is_writer or self.log.halt_reason:
             return
         attempts = [
