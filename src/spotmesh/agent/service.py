@@ -68,7 +68,7 @@ class Agent:
             tasks.create_task(self._await_confirmation())
             tasks.create_task(self._supervise_engine())
             tasks.create_task(self._await_notice())
-            tasks.create_task(self._run_timers())
+            tasks.create_task(self._report_periodically())
             tasks.create_task(probe_engine(self._replica, self._config.model))
 
     def _serve_admin(self, address: str) -> contextlib.AbstractAsyncContextManager[None]:
@@ -129,7 +129,11 @@ class Agent:
             replica.is_engine_ready = True
             replica.meter.speed = 1.0
             self._announce_change()
-            logger.error("engine failed: %s", await replica.engine.wait_until_failed())
+            ticks = asyncio.create_task(self._run_ticks())
+            try:
+                logger.error("engine failed: %s", await replica.engine.wait_until_failed())
+            finally:
+                ticks.cancel()
             replica.is_engine_ready = False
             replica.cut_streams("engine_failure")
             self._announce_change()
@@ -159,17 +163,20 @@ class Agent:
             session.outbox.flush()
         await asyncio.sleep(TICK_INTERVAL_S)
 
-    async def _run_timers(self) -> None:
+    async def _run_ticks(self) -> None:
         replica = self._replica
         while True:
-            for _ in range(round(CREDIT_LIFETIME_S / TICK_INTERVAL_S)):
-                await asyncio.sleep(TICK_INTERVAL_S)
-                now = time.monotonic()
-                replica.meter.update_speed(replica.stream_count, now)
-                for session in replica.sessions:
-                    session.outbox.send_heartbeat_if_due(now)
-            replica.stream_credit.expire_grants()
-            replica.prompt_credit.expire_grants()
+            await asyncio.sleep(TICK_INTERVAL_S)
+            now = time.monotonic()
+            replica.meter.update_speed(replica.stream_count, now)
+            for session in replica.sessions:
+                session.outbox.send_heartbeat_if_due(now)
+
+    async def _report_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(CREDIT_LIFETIME_S)
+            self._replica.stream_credit.expire_grants()
+            self._replica.prompt_credit.expire_grants()
             self._report_to_controllers()
 
 

@@ -1,8 +1,8 @@
 """Keeps a worker linked to a subset of the replicas, whose size follows the worker's load.
 
 Every worker ranks the replicas in its own random order, weighted toward nearby ones, and links to the first
-few. Sized in proportion to load, the subsets give each replica about LINKS_PER_REPLICA links however many
-workers there are. They overlap at random, so load that moves along them reaches free capacity anywhere.
+few. Sized in proportion to load, the subsets give each replica the same few links however many workers
+there are. They overlap at random, so load that moves along them reaches free capacity anywhere.
 """
 
 import asyncio
@@ -19,9 +19,10 @@ from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import open_link
 
 MIN_LINK_COUNT = 32
-LINKS_PER_REPLICA = 8
-SHORTAGE_UTILIZATION = 0.95
-"""Above this the subsets double, which leaves about 1 replica in 10,000 without a link."""
+MIN_LINKS_PER_REPLICA = 4
+MAX_LINKS_PER_REPLICA = 12
+SHORTAGE_UTILIZATION_RANGE = (0.91, 0.99)
+"""With n links per replica, a share of about exp(-n) has none. That matters only as the fleet fills."""
 SIZE_DECAY_PER_UPDATE = 0.998
 RETIREMENT_MARGIN = 1.25
 MAX_DIALS_PER_UPDATE = 32
@@ -119,9 +120,11 @@ class LinkSubset:
     def _update_size(self) -> float:
         dispatcher = self._dispatcher
         stream_utilization, prefill_utilization = dispatcher.balancer.get_utilization()
-        size = LINKS_PER_REPLICA * len(dispatcher.streams) / dispatcher.bounds.rated_streams
-        if stream_utilization > SHORTAGE_UTILIZATION:
-            size = 2 * max(size, MIN_LINK_COUNT)
+        low, high = SHORTAGE_UTILIZATION_RANGE
+        shortage = min(1.0, max(0.0, (stream_utilization - low) / (high - low)))
+        links_per_replica = MIN_LINKS_PER_REPLICA + shortage * (MAX_LINKS_PER_REPLICA - MIN_LINKS_PER_REPLICA)
+        load_in_replicas = len(dispatcher.streams) / dispatcher.bounds.rated_streams
+        size = links_per_replica * max(load_in_replicas, MIN_LINK_COUNT / MIN_LINKS_PER_REPLICA)
         if prefill_utilization > 0.25:
             # Short answers to long prompts fill replicas without holding many streams.
             size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))

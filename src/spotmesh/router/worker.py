@@ -28,7 +28,9 @@ START_TIMEOUT_S = 3.0
 """A worker listens once it is ready, so that a restart refuses nothing, or after this long."""
 BUSY_CPU_SHARE = 0.6
 IDLE_CPU_SHARE = 0.25
-BUSY_BACKLOG_S = 0.03
+BUSY_BACKLOG_S = 0.02
+IDLE_REPORTS_PER_STEP = 25
+"""A worker that competes for its core uses little CPU time, so only lasting idleness ends the batching."""
 FLUSH_INTERVAL_STEP_COUNT = 2
 
 
@@ -60,6 +62,7 @@ class Worker:
         self._subset = LinkSubset(config, router.region, self._credentials, self.dispatcher, min_link_count)
         self._supervisor = _SupervisorLink(self._api, self._subset)
         self._flush_step = 0
+        self._idle_report_count = 0
         self._cpu_sample = (time.monotonic(), time.process_time())
 
     async def run(self, supervisor_socket: socket.socket) -> None:
@@ -120,8 +123,11 @@ class Worker:
         cpu_share = (self._cpu_sample[1] - sampled_cpu_s) / (now - sampled_at)
         if cpu_share > BUSY_CPU_SHARE or self.dispatcher.backlog_s > BUSY_BACKLOG_S:
             self._flush_step = min(self._flush_step + 1, FLUSH_INTERVAL_STEP_COUNT)
+            self._idle_report_count = 0
         elif cpu_share < IDLE_CPU_SHARE:
-            self._flush_step = max(self._flush_step - 1, 0)
+            self._idle_report_count += 1
+            if self._idle_report_count % IDLE_REPORTS_PER_STEP == 0:
+                self._flush_step = max(self._flush_step - 1, 0)
         interval_s = self._router.max_flush_interval_s * self._flush_step / FLUSH_INTERVAL_STEP_COUNT
         self.dispatcher.set_flush_interval(interval_s)
 

@@ -66,7 +66,8 @@ class Link(asyncio.Protocol, Generic[Incoming]):
         if not self.closed.is_set():
             self.closed.set()
             self._timer.cancel()
-            self._transport.abort()
+            # uvloop's TLS transport must not be aborted during its own call of data_received().
+            asyncio.get_running_loop().call_soon(self._transport.abort)
             if self.is_open:
                 self.is_open = False
                 self.handle_close()
