@@ -1,5 +1,6 @@
 """`spotmesh up` and `spotmesh run` with real processes."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -10,6 +11,8 @@ import urllib.request
 import psutil
 import pytest
 
+from spotmesh.config.loader import load_config
+from spotmesh.runtime.admin import call_admin
 from tests.support.cluster import (
     STOP_TIMEOUT_S,
     build_command,
@@ -82,8 +85,8 @@ def test_bad_scenario_is_a_one_line_error(tmp_path):
 @pytest.mark.scenario
 def test_overlapping_kills_hit_the_leader_first_and_end_with_the_longer_one(tmp_path):
     events = [
-        {"at_s": 6, "type": "kill", "role": "controller", "count": 1, "for_s": 600},
-        {"at_s": 6, "type": "kill", "role": "controller", "count": "all", "for_s": 1},
+        {"at_s": 12, "type": "kill", "role": "controller", "count": 1, "for_s": 600},
+        {"at_s": 12, "type": "kill", "role": "controller", "count": "all", "for_s": 1},
     ]
     with start_cluster(tmp_path, {"events": events}) as cluster:
 
@@ -100,3 +103,25 @@ def test_overlapping_kills_hit_the_leader_first_and_end_with_the_longer_one(tmp_
         assert [leader] in [fault["names"] for fault in faults]
         wait_until(lambda: get_leader() not in (None, leader), "a new leader")
         assert leader not in list_controllers()
+
+
+@pytest.mark.scenario
+def test_partition_of_the_stores_leader_reaches_etcds_own_connections(tmp_path):
+    event = {"at_s": 10, "type": "partition", "role": "store", "count": 1, "for_s": 600, "one_way": True}
+    with start_cluster(tmp_path, {"events": [event]}, "--store", "etcd") as cluster:
+        config = load_config(cluster.config_file)
+
+        def list_leaders():
+            bodies = {
+                name: asyncio.run(call_admin(member.admin_address, config.security, "/status", timeout_s=30))
+                for name, member in config.control_store.members.items()
+            }
+            return [name for name, body in bodies.items() if json.loads(body)["is_leader"]]
+
+        first_leaders = wait_until(list_leaders, "a leader")
+        (fault,) = wait_until(
+            lambda: read_json_lines(cluster.run_directory / "faults.jsonl"), "the partition"
+        )
+        assert fault["names"] == first_leaders
+        wait_until(lambda: set(list_leaders()) - set(first_leaders), "another leader")
+        assert len(request_completion(cluster).split()) == 3

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from spotmesh.cli.simulate import FleetScaleOption, ScenarioArgument, SeedOption, StreamScaleOption
 from spotmesh.config.base import ConfigError
 from spotmesh.config.policy import PolicyName
 
@@ -23,13 +24,13 @@ logger = logging.getLogger("spotmesh.sim.cluster")
 
 def run_cluster_command(
     context: typer.Context,
-    scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario's YAML file.")],
+    scenario_file: ScenarioArgument,
     run_directory: Annotated[
         Path, typer.Option("--run-dir", metavar="D", help="For logs and records. Replaces an earlier run's.")
     ],
-    fleet_scale: Annotated[float, typer.Option(help="Multiplies the request rate and every capacity.")] = 1.0,
-    stream_scale: Annotated[float, typer.Option(help="Multiplies the load on each replica.")] = 1.0,
-    seed: Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")] = None,
+    fleet_scale: FleetScaleOption = 1.0,
+    stream_scale: StreamScaleOption = 1.0,
+    seed: SeedOption = None,
     store: Annotated[Literal["sqlite", "etcd"], typer.Option(help="The backend of both stores.")] = "sqlite",
     policy: Annotated[PolicyName, typer.Option(help="The placement policy.")] = "risk",
     assignments: Annotated[

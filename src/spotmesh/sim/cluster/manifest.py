@@ -68,7 +68,7 @@ def write_run_metadata(plan: RunPlan, time_zero: float) -> None:
         policy=plan.config.policy.name,
         store=plan.options.store,
         ca_file=plan.secrets.ca_file if plan.settings.client_tls else None,
-        **({} if plan.settings.emulate_delays else {"has_emulated_delays": False}),
+        has_emulated_delays=plan.settings.emulate_delays,
     )
     _write_private_json(plan.directory.metadata_file, metadata)
 
