@@ -38,15 +38,15 @@ def build_config(policy_name):
 
 
 def time_passes(policy_name):
-    """Return the fleet's size, and the milliseconds of the slowest pass of each kind."""
+    """Return the fleet's size, and the CPU milliseconds of the slowest pass of each kind."""
     policy, durations_ms = create_policy(build_config(policy_name), 0), {}
 
     def run_pass(kind, now, replicas, stream_count, events=()):
         demand = Demand(stream_count, 0, {f"geography-{index}": 0.25 for index in range(4)})
         snapshot = Snapshot(now, replicas, demand, events, set(), 4800 - len(replicas))
-        started_at = time.perf_counter()
+        started_at = time.thread_time()
         plan = policy.plan(snapshot)
-        durations_ms[kind] = max(durations_ms.get(kind, 0), 1000 * (time.perf_counter() - started_at))
+        durations_ms[kind] = max(durations_ms.get(kind, 0), 1000 * (time.thread_time() - started_at))
         return plan
 
     stream_count = DEMAND_REPLICAS * RATED_STREAMS
@@ -77,9 +77,8 @@ def main():
         print(f"{policy_name}, {results[0][0]} replicas")
         for kind in results[0][1]:
             durations_ms = [durations[kind] for _, durations in results]
-            print(
-                f"  {kind:22} median {statistics.median(durations_ms):6.1f} ms, worst {max(durations_ms):6.1f} ms"
-            )
+            median_ms = statistics.median(durations_ms)
+            print(f"  {kind:22} median {median_ms:6.1f} ms, worst {max(durations_ms):6.1f} ms")
 
 
 if __name__ == "__main__":

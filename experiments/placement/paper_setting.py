@@ -95,10 +95,8 @@ def main():
             availabilities, costs = zip(
                 *(simulate_window(item, policy_config, variant) for item in scenarios), strict=True
             )
-            print(
-                f"{directory.name} {name:38} {statistics.mean(availabilities):6.2f} / {statistics.mean(costs):.3f}",
-                flush=True,
-            )
+            availability, cost = statistics.mean(availabilities), statistics.mean(costs)
+            print(f"{directory.name} {name:38} {availability:6.2f} / {cost:.3f}", flush=True)
 
 
 if __name__ == "__main__":

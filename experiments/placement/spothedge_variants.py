@@ -62,7 +62,8 @@ def compare_variant(executor, scenarios, name, risk_reports):
             (low_cost, low_unserved), (high_cost, high_unserved) = points[max(cheaper)], points[min(dearer)]
             weight = (risk_cost - low_cost) / (high_cost - low_cost)
             unserved = low_unserved ** (1 - weight) * high_unserved**weight
-            return f"extra {max(cheaper)}-{min(dearer)}: unserved {unserved:7.0f}, {unserved / risk_unserved:5.1f} x"
+            ratio = unserved / risk_unserved
+            return f"extra {max(cheaper)}-{min(dearer)}: unserved {unserved:7.0f}, {ratio:5.1f} x"
         # One more replica costs about 0.4 on-demand replicas, with its share of reloads and fallback.
         step_count = math.ceil(abs(risk_cost - cost) * mean_needed / 0.4 / EXTRA_REPLICAS_STEP)
         if cheaper and dearer:
@@ -83,9 +84,8 @@ def main():
     with ProcessPoolExecutor(arguments.processes) as executor:
         risk_reports = simulate_runs(executor, scenarios)
         for scenario, report in zip(scenarios, risk_reports, strict=True):
-            print(
-                f"risk, seed {scenario.seed}: cost {report.relative_cost:.4f}, unserved {report.unserved_per_million:.0f}"
-            )
+            cost, unserved = report.relative_cost, report.unserved_per_million
+            print(f"risk, seed {scenario.seed}: cost {cost:.4f}, unserved {unserved:.0f}")
         print("risk, mean: cost {:.4f}, unserved {:.1f}".format(*compute_means(risk_reports)), flush=True)
         with ThreadPoolExecutor(len(arguments.variants)) as threads:
             lines = threads.map(

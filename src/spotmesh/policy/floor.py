@@ -113,11 +113,13 @@ def meet_requirements(
             for region, count in enumerate(counts_by_region)
         ]
         best_priority = min(priorities[topology.region_by_pool[pool]] for pool in candidates)
-        pool = min(
-            (pool for pool in candidates if priorities[topology.region_by_pool[pool]] == best_priority),
-            key=rank,
-        )
-        draft.launch_replica(pool, reasons[topology.region_by_pool[pool]])
+        best_pools = [
+            pool for pool in candidates if priorities[topology.region_by_pool[pool]] == best_priority
+        ]
+        # A batch this small relative to every deficit cannot take a cloud beyond its share.
+        deficit = min(get_deficits(requirements, counts_by_region))
+        count = 1 if lacks_regions else max(deficit // (2 * len(topology.clouds)), 1)
+        draft.launch_replicas(count, best_pools, rank, reasons[topology.region_by_pool[best_pools[0]]])
 
 
 def get_deficits(requirements: Sequence[Requirement], counts_by_region: Sequence[int]) -> list[int]:

@@ -1,6 +1,7 @@
 """The steps that all policies share: forecast, floor, replacement of outdated replicas and scale-in."""
 
 import abc
+import heapq
 import logging
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -28,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 ROLLOUT_RESERVE_SHARE = 0.05
 """Share of max_replicas that is kept free for successors while replicas need replacement."""
+MAX_RETIREMENTS_PER_STEP = 50
+"""Bounds the duration of a pass. The next pass continues."""
 
 
 class PolicyState(msgspec.Struct):
@@ -181,25 +184,29 @@ class Planner(abc.ABC):
 
     def _retire_worst(
         self, draft: FleetDraft, count: int, pools: Iterable[int], rank: PoolRank, reason: str
-    ) -> int:
-        """Retire up to `count` ready replicas, each from the pool of highest `rank`, and return how many."""
+    ) -> None:
+        """Retire up to `count` ready replicas, each from the pool of highest `rank`."""
+        count = min(count, MAX_RETIREMENTS_PER_STEP)
         if count <= 0:
-            return 0
-        candidates = [pool for pool in pools if draft.ready_replicas[pool]]
-        retired_count = 0
-        while candidates and retired_count < count:
-            pool = max(candidates, key=rank)
-            region = self._topology.region_by_pool[pool]
-            if (
+            return
+        # A retirement never raises a pool's rank, so stale heap entries are only too high.
+        heap = [(-rank(pool), pool) for pool in pools if draft.ready_replicas[pool]]
+        heapq.heapify(heap)
+        while heap and count:
+            previous_key, pool = heap[0]
+            if (key := -rank(pool)) > previous_key:
+                heapq.heapreplace(heap, (key, pool))
+            elif (
                 draft.ready_replicas[pool]
                 and self._can_release(draft, pool)
-                and can_remove_replica(self._requirements, draft.ready.by_region, region)
+                and can_remove_replica(
+                    self._requirements, draft.ready.by_region, self._topology.region_by_pool[pool]
+                )
             ):
                 draft.retire_ready(pool, reason)
-                retired_count += 1
+                count -= 1
             else:
-                candidates.remove(pool)
-        return retired_count
+                heapq.heappop(heap)
 
     def _remove_surplus(
         self, draft: FleetDraft, count: int, pools: range, minimum_ready: int, reason: str

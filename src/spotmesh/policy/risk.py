@@ -22,9 +22,10 @@ SCALE_IN_DELAY_S = 20.0
 SCALE_IN_MARGIN_SHARE = 0.003
 MAX_CANCEL_AGE_SHARE = 0.4
 """An on-demand replica that has loaded for longer is not given up for a spot replica that starts later."""
-MIN_MOVE_SAVING = 0.5
+MIN_MOVE_SAVING = 0.2
 """A replica moves when it costs this much more than one elsewhere. A move pays for one load time."""
 MAX_MOVE_SHARE = 0.03
+MAX_MOVES_PER_PASS = 20
 DROPPING_ZONE_COST = 1e30
 
 
@@ -138,7 +139,7 @@ class RiskPolicy(Planner):
     def _move_replicas(self, draft: FleetDraft, target: int) -> None:
         """Launch successors for the costliest replicas. Scale-in retires those once the successors serve."""
         held = draft.held
-        max_count = math.ceil(MAX_MOVE_SHARE * target)
+        max_count = min(math.ceil(MAX_MOVE_SHARE * target), MAX_MOVES_PER_PASS)
         if draft.ready.spot < held.spot or not 0 <= self._tolerated_size - held.spot < max_count:
             return
         used_zones = [zone for zone in self._topology.spot_pools if draft.ready_replicas[zone]]

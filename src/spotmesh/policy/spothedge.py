@@ -38,6 +38,7 @@ class SpotHedgePolicy(Planner):
         self._random = random.Random(seed)
         self._failure_times: dict[int, float] = {}
         self._on_demand_target = 0
+        self._has_started_serving = False
         self._low_targets: deque[tuple[float, int]] = deque()
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
@@ -59,8 +60,9 @@ class SpotHedgePolicy(Planner):
         self._launch_spot(draft, target, f"demand of {needed} plus {extra_count} extra replicas")
 
         # Growth in demand loads on spot ahead of time, and needs a fallback only if spot refuses it.
-        has_started = self._forecaster.has_measurement or draft.ready.total > 0
-        due_count = self._get_lowest_recent_target(draft.now, target) if has_started else 0
+        if draft.ready.total and (self._forecaster.has_measurement or not draft.starting_replicas):
+            self._has_started_serving = True
+        due_count = self._get_lowest_recent_target(draft.now, target) if self._has_started_serving else 0
         self._on_demand_target = max(
             0, min(needed, max(due_count - draft.ready.spot, target - draft.held.spot))
         )
