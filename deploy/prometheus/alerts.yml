@@ -108,6 +108,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A ledger shard has no active server."
+      - alert: SpotmeshLedgerHalted
+        expr: spotmesh_ledger_state{state="halted"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger {{ $labels.instance }} found that its log lost a commit."
       - alert: SpotmeshStoreMemberNotReady
         expr: spotmesh_store_ready == 0
         for: 2m

@@ -58,8 +58,6 @@ class Service:
         config = yaml.safe_load(config_file.read_text())
         command = [f"{cache_directory}/llama/bin/llama-server", "--model", f"{cache_directory}/model.gguf"]
         command += ["--port", "{port}", "--threads", "2", "--parallel", "4", "--ctx-size", "4096"]
-        # With a 16-bit cache, prefill and decode round differently, which can change a greedy choice.
-        command += ["--cache-type-k", "f32", "--cache-type-v", "f32", "--flash-attn", "off"]
         config["engine"] = {"url": "http://127.0.0.1:{port}", "command": command}
         config["max_replicas"] = 3
         config_file.write_text(yaml.safe_dump(config))

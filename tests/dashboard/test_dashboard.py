@@ -118,7 +118,7 @@ async def test_page_shows_the_status(controller):
             await expect(page.locator(f".replica.{state}")).to_have_count(count)
         await expect(page.locator("#regions .badge")).to_have_text(["cordoned", "stockout"])
         await expect(page.locator("#regions .number")).to_have_text(["5", "6", "3", "1,234", "15.00"])
-        await expect(page.locator("#decisions li").first).to_contain_text("2 spot in east/b replaces")
+        await expect(page.locator("#decisions li").first).to_contain_text("2 spot in east/b · replaces")
         await expect(page.locator("#streams-chart polyline.demand[points*=' ']")).to_have_count(1)
 
 

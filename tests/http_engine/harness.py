@@ -25,6 +25,7 @@ class RecordedGeneration:
         )  # fmt: skip
         self.chunks = b""
         self.token_count = 0
+        self.token_totals = []
         self.token_surplus = 0
         self.events = []
         self.marker = []
@@ -38,6 +39,7 @@ class RecordedGeneration:
         assert not self.events and not self.outcome.done()
         self.chunks += chunks
         self.token_count += token_count
+        self.token_totals.append(self.token_count)
 
     def add_token_surplus(self, token_count):
         self.token_surplus += token_count

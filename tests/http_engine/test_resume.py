@@ -52,10 +52,11 @@ async def test_reply_cut_at_any_byte_is_never_reported_as_whole(is_chunked, cuts
             assert (resumed.text, outcome) == (uncut.text, expected_outcome)
 
 
-async def test_events_with_several_tokens_are_counted_in_tokens():
-    async with open_engine(tokens_per_event=3) as (_, engine):
+@pytest.mark.parametrize("options", [{}, {"has_continuous_usage": False, "has_timings": True}])
+async def test_events_with_several_tokens_are_counted_in_tokens(options):
+    async with open_engine(tokens_per_event=3, **options) as (_, engine):
         generation, _ = await run_generation(engine, CHAT_BODY)
-    assert generation.token_count == len(TOKENS)
+    assert generation.token_totals[:2] == [3, 6] and generation.token_count == len(TOKENS)
     assert generation.chunks.count(b"\n") + generation.token_surplus == len(TOKENS)
 
 

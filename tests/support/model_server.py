@@ -38,6 +38,7 @@ class ModelServer:
     continuation: str = "exact"
     """exact, echo, trim, trim_and_echo, reject_whitespace, or ignore (opens a new assistant message)."""
     has_continuous_usage: bool = True
+    has_timings: bool = False
     tokens_per_event: int = 1
     token_interval_s: float = 0.0
     scripted_reply: tuple[int, bytes] | None = None
@@ -123,7 +124,10 @@ class ModelServer:
             usage = {"prompt_tokens": prompt_token_count, "completion_tokens": token_count}
             usage["total_tokens"] = prompt_token_count + token_count
             has_usage = key == "message" or self.has_continuous_usage
-            return build_event({}) | {"choices": [choice], "usage": usage if has_usage else None}
+            reply = build_event({}) | {"choices": [choice], "usage": usage if has_usage else None}
+            if self.has_timings and (key == "message" or request.get("timings_per_token")):
+                reply["timings"] = {"predicted_n": token_count}
+            return reply
 
         # Like llama.cpp, a non-streaming reply always includes the message that it continues.
         whole_reply = build_reply(

@@ -8,6 +8,12 @@ from spotmesh.cli import check, cluster, demo, keys, ledger, market, operate, ro
 from spotmesh.config.base import ConfigError
 
 USAGE_ERROR_EXIT_CODE = 2
+MODULES_BY_HELP_PANEL = {
+    "Simulate": (demo, cluster, check, simulate, market),
+    "Set up": (setup,),
+    "Run one process": (roles,),
+    "Operate": (operate, ledger, store, keys),
+}
 
 
 def create_app() -> typer.Typer:
@@ -17,10 +23,17 @@ def create_app() -> typer.Typer:
         no_args_is_help=True,
         add_completion=False,
         pretty_exceptions_enable=False,
-        rich_markup_mode=None,
+        rich_markup_mode="markdown",
     )
-    for module in (demo, setup, roles, operate, cluster, check, simulate, market, ledger, keys, store):
-        module.register_commands(app)
+    for panel, modules in MODULES_BY_HELP_PANEL.items():
+        panel_app = typer.Typer()
+        for module in modules:
+            module.register_commands(panel_app)
+        for command in panel_app.registered_commands:
+            command.rich_help_panel = panel
+        for group in panel_app.registered_groups:
+            group.rich_help_panel = panel
+        app.add_typer(panel_app)
     return app
 
 

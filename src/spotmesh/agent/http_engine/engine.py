@@ -15,7 +15,7 @@ from spotmesh.agent.http_engine.relay import StreamRelay, encode_reply
 from spotmesh.agent.http_engine.replies import JsonObject, create_status_error, parse_reply
 from spotmesh.agent.http_engine.request import (
     ENDPOINT_PATHS,
-    ChatContinuation,
+    ServerTraits,
     UpstreamRequest,
     build_request,
 )
@@ -67,7 +67,7 @@ class HttpEngine:
         self._process = ServerProcess(
             [word.replace("{revision}", revision).replace(PORT_PLACEHOLDER, port) for word in config.command]
         )
-        self._continuation = ChatContinuation()
+        self._traits = ServerTraits()
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
         if config.api_key_file:
@@ -87,11 +87,11 @@ class HttpEngine:
         while True:
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
-                    self._continuation = await probe_server(self._fetch_body, self._model)
+                    self._traits = await probe_server(self._fetch_body, self._model)
             except (UpstreamError, RequestRejectedError, aiohttp.ClientError, TimeoutError) as error:
                 cause = _describe_error(error)
             else:
-                logger.info("the server at %s is ready: %s", self._url, self._continuation)
+                logger.info("the server at %s is ready: %s", self._url, self._traits)
                 return
             if cause != previous_cause:
                 logger.info("waiting for model %r at %s: %s", self._model, self._url, cause)
@@ -153,7 +153,7 @@ class HttpEngine:
 
     async def _run_generation(self, generation: Generation) -> None:
         start = generation.request
-        request = build_request(start, self._continuation)
+        request = build_request(start, self._traits)
         if request.is_streaming:
             await self._relay_stream(generation, request)
             return

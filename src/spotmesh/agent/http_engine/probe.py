@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from spotmesh.agent.http_engine.errors import RequestRejectedError, UpstreamError
 from spotmesh.agent.http_engine.replies import JsonObject, parse_reply
-from spotmesh.agent.http_engine.request import CONTINUATION_FIELDS, ChatContinuation
+from spotmesh.agent.http_engine.request import CONTINUATION_FIELDS, ServerTraits
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, EventParser
 from spotmesh.protocol.frames import Endpoint
 
@@ -26,6 +26,7 @@ class ProbeResult(NamedTuple):
     text: str = ""
     prompt_token_count: int = 0
     """0 if the server rejected the request or reported no usage."""
+    has_timings: bool = False
 
 
 def _parse_stream(body: bytes) -> ProbeResult:
@@ -36,10 +37,11 @@ def _parse_stream(body: bytes) -> ProbeResult:
     return ProbeResult(
         "".join(choice.get_text() for reply in replies for choice in reply.choices or ()),
         max((reply.usage.prompt_tokens for reply in replies if reply.usage), default=0),
+        any(reply.timings for reply in replies),
     )
 
 
-async def probe_server(fetch_body: FetchBody, model: str) -> ChatContinuation:
+async def probe_server(fetch_body: FetchBody, model: str) -> ServerTraits:
     """Raise UpstreamError or RequestRejectedError if neither endpoint generates a token."""
 
     async def generate_token(endpoint: Endpoint, fields: JsonObject) -> ProbeResult:
@@ -56,12 +58,12 @@ async def probe_server(fetch_body: FetchBody, model: str) -> ChatContinuation:
         unprefixed = await generate_token("chat", {"messages": [QUESTION]})
     except RequestRejectedError:
         # A base model has no chat template.
-        await generate_token("completions", {"prompt": PREFIX})
-        return ChatContinuation()
+        return ServerTraits(has_timings=(await generate_token("completions", {"prompt": PREFIX})).has_timings)
     prefixed = await continue_message(PREFIX)
     padded = await continue_message(PREFIX + "\n")
-    return ChatContinuation(
-        is_supported=prefixed.prompt_token_count - unprefixed.prompt_token_count in PREFIX_TOKEN_COUNTS,
+    return ServerTraits(
+        continues_messages=prefixed.prompt_token_count - unprefixed.prompt_token_count in PREFIX_TOKEN_COUNTS,
         echoes_prefix=prefixed.text.startswith(PREFIX),
         keeps_trailing_whitespace=padded.prompt_token_count > prefixed.prompt_token_count,
+        has_timings=unprefixed.has_timings,
     )

@@ -86,6 +86,8 @@ class StreamRelay:
             reason = choice.finish_reason or self._finish_reasons.get(choice.index)
             self._finish_reasons[choice.index] = reason
             is_final = is_final or bool(reason)
+        if self._request.hides_timings and not is_final:
+            fields.pop("timings", None)
         if self._is_passing_through or self._finish_events or not _is_plain_text(fields, reply.choices):
             self._pass_through(fields, is_final=is_final)
         else:
@@ -110,9 +112,8 @@ class StreamRelay:
 
     def _handle_plain_text(self, fields: JsonObject, reply: Reply, choice: Choice) -> None:
         if text := self._skip_echo(choice.get_text()):
-            token_count = 1
-            if reply.usage:
-                token_count = max(0, reply.usage.completion_tokens - self._accounted_token_count)
+            total = reply.get_generated_token_count()
+            token_count = 1 if total is None else max(0, total - self._accounted_token_count)
             self._accounted_token_count += token_count
             self._deliver_text(text, token_count)
         if choice.finish_reason:

@@ -25,6 +25,10 @@ class Usage(msgspec.Struct):
     completion_tokens: int = 0
 
 
+class Timings(msgspec.Struct):
+    predicted_n: int | None = None
+
+
 class Choice(msgspec.Struct):
     index: int = 0
     finish_reason: str | None = None
@@ -41,6 +45,13 @@ class Reply(msgspec.Struct):
 
     choices: list[Choice] | None = None
     usage: Usage | None = None
+    timings: Timings | None = None
+
+    def get_generated_token_count(self) -> int | None:
+        """Return the server's running total, if this event carries one."""
+        if self.usage:
+            return self.usage.completion_tokens
+        return self.timings.predicted_n if self.timings else None
 
 
 def create_status_error(status: int, body: bytes) -> Exception:

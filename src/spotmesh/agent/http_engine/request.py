@@ -17,12 +17,14 @@ DEFAULT_COMPLETIONS_MAX_TOKENS = 16
 
 
 @dataclass(frozen=True)
-class ChatContinuation:
-    """How a server treats a trailing assistant message."""
+class ServerTraits:
+    """How a server treats a trailing assistant message, and how it reports token counts."""
 
-    is_supported: bool = False
+    continues_messages: bool = False
     echoes_prefix: bool = False
     keeps_trailing_whitespace: bool = False
+    has_timings: bool = False
+    """llama.cpp ignores continuous_usage_stats, but can put a count in each event's `timings`."""
 
 
 @dataclass
@@ -33,6 +35,8 @@ class UpstreamRequest:
     """The client asked for the usage event."""
     includes_continuous_usage: bool = False
     """The client asked for usage in every event."""
+    hides_timings: bool = False
+    """Only the agent asked for timings in every event."""
     remaining_token_count: int | None = None
     """For a resume: the client's limit, less the prefix."""
     echoed_text: str = ""
@@ -41,7 +45,7 @@ class UpstreamRequest:
     """The end of the prefix that the server was not given. The model must generate it again."""
 
 
-def build_request(start: Start, continuation: ChatContinuation) -> UpstreamRequest:
+def build_request(start: Start, traits: ServerTraits) -> UpstreamRequest:
     try:
         fields = msgspec.json.decode(start.body, type=JsonObject)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
@@ -50,19 +54,19 @@ def build_request(start: Start, continuation: ChatContinuation) -> UpstreamReque
     if start.endpoint == "completions" and not fields.keys() & set(TOKEN_LIMIT_FIELDS):
         fields["max_tokens"] = DEFAULT_COMPLETIONS_MAX_TOKENS
     if request.is_streaming:
-        _request_usage(request)
+        _request_token_counts(request, traits)
     if start.prefix:
         if not request.is_streaming:
             raise NotResumableError("a non-streaming request has a prefix")
         if start.endpoint == "chat":
-            _continue_chat(request, start.prefix, continuation)
+            _continue_chat(request, start.prefix, traits)
         else:
             _continue_completion(request, start.prefix)
         _reduce_token_limits(request, start.prefix_token_count)
     return request
 
 
-def _request_usage(request: UpstreamRequest) -> None:
+def _request_token_counts(request: UpstreamRequest, traits: ServerTraits) -> None:
     """Ask for a count in every event, because one event may hold several tokens."""
     options = request.fields.get("stream_options") or {}
     if not isinstance(options, dict):
@@ -70,6 +74,8 @@ def _request_usage(request: UpstreamRequest) -> None:
     request.includes_usage = bool(options.get("include_usage"))
     request.includes_continuous_usage = request.includes_usage and bool(options.get("continuous_usage_stats"))
     request.fields["stream_options"] = options | {"include_usage": True, "continuous_usage_stats": True}
+    if traits.has_timings and not request.fields.get("timings_per_token"):
+        request.fields["timings_per_token"] = request.hides_timings = True
 
 
 def _continue_completion(request: UpstreamRequest, prefix: str) -> None:
@@ -78,19 +84,19 @@ def _continue_completion(request: UpstreamRequest, prefix: str) -> None:
     request.fields["prompt"] += prefix
 
 
-def _continue_chat(request: UpstreamRequest, prefix: str, continuation: ChatContinuation) -> None:
-    if not continuation.is_supported:
+def _continue_chat(request: UpstreamRequest, prefix: str, traits: ServerTraits) -> None:
+    if not traits.continues_messages:
         raise NotResumableError("the server cannot continue an assistant message")
     messages = request.fields["messages"]
     if messages[-1]["role"] == "assistant":
         # llama.cpp continues such a message, vLLM answers it, and SGLang makes it a user message.
         raise NotResumableError("the client's last message is an assistant message")
-    content = prefix if continuation.keeps_trailing_whitespace else prefix.rstrip()
+    content = prefix if traits.keeps_trailing_whitespace else prefix.rstrip()
     request.regenerated_text = prefix[len(content) :]
     if content:
         messages.append({"role": "assistant", "content": content})
         request.fields.update(CONTINUATION_FIELDS)
-        request.echoed_text = content if continuation.echoes_prefix else ""
+        request.echoed_text = content if traits.echoes_prefix else ""
 
 
 def _reduce_token_limits(request: UpstreamRequest, prefix_token_count: int) -> None:

@@ -69,9 +69,7 @@ function renderFigures(status) {
   const hasLoad = traffic.offered_streams !== null && traffic.capacity_streams > 0;
   const texts = {
     ready: formatNumber(status.ready_replicas),
-    "ready-detail":
-      `target ${formatNumber(status.target_replicas)} · floor ${status.min_ready_replicas}` +
-      ` · regions ${status.ready_regions}`,
+    "ready-detail": `target ${formatNumber(status.target_replicas)} · floor ${status.min_ready_replicas}`,
     load: formatPercent(hasLoad ? traffic.offered_streams / traffic.capacity_streams : null),
     "load-detail": `${formatNumber(traffic.offered_streams)} of ${formatNumber(traffic.capacity_streams)} streams`,
     ttft: formatNumber(traffic.ttft_p99_s, 2, " s"),
@@ -138,7 +136,7 @@ function createRegionRow([name, region]) {
 }
 
 function createDecisionItem({ time, action, reason, offering, count }) {
-  const subject = offering ? `${count} ${offering.capacity_type} in ${offering.region}/${offering.zone} ` : "";
+  const subject = offering ? `${count} ${offering.capacity_type} in ${offering.region}/${offering.zone} · ` : "";
   return createElement(
     "li",
     "",
