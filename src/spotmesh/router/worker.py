@@ -31,7 +31,7 @@ IDLE_CPU_SHARE = 0.25
 BUSY_BACKLOG_S = 0.02
 IDLE_REPORTS_PER_STEP = 25
 """A worker that competes for its core uses little CPU time, so only lasting idleness ends the batching."""
-FLUSH_INTERVAL_STEP_COUNT = 2
+FLUSH_INTERVAL_STEP_COUNT = 4
 
 
 class _SupervisorLink(Link[SupervisorMessage]):
