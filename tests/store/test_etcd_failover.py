@@ -11,7 +11,7 @@ async def test_calls_and_watches_leave_a_paused_leader(tmp_path, monkeypatch):
     monkeypatch.setenv("grpc_proxy", f"http://{reserve_address()}")  # Nothing listens there.
     monkeypatch.delenv("no_proxy", raising=False)
     with EtcdCluster(tmp_path, 3) as cluster:
-        store = cluster.open_store()
+        store = cluster.open_store(burst_bytes=1 << 20)
         revision = await store.commit([], [Put("key", b"1")])
         watch = store.watch_range("key", "kez", revision - 1)
         assert (await anext(watch))[0].value == b"1"

@@ -109,8 +109,9 @@ async def test_operator_recovers_a_store_that_failed_closed(tmp_path, fault):
         cluster.replace_disk(second, "empty")
         cluster.start_members(*((first, second) if fault == "empty disks" else (first,)))
         await cluster.wait_for_unready_reason(
-            survivor, "are empty" if fault == "empty disks" else "not report"
+            survivor, "are empty" if fault == "empty disks" else "has no leader"
         )
+        await cluster.wait_for_unready_reason(first, "spotmesh recover-store")
         async with open_peers(cluster) as peers:
             assert (await recover_store(peers, cluster.names, None)).name == survivor
         if fault == "absent member":

@@ -66,8 +66,9 @@ class EtcdCluster:
         for name in list(self.processes):
             self.kill_member(name)
 
-    def open_store(self, names=None):
-        return EtcdStore([self.config.members[name].client_address for name in names or self.names])
+    def open_store(self, names=None, burst_bytes=0):
+        addresses = [self.config.members[name].client_address for name in names or self.names]
+        return EtcdStore(addresses, burst_bytes=burst_bytes)
 
     def start_member(self, name):
         member = self.config.members[name]

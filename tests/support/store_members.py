@@ -63,9 +63,12 @@ class SupervisedCluster:
         self.kill_members(*self.processes)
         await self.store.close()
 
+    def get_member_config(self, name):
+        return self.config
+
     def start_members(self, *names):
         for name in names:
-            arguments = msgspec.json.encode([self.config, self.security, name])
+            arguments = msgspec.json.encode([self.get_member_config(name), self.security, name])
             with (self.directory / f"{name}.log").open("ab") as log_file:
                 self.processes[name] = subprocess.Popen(
                     bind_command_to_parent([sys.executable, "-m", __name__, arguments.decode()]),

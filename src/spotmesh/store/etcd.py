@@ -76,7 +76,11 @@ async def _allow_status(call: Awaitable[Any], status: grpc.StatusCode) -> None:
 
 
 class EtcdStore:
-    def __init__(self, addresses: Sequence[str], tls: MutualTlsConfig | None = None) -> None:
+    def __init__(
+        self, addresses: Sequence[str], tls: MutualTlsConfig | None = None, burst_bytes: int = 0
+    ) -> None:
+        self._burst_bytes = burst_bytes
+        self._warm_up_tasks: list[asyncio.Task[None]] = []
         self._addresses = addresses
         self._credentials = load_channel_credentials(tls)
         self._route: Route | None = None
@@ -170,12 +174,19 @@ class EtcdStore:
     async def close(self) -> None:
         self._is_closed = True
         if self._route_search is not None:
-            await asyncio.wait([self._route_search])
+            for task in self._warm_up_tasks:
+                task.cancel()
+            await asyncio.wait([self._route_search, *self._warm_up_tasks])
             await asyncio.gather(*(endpoint.channel.close() for endpoint in self._endpoints))
 
     @functools.cached_property
     def _endpoints(self) -> list[Endpoint]:
-        return [Endpoint(address, self._credentials) for address in self._addresses]
+        endpoints = [Endpoint(address, self._credentials) for address in self._addresses]
+        if self._burst_bytes:
+            self._warm_up_tasks = [
+                asyncio.create_task(endpoint.keep_window_open(self._burst_bytes)) for endpoint in endpoints
+            ]
+        return endpoints
 
     def _describe_missing_leader(self) -> str:
         return f"no etcd member with a leader is reachable at {', '.join(self._addresses)}"

@@ -17,6 +17,8 @@ STATUS_TIMEOUT_S = 1.5
 """Covers the TCP, TLS and HTTP/2 handshakes at a round trip of 230 ms."""
 LEADER_REPLY_TIMEOUT_S = 0.3
 """How much later than a follower the leader may reply and still be selected."""
+WARM_UP_TIMEOUT_S = 15.0
+WARM_UP_RETRY_INTERVAL_S = 1.0
 GATE_ALARM_ID = int.from_bytes(b"spotmesh")
 """The member ID of the CORRUPT alarm with which a supervisor keeps clients out of an unreplicated store."""
 
@@ -66,6 +68,23 @@ class Endpoint:
 
     def is_connected(self) -> bool:
         return self.channel.get_state() == grpc.ChannelConnectivity.READY
+
+    async def keep_window_open(self, burst_bytes: int) -> None:
+        """Send two large reads on each new connection, until cancelled.
+
+        etcd's HTTP/2 receive window starts at 64 KiB and grows only with traffic, so the first large write
+        after a failover would otherwise take several more round trips.
+        """
+        request = rpc.RangeRequest(key=b"\xff" * burst_bytes, serializable=True)
+        while True:
+            await self.channel.channel_ready()
+            try:
+                for _ in range(2):
+                    await self.kv.Range(request, timeout=WARM_UP_TIMEOUT_S)
+            except grpc.aio.AioRpcError:
+                await asyncio.sleep(WARM_UP_RETRY_INTERVAL_S)
+            else:
+                await self.channel.wait_for_state_change(grpc.ChannelConnectivity.READY)
 
 
 @dataclass(frozen=True)

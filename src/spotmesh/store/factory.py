@@ -6,11 +6,17 @@ from spotmesh.store.base import Store
 from spotmesh.store.sqlite import SqliteStore
 
 
-def open_store(store_config: StoreConfig, security: SecurityConfig) -> Store:
-    """Return a store that connects on its first call."""
+def open_store(store_config: StoreConfig, security: SecurityConfig, burst_bytes: int = 0) -> Store:
+    """Return a store that connects on its first call.
+
+    burst_bytes prepares each etcd connection for a write of that size. It saves the ledger over 1 s after
+    a failover (journal/store-client.md), and is off by default because other clients write little.
+    """
     if isinstance(store_config, SqliteConfig):
         return SqliteStore(store_config.database_file)
     # grpc starts threads and is slow to import, so SQLite deployments do not load it.
     from spotmesh.store.etcd import EtcdStore
 
-    return EtcdStore([member.client_address for member in store_config.members.values()], security.tls)
+    return EtcdStore(
+        [member.client_address for member in store_config.members.values()], security.tls, burst_bytes
+    )

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from typing import Any
 
 import grpc
@@ -26,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_S = 2.0
 DEFRAGMENT_TIMEOUT_S = 300.0
+MIN_DEFRAGMENT_INTERVAL_S = 5.0
 MAX_QUOTA_SHARE = 0.9
 """A NOSPACE alarm is cleared once the database file is below this share of the quota."""
 
@@ -50,6 +52,7 @@ class Node:
         self._peer_urls = {key: get_url(member.peer_address, tls) for key, member in config.members.items()}
         self._credentials = load_channel_credentials(tls)
         self._process: EtcdProcess | None = None
+        self._next_defragment_at = 0.0
 
     async def read_disk(self) -> DiskReport:
         return await asyncio.to_thread(self._disk.read_report)
@@ -123,11 +126,9 @@ class Node:
         """Handle a NOSPACE alarm, which outlasts its cause: compaction does not shrink the file."""
         limit_bytes = MAX_QUOTA_SHARE * self._config.quota_bytes
         if status.database_bytes >= limit_bytes:
-            if status.used_database_bytes < limit_bytes:
-                logger.warning("defragmenting the database after a NOSPACE alarm")
-                await _call(
-                    self._endpoint.maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S
-                )
+            # etcd updates used_database_bytes only when it writes, so a high value may be out of date.
+            if status.used_database_bytes < limit_bytes or time.monotonic() > self._next_defragment_at:
+                await self._defragment_database()
             return
         other_ids = {member.member_id for member in status.view.members} - {member_id}
         response = await _call(
@@ -136,6 +137,16 @@ class Node:
         for alarm in response.alarms:
             if alarm.alarm == rpc.NOSPACE and alarm.memberID not in other_ids:
                 await self._clear_alarm(alarm.memberID, rpc.NOSPACE)
+
+    async def _defragment_database(self) -> None:
+        logger.warning("defragmenting the database after a NOSPACE alarm")
+        started_at = time.monotonic()
+        try:
+            await _call(self._endpoint.maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
+        finally:
+            # Defragmentation blocks reads, so it takes at most a tenth of the time.
+            now = time.monotonic()
+            self._next_defragment_at = now + max(MIN_DEFRAGMENT_INTERVAL_S, 9 * (now - started_at))
 
     async def _clear_alarm(self, member_id: int, alarm_type: int) -> None:
         request = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=member_id, alarm=alarm_type)

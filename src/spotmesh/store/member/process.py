@@ -15,8 +15,9 @@ from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 
 HEARTBEAT_INTERVAL_MS = 50
-SNAPSHOT_ENTRY_COUNT = 1000
-"""etcd keeps this many log entries, plus 5,000, in memory. Its default is 100,000 ledger batches."""
+SNAPSHOT_ENTRY_COUNT = 100
+"""etcd keeps this many log entries, plus 5,000, in memory; its default is 100,000. Until the first snapshot a
+learner replays the whole log, which is slow over a WAN (journal/member-supervisor.md)."""
 
 
 def get_url(address: str, tls: MutualTlsConfig | None) -> str:
