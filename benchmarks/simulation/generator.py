@@ -22,7 +22,7 @@ import psutil
 import uvloop
 
 from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
-from spotmesh.sim.records.history import RECORD_FIELDS
+from spotmesh.sim.records.history import RECORD_FIELDS, Flag
 from spotmesh.sim.scenario import write_scenario
 from spotmesh.sim.tokens import TOKEN_BYTES, generate_answer
 from spotmesh.sim.traffic import read_progress
@@ -126,12 +126,15 @@ def measure_generator(directory, port, arguments):
         generator.terminate()
     attempts = np.fromfile(directory.get_history_file(0), RECORD_FIELDS)
     lags_ms = np.percentile(attempts["send_s"], [50, 99, 100]) * 1000
+    wrong_count = np.count_nonzero(attempts["flag_bits"] & int(Flag.WRONG_TEXT))
+    first_token_ms = np.nanpercentile(attempts["first_content_s"], 99) * 1000
     print(
         f"{progress.open_stream_count} open streams, {arguments.tokens_per_read} tokens per read: "
         f"CPU {(times.user - user_s) / arguments.duration_s:.0%} user + "
         f"{(times.system - system_s) / arguments.duration_s:.0%} system, {memory >> 20} MiB, "
         f"lag p50 {lags_ms[0]:.1f} p99 {lags_ms[1]:.1f} max {lags_ms[2]:.1f} ms, "
-        f"{progress.good_count} good, {progress.bad_count} bad"
+        f"{progress.good_count} good, {progress.bad_count} bad ({wrong_count} with wrong text), "
+        f"p99 first token {first_token_ms:.0f} ms, stalled {progress.stalled_s:.1f} s"
     )
 
 

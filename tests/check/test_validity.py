@@ -68,7 +68,11 @@ def test_late_generator_makes_the_run_invalid(run):
 
 @pytest.mark.parametrize(
     ("progress", "reason_part"),
-    [({"is_finished": False}, "did not finish"), ({"local_error_count": 1}, "lacked")],
+    [
+        ({"is_finished": False}, "did not finish"),
+        ({"local_error_count": 1}, "lacked"),
+        ({"stalled_s": 21}, "overloaded"),
+    ],
 )
 def test_failed_generator_makes_the_run_invalid(run, progress, reason_part):
     run.write()

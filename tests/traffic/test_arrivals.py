@@ -13,10 +13,13 @@ ROUTER_HOSTS = {"east": "a", "north": "b", "west": "c"}
 TRAFFIC = {"requests_per_s": [[0, 2000]], "origins": {"america": 3, "europe": 1}}
 
 
-def draw_arrivals(scenario, generator_hosts=("a",)):
+def draw_arrivals(scenario, generator_hosts=("a",), east_worker_count=1):
     """Return each generator's arrivals."""
     routers = [
-        RouterEndpoint(name=name, url="", region=name, host=host) for name, host in ROUTER_HOSTS.items()
+        RouterEndpoint(
+            name=name, url="", region=name, host=host, worker_count=east_worker_count if name == "east" else 1
+        )
+        for name, host in ROUTER_HOSTS.items()
     ]
     metadata = RunMetadata(
         start_time=0, api_key="", model="", routers=routers, generator_hosts=generator_hosts
@@ -41,6 +44,12 @@ def test_seed_alone_decides_the_arrivals():
 def test_generator_sends_to_its_own_host_and_to_hosts_without_a_generator():
     shares = draw_arrivals(create_scenario(duration_s=1, **TRAFFIC), ["a", "b"])
     assert [{arrival.router_index for arrival in share} for share in shares] == [{0, 2}, {1, 2}]
+
+
+def test_routers_of_a_geography_get_requests_in_proportion_to_their_workers():
+    [arrivals] = draw_arrivals(create_scenario(duration_s=10, **TRAFFIC), east_worker_count=4)
+    counts = Counter(arrival.router_index for arrival in arrivals)
+    assert counts == pytest.approx({0: 12_000, 1: 5000, 2: 3000}, rel=0.06)
 
 
 def test_arrivals_have_the_scenarios_distributions():

@@ -13,6 +13,7 @@ from spotmesh.sim.records.files import read_bytes
 from spotmesh.sim.records.history import RECORD, RECORD_FIELDS, Flag, Outcome, TrafficProgress
 
 REFUSAL_STATUSES = (429, 503)
+MAX_STALLED_SHARE = 0.05
 
 
 @dataclass(frozen=True)
@@ -78,6 +79,10 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
         run.problems.append(
             f"{path} has {len(data) / RECORD.size:g} attempts of {len(request_keys)} requests; "
             f"the generator made {progress.attempt_count} of {progress.request_count}"
+        )
+    if progress.stalled_s > MAX_STALLED_SHARE * run.scenario.duration_s:
+        run.problems.append(
+            f"generator {index} was overloaded: its loop stalled for {progress.stalled_s:.1f} s"
         )
     if progress.local_error_count:
         run.problems.append(

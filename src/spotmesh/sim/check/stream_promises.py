@@ -118,8 +118,12 @@ class StreamPromises:
             f"request {attempt.request_key:016x}, sent at {attempt.due_s + attempt.send_s:.3f} s to "
             f"{self._run.metadata.routers[attempt.router_index].name}: status {attempt.status}, "
             f"{Outcome(attempt.outcome).name.lower()} after {attempt.end_s - attempt.send_s:.3f} s, "
-            f"{attempt.received_tokens} of {attempt.output_tokens} tokens, "
-            f"first after {attempt.first_content_s - attempt.send_s:.3f} s, "
-            f"longest gap {attempt.max_gap_s:.3f} s"
+            f"{attempt.received_tokens} of {attempt.output_tokens} tokens"
+            + (_describe_tokens(attempt) if attempt.received_tokens else "")
             for attempt in map(AttemptRecord._make, rows)
         ]
+
+
+def _describe_tokens(attempt: AttemptRecord) -> str:
+    first_content_s = attempt.first_content_s - attempt.send_s
+    return f", first after {first_content_s:.3f} s, longest gap {attempt.max_gap_s:.3f} s"

@@ -62,7 +62,8 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         ),
         (
             "CPU",
-            f"routers {report.router_cpu_s:,.1f} s, busiest generator {report.busiest_generator_cpu_share:.0%}",
+            f"routers {report.router_cpu_s:,.1f} s, "
+            f"busiest generator {report.busiest_generator_cpu_share:.0%}",
         ),
     ]
     distributions = {

@@ -80,6 +80,8 @@ class TrafficProgress(Record, frozen=True, kw_only=True):
     local_error_count: int = 0
     """Connections that failed because the generator's host ran out of descriptors, ports or memory."""
     cpu_s: float = 0.0
+    stalled_s: float = 0.0
+    """Time in which the generator's loop was too slow for its measurements to mean anything."""
     is_finished: bool = False
 
 

@@ -14,6 +14,7 @@ from spotmesh.sim.scenario import Scenario, read_scenario
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.traffic.arrivals import ArrivalSchedule, GeneratorShare
 from spotmesh.sim.traffic.clients import Clients
+from spotmesh.sim.traffic.polling import LoopPoller
 
 TOKENS_PER_GENERATOR_S = 75_000
 """About 2,300 streams, or two thirds of a core at three tokens per read (journal/traffic-and-checker.md)."""
@@ -50,6 +51,7 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     zero_time = monotonic() + metadata.start_time - time.time()
     history = HistoryWriter(directory.get_history_file(generator_index))
     clients = Clients(scenario, metadata, schedule.iterate_arrivals(share), history, zero_time)
+    poller = LoopPoller(lambda: clients.open_stream_count)
     gc.freeze()
     start_cpu_s = time.process_time()
 
@@ -63,11 +65,13 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
             open_stream_count=clients.open_stream_count,
             local_error_count=clients.local_error_count,
             cpu_s=time.process_time() - start_cpu_s,
+            stalled_s=poller.stalled_s,
             is_finished=is_finished,
         )
         write_json(directory.get_progress_file(generator_index), progress)
 
     sender = asyncio.create_task(clients.pacer.run())
+    polling = asyncio.create_task(poller.run())
     is_finished = False
     try:
         while not sender.done() or (sender.exception() is None and clients.open_request_count):
@@ -78,6 +82,7 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
         is_finished = True
     finally:
         sender.cancel()
+        polling.cancel()
         clients.close()
         write_progress(is_finished=is_finished)
         history.close()
