@@ -62,7 +62,7 @@ class Deployment:
 
     def start_servers(self, *names):
         for name in names:
-            server = serve_ledger(self.config, name, lambda store, _: self.stores[int(store.database_file)])
+            server = serve_ledger(self.config, name, lambda store, *_: self.stores[int(store.database_file)])
             self.tasks[name] = asyncio.create_task(server)
 
     async def start_client(self):

@@ -11,8 +11,8 @@ from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import StoreConfig
-from spotmesh.ledger.format import LogFormatError
-from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.format import RECORD_BYTES, LogFormatError
+from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
 from spotmesh.ledger.metrics import collect_metrics
 from spotmesh.ledger.service import LedgerService
 from spotmesh.protocol.ledger import ServerState
@@ -22,7 +22,7 @@ from spotmesh.runtime.link import accept_links
 from spotmesh.store.base import Store
 from spotmesh.store.factory import open_store
 
-StoreFactory = Callable[[StoreConfig, SecurityConfig], Store]
+StoreFactory = Callable[[StoreConfig, SecurityConfig, int], Store]
 
 
 def find_shard_index(config: LedgerConfig, name: str) -> int:
@@ -38,7 +38,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     shard_index = find_shard_index(config.ledger, name)
     shard = config.ledger.shards[shard_index]
     credentials = load_credentials(config.security)
-    store = create_store(shard.store, config.security)
+    store = create_store(shard.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES)
     log = RequestLog(store, shard_index, len(config.ledger.shards), config.ledger.retention_s)
     service = LedgerService(log)
 

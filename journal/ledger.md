@@ -1,0 +1,80 @@
+# The request ID ledger
+
+## Problem
+
+Each ID may complete once, across every router, at 25,000 IDs/s, with an hour of memory: 90 million IDs. A request
+is bad if its completion marker is about 3 s late, so a failover has to fit inside that too.
+
+## Where the IDs live (prototype measurements)
+
+Three etcd 3.4.23 members on one machine; single runs.
+
+| Option | Result | Verdict |
+| --- | --- | --- |
+| One etcd key per ID | 15,000 to 36,000 IDs/s and 670 to 950 bytes of memory per ID. Deleting 1.5M keys stalled all commits for 19 to 26 s. At 25,000/s with expiry, 41% of batches failed. | rejected |
+| Batches in a compare-and-set log, index in the server | 327,000 IDs/s with 70 ms between members, 40 bytes per ID, deletions stall under 0.1 s. No double winner in 1.18M IDs with three competing servers and 24 faults; 6,000 without the compare. | chosen |
+| The same, pipelined under an owner key | p50 83 ms instead of 146 ms, but no recovery path | rejected: commits are off the first-token path |
+| NATS JetStream, FoundationDB, PostgreSQL | not measured: reported loss of acknowledged writes; no package; failover needs a consensus store anyway | rejected |
+
+The prototype also showed that an etcd member with a stale disk can roll the log back, and that a cold server then
+grants an ID again. Hence workers present their latest head, and a halt is written into the head itself.
+
+## Who is active
+
+An etcd lease was the obvious choice. Its shortest takeover is 1 to 1.7 s, before workers have heard of it, and
+a server that is cut from the routers but not from etcd keeps it. Since the compare already makes any number of
+writers safe, the workers decide: they resend to a standby, which appends once most of its workers ask. The lease
+version was not built. The latest head in each request turned out to do a second job: it tells a standby whether
+it must read before it appends.
+
+Longest commit at 25,000 IDs/s, with 230 ms from workers to servers and 150 ms on every other link, where an
+undisturbed commit has a p99 of 1.0 to 1.1 s. Single runs on an overloaded machine.
+
+| Version | etcd leader killed / paused | Server paused | First append after the fault |
+| --- | --- | --- | --- |
+| Leave a stalled server at once; 32,768 IDs per batch | 4.0 / 3.8 s | 5.0 s | |
+| Wait 0.4 s for a healthy standby; 65,536 per batch; read after a failed append | 5.0 / 4.4 s, and 5.1 / 4.3 s | 3.0 s, and 3.1 s | 1.2 to 2.05 s |
+| Plus batches that ramp up from 8,192 | 6.0 / 4.4 s | 3.4 s | three of 0.3 to 1.1 s |
+| Instead, warm every member's connection | 4.9 / 3.3 s | 2.6 s | 0.38 to 0.58 s |
+
+My first guess was that servers competed after an etcd election. The second version showed no takeover in its
+logs, and was slower there. Timing each append found the cause: the backlog is 1.4 MB, and etcd's HTTP/2 window is
+64 KB on a connection that has carried only small calls. Ramping paid the same cost in instalments, plus a commit
+for each. Two large reads on each new connection remove it. What remains is etcd's election, which took 1.6 to
+3.2 s at that distance; in the 4.9 s run it took 3.2 s.
+
+The first version also gave 87 unexpected verdicts in one run. I did not record their kind. A superseded server
+could answer a duplicate's claim from its stale index; claims now wait until the server has the worker's head, and
+later runs had none.
+
+## Retention without trusting a clock
+
+Trimming by `wall clock - retention` loses every ID when a clock jumps forward, and puts the watermark in the
+future for good. So ages use a log time that each writer advances by its monotonic clock. Two simpler rules fail
+on paper. Taking the maximum of the writers' log times lets an idle server with a later one trim a fresh batch.
+Counting from a batch's own time is wrong when its writer pauses between building and committing it. The
+watermark is the latest trimmed ID's time, not a clock reading.
+
+## The index
+
+The prototype stored 24 bytes per slot in tables of a fixed 22.5M entries, prefaulted by a thread. Now half of the
+digest only selects the bucket, each table is sized from the load, and its pages are touched a little with each
+insert. At 90M IDs the peak is 37 bytes per ID, including the expiring and the next table.
+
+Standbys poll instead of watching. One range read returns the new batches and the head, which also shows that the
+store is alive and has not rolled back, and the log never has two calls in flight.
+
+## CPU
+
+With 20 ms between frames and between appends, 64 workers and 25,000 IDs/s, the active server used 0.39 to 0.64
+cores, and over half of the profile was the event loop and send(). At 40 ms between a worker's frames and 50 ms
+between appends it used 0.41 to 0.48, and etcd's busiest member went from about 0.3 to 0.2. The machine's load
+varied too much to call the first of those a gain. The median claim went from about 30 to 42 ms. With 4 workers
+the server used 0.28. The rest of the profile is flat; the largest part is the soft claims' dictionaries, at 16%.
+
+## Negative control
+
+In the seeded interleavings, removing the compare gives double grants. For a cluster, the variant in
+`experiments/ledger_without_compare` also stops polling once it has written, because a poll would usually find the
+fork and halt. With two writers and half the requests duplicated, 228 of 1,009 requests completed twice. The
+product, in the same scenario, had no bad request.
