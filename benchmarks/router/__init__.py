@@ -1,0 +1,1 @@
+"""Measures the router beside other proxies. Run `python -m benchmarks.router --help`."""

@@ -1,0 +1,130 @@
+"""Runs one case in private user, network and PID namespaces."""
+
+import json
+import os
+import resource
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from benchmarks.router.model import TOKEN_BYTES, TOKENS_PER_S, Case, Result, Tools, compute_quantile_ms
+from benchmarks.router.proxies import FIRST_REPLICA_PORT, Deployment, fetch_json
+
+REPOSITORY_ROOT = Path(__file__).parents[2]
+UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
+# BBR, the default on some systems, adds a pacing timer to every send.
+NETWORK_SETUP = "ip link set lo up && ip route replace local 127.0.0.1 dev lo table local congctl cubic"
+
+
+def run_case(case, tools, cores):
+    completed = subprocess.run(
+        [*UNSHARE_COMMAND, sys.executable, "-m", "benchmarks.router.measure"],
+        input=msgspec.json.encode((case, tools, cores)),
+        capture_output=True,
+        cwd=REPOSITORY_ROOT,
+    )
+    log = completed.stderr.decode(errors="replace")
+    if completed.returncode:
+        raise RuntimeError(f"{case} failed:\n{log[-3000:]}")
+    result = msgspec.json.decode(completed.stdout, type=Result)
+    if result.error_count:
+        print(f"{case} had {result.error_count} errors:\n{log[-1000:]}", file=sys.stderr)
+    return result
+
+
+def read_cpu_s(processes):
+    """Return user and system time, from the scheduler's exact count instead of the sampled one."""
+    files = [file for process in processes for file in Path(f"/proc/{process.pid}/task").glob("*/schedstat")]
+    return sum(int(file.read_text().split()[0]) for file in files) / 1e9
+
+
+def read_resident_kib(processes):
+    return sum(process.memory_info().rss for process in processes) / 1024
+
+
+def sample_usage(case, proxy_processes, support_processes_by_core, sample_time):
+    """Return the time, the proxy's CPU seconds, and those of each supporting core."""
+    time.sleep(max(0.0, sample_time - time.monotonic()))
+    if case.proxy == "floor":
+        proxy_cpu_s = fetch_json(f"http://127.0.0.1:{FIRST_REPLICA_PORT}/")["send_cpu_ns"] / 1e9
+    else:
+        proxy_cpu_s = read_cpu_s(proxy_processes)
+    return [time.monotonic(), proxy_cpu_s, *map(read_cpu_s, support_processes_by_core.values())]
+
+
+def start_generators(case, tools, deployment, window_start):
+    cores = deployment.generator_cores
+    command = [
+        *(f"{tools.build_directory}/generator", deployment.port, "lengths", case.request_rate / len(cores)),
+        *(int(time_s * 1e6) for time_s in (case.preload_s, window_start, window_start + case.window_s)),
+        *map(int, (case.has_client_tls, case.reconnects, case.is_streaming)),
+        case.cancelled_share,
+    ]
+    return [deployment.start_process([core], *command, stdout=subprocess.PIPE) for core in cores]
+
+
+def measure_case(case, tools, cores):
+    lengths = case.list_lengths(tools)
+    Path("lengths").write_text("".join(f"{size} {count}\n" for size, count in lengths))
+    deployment = Deployment(case, tools, cores)
+    proxy = psutil.Process(deployment.start_proxy().pid)
+    proxy_processes = [proxy, *proxy.children(recursive=True)]
+    idle_kib = read_resident_kib(proxy_processes)
+
+    window_start = time.monotonic() + case.warmup_s
+    generators = start_generators(case, tools, deployment, window_start)
+    time.sleep(0.1)
+    support_processes = defaultdict(list)
+    for process in psutil.Process().children():
+        if process != proxy and len(affinity := process.cpu_affinity()) == 1:
+            support_processes[affinity[0]].append(process)
+    before = sample_usage(case, proxy_processes, support_processes, window_start)
+    after = sample_usage(case, proxy_processes, support_processes, window_start + case.window_s)
+    grown_kib = read_resident_kib(proxy_processes) - idle_kib
+    elapsed_s, proxy_cpu_s, *support_cpu_s = (end - start for start, end in zip(before, after, strict=True))
+
+    totals = defaultdict(Counter)
+    for generator in generators:
+        for name, values in json.loads(generator.communicate()[0]).items():
+            totals[name].update(values)
+    counts = totals["counts"]
+    cpu_us = proxy_cpu_s / elapsed_s * case.window_s * 1e6
+    prompt_bytes, token_count = map(statistics.fmean, zip(*lengths, strict=True))
+    # The router keeps the prompt and the text in order to resume a stream. The peers keep neither.
+    kept_kib = (
+        (prompt_bytes + TOKEN_BYTES * token_count / 2) / 1024 if case.proxy in tools.source_trees else 0
+    )
+    return Result(
+        stream_count=round(case.request_rate * token_count / TOKENS_PER_S),
+        utilization=proxy_cpu_s / elapsed_s / case.worker_count,
+        cpu_us_per_token=cpu_us / max(1, counts["tokens"]),
+        cpu_us_per_request=cpu_us / max(1, counts["requests"]),
+        events_per_read=counts["tokens"] / max(1, counts["reads"]),
+        event_bytes=counts["event_bytes"] / max(1, counts["tokens"]),
+        delay_p99_ms=compute_quantile_ms(totals["delays_us"], 0.99),
+        ttft_p99_ms=compute_quantile_ms(totals["ttfts_us"], 0.99),
+        gap_p99_ms=compute_quantile_ms(totals["gaps_us"], 0.99),
+        refusal_max_ms=compute_quantile_ms(totals["refusal_times_us"], 1),
+        refused_share=counts["refusals"] / max(1, counts["requests"]),
+        error_count=counts["errors"],
+        memory_kib_per_stream=grown_kib / max(1, counts["open_streams"]) - kept_kib,
+        support_utilization=max(support_cpu_s) / elapsed_s,
+    )
+
+
+if __name__ == "__main__":
+    case, tools, cores = msgspec.json.decode(sys.stdin.read(), type=tuple[Case, Tools, list[int]])
+    os.sched_setaffinity(0, cores[case.worker_count :])
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    subprocess.run(NETWORK_SETUP, shell=True, check=True)
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        os.chdir(directory)
+        sys.stdout.buffer.write(msgspec.json.encode(measure_case(case, tools, cores)))

@@ -1,0 +1,99 @@
+"""What one measurement is, and what it yields."""
+
+import csv
+from collections import Counter
+
+import msgspec
+
+TOKENS_PER_S = 30
+TOKEN_BYTES = 12
+CHAT_TOKEN_COUNT = 240
+CHAT_DURATION_S = CHAT_TOKEN_COUNT / TOKENS_PER_S
+STREAMS_PER_LINK = 50
+CORES_PER_WORKER = 4
+"""One for the proxy, one for its replicas and the ledger, and two for load generators."""
+MAX_ADDED_DELAY_MS = 50
+
+
+class Tools(msgspec.Struct, frozen=True):
+    build_directory: str
+    source_trees: dict[str, str]
+    """Checkouts of spotmesh, by the proxy name under which they are reported."""
+    sglang_python: str | None
+    lengths_file: str | None
+
+
+class Case(msgspec.Struct, frozen=True, kw_only=True):
+    proxy: str
+    request_rate: float = 0.0
+    prompt_bytes: tuple[int, int] = (5000, 8000)
+    token_count: int = CHAT_TOKEN_COUNT
+    uses_lengths_file: bool = False
+    cancelled_share: float = 0.0
+    is_streaming: bool = True
+    reconnects: bool = False
+    has_client_tls: bool = False
+    has_internal_tls: bool = False
+    flush_interval_s: float = 0.0
+    worker_count: int = 1
+    replica_count: int | None = None
+    """None: as many as give each link STREAMS_PER_LINK streams."""
+    rated_streams: int = 400
+    preload_s: float = 2.0
+    warmup_s: float = 3.0
+    window_s: float = 5.0
+
+    def with_streams(self, stream_count):
+        return msgspec.structs.replace(self, request_rate=stream_count / CHAT_DURATION_S)
+
+    def count_replicas(self):
+        stream_count = self.request_rate * self.token_count / TOKENS_PER_S
+        # A replica serves at most 4 workers, which keeps it at half of rated_streams.
+        return self.replica_count or max(
+            1, round(stream_count / STREAMS_PER_LINK / min(4, self.worker_count))
+        )
+
+    def list_lengths(self, tools):
+        """Return the prompt bytes and the token count of the requests to draw from."""
+        if not self.uses_lengths_file:
+            smallest, largest = self.prompt_bytes
+            return [(smallest + (largest - smallest) * step // 100, self.token_count) for step in range(101)]
+        with open(tools.lengths_file, newline="") as file:
+            rows = csv.DictReader(file)
+            return [(4 * int(row["ContextTokens"]), max(1, int(row["GeneratedTokens"]))) for row in rows]
+
+
+class Result(msgspec.Struct, kw_only=True):
+    stream_count: int
+    """Offered, by Little's law."""
+    utilization: float
+    cpu_us_per_token: float
+    cpu_us_per_request: float
+    events_per_read: float
+    event_bytes: float
+    delay_p99_ms: float
+    """From the time at which a token was due in the engine to its arrival at the client."""
+    ttft_p99_ms: float
+    gap_p99_ms: float
+    """Of each stream's longest gap between tokens."""
+    refusal_max_ms: float
+    refused_share: float
+    error_count: int
+    memory_kib_per_stream: float
+    """Growth of resident memory, less the prompt and the text so far."""
+    support_utilization: float
+    """Of the busiest core that runs replicas or generators. Near 1, the benchmark is the bottleneck."""
+
+    def meets_target(self, case):
+        limit_ms = MAX_ADDED_DELAY_MS + 1000 * case.flush_interval_s
+        is_timely = self.delay_p99_ms < limit_ms and self.ttft_p99_ms < limit_ms
+        return is_timely and not self.error_count and not self.refused_share
+
+
+def compute_quantile_ms(histogram_us: Counter, fraction):
+    remaining_count = fraction * histogram_us.total()
+    for duration_us in sorted(histogram_us, key=int):
+        remaining_count -= histogram_us[duration_us]
+        if remaining_count <= 0:
+            return int(duration_us) / 1000
+    return 0.0

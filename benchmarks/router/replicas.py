@@ -1,0 +1,129 @@
+"""Runs real agents in one process, each with an engine that emits the tokens that common.h defines.
+
+Usage: replicas.py CONFIG_FILE FIRST_PORT INDEX...
+"""
+
+import asyncio
+import re
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from spotmesh.agent.service import serve_agent
+from spotmesh.config.loader import load_config
+from spotmesh.protocol.control import MachineIdentity
+from spotmesh.protocol.slots import SLOT_PREFIX, Offering, SlotRecord, encode_slot
+from spotmesh.runtime.process import run_process
+from spotmesh.store.base import Put
+from spotmesh.store.factory import open_store
+
+STEP_US = 33_333
+GOLDEN_RATIO = 0.6180339887
+OFFERING = Offering("local", "a", "spot")
+
+_find_max_tokens = re.compile(rb'"max_tokens":(\d+)').search
+_CHECK_DIGITS = [b"%04x" % (value & 0xFFFF) for value in range(2 << 16)]
+
+
+def get_time_us():
+    return time.monotonic_ns() // 1000
+
+
+def format_token_end(due_us):
+    return b"%08x\n" % (due_us & 0xFFFFFFFF)
+
+
+class PacedEngine:
+    streams_every_answer = True
+
+    def __init__(self, phase_us):
+        self._streams = {}
+        self._loop = asyncio.get_running_loop()
+        self._due_us = get_time_us() // STEP_US * STEP_US + phase_us
+        self._run_step()
+
+    async def wait_until_ready(self):
+        pass
+
+    async def wait_until_failed(self):
+        await asyncio.Future()
+
+    def start(self, generation):
+        request = generation.request
+        seed_offset = request.body.rindex(b"@@") + 2
+        seed = int(request.body[seed_offset : seed_offset + 4], 16)
+        token_count = int(_find_max_tokens(request.body)[1])
+        check_digits = iter(_CHECK_DIGITS[seed + request.prefix_token_count : seed + token_count])
+        self._streams[generation] = (
+            generation.add_chunks,
+            check_digits,
+            _CHECK_DIGITS[seed + token_count - 1],
+        )
+        self._loop.call_soon(self._emit_first_token, generation)
+
+    def cancel(self, generation):
+        self._streams.pop(generation, None)
+
+    async def close(self):
+        pass
+
+    def _emit_first_token(self, generation):
+        if stream := self._streams.get(generation):
+            self._emit_tokens([(generation, stream)], get_time_us())
+
+    def _run_step(self):
+        while self._due_us <= get_time_us():
+            self._emit_tokens(list(self._streams.items()), self._due_us)
+            self._due_us += STEP_US
+        self._loop.call_later(max(0.001, (self._due_us - get_time_us()) / 1e6), self._run_step)
+
+    def _emit_tokens(self, streams, due_us):
+        token_end = format_token_end(due_us)
+        for generation, (add_chunks, check_digits, last_digits) in streams:
+            digits = next(check_digits, None)
+            if digits is not None:
+                add_chunks(digits + token_end, 1)
+            if digits is last_digits or digits is None:
+                del self._streams[generation]
+                request = generation.request
+                generation.finish(
+                    "length", request.prompt_token_count, int(_find_max_tokens(request.body)[1])
+                )
+
+
+@dataclass
+class Machine:
+    identity: MachineIdentity
+    address: str
+
+    async def wait_for_notice(self):
+        await asyncio.Future()
+
+    async def terminate(self):
+        """No controller confirms the slot, and the agent must keep serving."""
+
+
+async def serve_replicas(config, first_port, indexes):
+    store = open_store(config.control_store, config.security)
+    async with asyncio.TaskGroup() as tasks:
+        for index in indexes:
+            slot_id, address = f"slot-{index}", f"127.0.0.1:{first_port + index}"
+            machine = Machine(MachineIdentity(slot_id, slot_id, OFFERING, config.revision), address)
+            tasks.create_task(
+                serve_agent(config, machine, PacedEngine(int(index * GOLDEN_RATIO % 1 * STEP_US)))
+            )
+            record = SlotRecord(
+                slot_id=slot_id,
+                offering=OFFERING,
+                revision=config.revision,
+                state="ready",
+                created_at=time.time(),
+                address=address,
+            )
+            await store.commit([], [Put(SLOT_PREFIX + slot_id, encode_slot(record))])
+
+
+if __name__ == "__main__":
+    config_file, first_port, *indexes = sys.argv[1:]
+    run_process(lambda: serve_replicas(load_config(Path(config_file)), int(first_port), map(int, indexes)))

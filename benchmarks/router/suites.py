@@ -1,0 +1,121 @@
+"""The measurements. A suite yields jobs, and a job returns its results by series name."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from benchmarks.router.model import Case
+
+REFERENCE_STREAM_COUNT = 1000
+"""CPU time per token falls as load rises, so proxies are compared at one load as well as at their limits."""
+MERGED_FLUSH_INTERVAL_S = 0.1
+SEARCH_STEP = 1.2
+SEARCH_RESOLUTION = 1.05
+MIN_STREAM_COUNT = 100
+OVERLOAD_FACTOR = 3
+
+SHAPES = {
+    "short": {"request_rate": 1500, "uses_lengths_file": True, "cancelled_share": 0.5, "preload_s": 0},
+    "500kb": {"request_rate": 250, "prompt_bytes": (500_000, 500_000), "token_count": 30},
+    "non-streaming": {"request_rate": 500, "is_streaming": False},
+    "keep-alive": {"request_rate": 2000, "token_count": 1},
+    "connect": {"request_rate": 2000, "token_count": 1, "reconnects": True},
+    "connect-tls": {"request_rate": 500, "token_count": 1, "reconnects": True, "has_client_tls": True},
+}
+
+
+class Job(NamedTuple):
+    name: str
+    case: Case
+    run: Callable
+    """Takes the case and a function that measures a case."""
+
+
+def measure_once(case, measure):
+    return {"": measure(case)}
+
+
+def search_capacity(case, measure, reference_count=REFERENCE_STREAM_COUNT):
+    """Return the results at the reference load and at the highest load that meets the target, within 5%."""
+    reference = measure(case.with_streams(reference_count * case.worker_count))
+    stream_count = reference.stream_count / reference.utilization
+    best, failed_count = None, None
+    while stream_count >= MIN_STREAM_COUNT:
+        result = measure(case.with_streams(stream_count))
+        if result.meets_target(case):
+            best = result
+        else:
+            failed_count = stream_count
+        if best is None:
+            stream_count /= SEARCH_STEP
+        elif failed_count is None:
+            stream_count *= SEARCH_STEP
+        elif failed_count > best.stream_count * SEARCH_RESOLUTION:
+            stream_count = (best.stream_count * failed_count) ** 0.5
+        else:
+            return {"/fixed": reference, "/limit": best}
+    return {"/fixed": reference}
+
+
+def measure_overload(case, measure):
+    """Step from no load to OVERLOAD_FACTOR times the load that would use the whole core."""
+    reference = measure(case.with_streams(REFERENCE_STREAM_COUNT * (4 if case.flush_interval_s else 1.5)))
+    stream_count = OVERLOAD_FACTOR * reference.stream_count / reference.utilization
+    replica_count = case.with_streams(stream_count / OVERLOAD_FACTOR).count_replicas()
+    step = replace(case, replica_count=replica_count, preload_s=0, warmup_s=0.2, window_s=25)
+    return {"": measure(step.with_streams(stream_count))}
+
+
+def list_equal_jobs(routers, peers):
+    yield Job("floor/fixed", Case(proxy="floor").with_streams(REFERENCE_STREAM_COUNT), measure_once)
+    for proxy in (*routers, *peers):
+        yield Job(proxy, Case(proxy=proxy), search_capacity)
+
+
+def list_merged_jobs(routers, peers):
+    for proxy in (*routers, *peers):
+        case = Case(proxy=proxy, flush_interval_s=MERGED_FLUSH_INTERVAL_S)
+        # The router merges only while it is busy, so the reference load must keep it busy.
+        yield Job(proxy, case, partial(search_capacity, reference_count=3 * REFERENCE_STREAM_COUNT))
+
+
+def list_tls_jobs(routers, peers):
+    for proxy in (*routers, *{"haproxy"}.intersection(peers)):
+        # Opening 1,000 TLS connections takes longer than the default warm-up allows for.
+        yield Job(proxy, Case(proxy=proxy, has_client_tls=True, preload_s=4, warmup_s=5), search_capacity)
+    for proxy in routers:
+        yield Job(f"{proxy}-links", Case(proxy=proxy, has_internal_tls=True), search_capacity)
+
+
+def list_shape_jobs(routers, peers):
+    for name, options in SHAPES.items():
+        for proxy in (*routers, *{"haproxy"}.intersection(peers)):
+            yield Job(f"{name}/{proxy}", Case(proxy=proxy, replica_count=32, **options), measure_once)
+    for proxy in routers:
+        case = Case(proxy=proxy, request_rate=8000, replica_count=32, rated_streams=1, preload_s=0)
+        yield Job(f"refusal/{proxy}", case, measure_once)
+
+
+def list_overload_jobs(routers, _peers):
+    for proxy in routers:
+        yield Job(f"equal/{proxy}", Case(proxy=proxy), measure_overload)
+        yield Job(
+            f"merged/{proxy}", Case(proxy=proxy, flush_interval_s=MERGED_FLUSH_INTERVAL_S), measure_overload
+        )
+
+
+def list_scaling_jobs(routers, _peers):
+    for worker_count in (16, 8, 4, 2, 1):
+        yield Job(f"{worker_count}", Case(proxy=routers[0], worker_count=worker_count), search_capacity)
+
+
+SUITES = {
+    "equal": list_equal_jobs,
+    "merged": list_merged_jobs,
+    "tls": list_tls_jobs,
+    "shapes": list_shape_jobs,
+    "overload": list_overload_jobs,
+    "scaling": list_scaling_jobs,
+}
