@@ -2,7 +2,7 @@
  *
  * Usage: backend FIRST_PORT REPLICA_COUNT FLUSH_INTERVAL_US
  *
- * The first token is sent when the request arrives. Like replicas.py, each replica then steps all its streams
+ * As in replicas.py, the first token is due after FIRST_TOKEN_US, and each replica then steps all its streams
  * together, at its own phase. Any GET returns the count and CPU time of the sends in those steps, which is
  * the send() floor. HTTP/2 is minimal: request headers are ignored, and so is flow control, which requires
  * an answer to fit the initial window of 64 KiB. */
@@ -41,6 +41,8 @@ typedef struct {
 
 static Connection connections[MAX_DESCRIPTORS];
 static Replica replicas[MAX_REPLICAS];
+static Stream prefilling[1 << 16];
+static uint16_t prefilling_head, prefilling_tail;
 static int epoll;
 static int64_t send_count, send_cpu_ns;
 
@@ -125,22 +127,35 @@ static char *find_value(char *body, size_t size, const char *key) {
 }
 
 static void start_stream(int descriptor, uint32_t http2_id, char *body, size_t size) {
-  Connection *connection = &connections[descriptor];
-  Replica *replica = connection->replica;
   /* sglang-router renames max_tokens to max_completion_tokens. */
   char *token_count = find_value(body, size, "_tokens\":"), *seed = find_value(body, size, SEED_MARKER);
   if (!token_count || !seed) return (void)shutdown(descriptor, SHUT_RDWR);
-  int64_t now_us = get_time_us();
-  Stream stream = {descriptor, parse_hex(seed, 4), 0, atoi(token_count), connection->serial, http2_id,
-                   find_value(body, size, "\"stream\":true") != NULL, now_us};
-  if (http2_id) {
+  prefilling[prefilling_tail++] = (Stream){
+      .descriptor = descriptor,
+      .connection_serial = connections[descriptor].serial,
+      .http2_id = http2_id,
+      .seed = parse_hex(seed, 4),
+      .token_count = atoi(token_count),
+      .is_streaming = find_value(body, size, "\"stream\":true"),
+      .next_token_us = get_time_us() + FIRST_TOKEN_US,
+  };
+}
+
+static void send_first_token(Stream stream) {
+  Connection *connection = &connections[stream.descriptor];
+  if (connection->serial != stream.connection_serial) return;
+  Replica *replica = connection->replica;
+  int64_t now_us = stream.next_token_us;
+  if (stream.http2_id) {
     const char status_and_type[] = "\x88\x0f\x10\x11text/event-stream";
-    append_frame(&connection->output, FRAME_HEADERS, FLAG_END_HEADERS, http2_id, status_and_type, strlen(status_and_type));
+    append_frame(&connection->output, FRAME_HEADERS, FLAG_END_HEADERS, stream.http2_id, status_and_type,
+                 strlen(status_and_type));
   } else if (stream.is_streaming) {
     append_string(&connection->output, "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream; charset=utf-8\r\n"
                                        "Cache-Control: no-cache\r\nTransfer-Encoding: chunked\r\n\r\n");
   }
   if (stream.is_streaming) append_due_events(&stream, now_us);
+  flush_output(stream.descriptor);
   if (stream.sent_count == stream.token_count) return;
   stream.next_token_us = now_us + STEP_US - (now_us - replica->phase_us) % STEP_US;
   if (replica->stream_count == replica->stream_capacity) {
@@ -247,7 +262,9 @@ int main(int argument_count, char **arguments) {
   for (int i = 0; i < replica_count; i++)
     open_replica(&replicas[i], first_port + i, origin_us + fmod(i * GOLDEN_RATIO, 1) * period_us);
   for (;;) {
-    int64_t next_flush_us = INT64_MAX;
+    while (prefilling_head != prefilling_tail && prefilling[prefilling_head].next_token_us <= get_time_us())
+      send_first_token(prefilling[prefilling_head++]);
+    int64_t next_flush_us = prefilling_head == prefilling_tail ? INT64_MAX : prefilling[prefilling_head].next_token_us;
     for (Replica *replica = replicas; replica < replicas + replica_count; replica++) {
       int64_t now_us = get_time_us();
       if (replica->flush_us <= now_us) {

@@ -17,6 +17,7 @@
 
 #define MAX_DESCRIPTORS 65536
 #define STEP_US 33333
+#define FIRST_TOKEN_US 100000
 
 /* A prompt ends with SEED_MARKER and a seed of 4 hex digits. Token i of its answer is seed + i in 4 hex
  * digits, then the low 32 bits of the CLOCK_MONOTONIC microsecond at which the token was due, in 8. */

@@ -166,7 +166,8 @@ static bool check_token(Connection *connection, const char *token) {
   bool is_due_now = is_streaming || connection->received_count == connection->token_count;
   if (is_due_now && is_in_window(now_us)) record_duration(delays, (int32_t)(now_us - parse_hex(token + 4, 8)));
   if (connection->received_count == 1) {
-    if (is_streaming && is_in_window(connection->scheduled_us)) record_duration(ttfts, now_us - connection->scheduled_us);
+    if (is_streaming && is_in_window(connection->scheduled_us))
+      record_duration(ttfts, now_us - connection->scheduled_us - FIRST_TOKEN_US);
   } else if (now_us - connection->last_token_us > connection->longest_gap_us) {
     connection->longest_gap_us = now_us - connection->last_token_us;
   }

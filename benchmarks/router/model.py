@@ -74,6 +74,7 @@ class Result(msgspec.Struct, kw_only=True):
     delay_p99_ms: float
     """From the time at which a token was due in the engine to its arrival at the client."""
     ttft_p99_ms: float
+    """Beyond the engine's own time to the first token."""
     gap_p99_ms: float
     """Of each stream's longest gap between tokens."""
     refusal_max_ms: float

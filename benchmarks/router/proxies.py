@@ -206,7 +206,7 @@ class Deployment:
                 "load_time_s": 1,
                 "rated_streams": case.rated_streams,
                 "tokens_per_s": 30,
-                "first_token_s": 0.05,
+                "first_token_s": 0.1,
                 "prefill_tokens_per_s": 1e9,
             },
             "regions": {"local": {**region, "spot_price": 1, "on_demand_price": 3}},

@@ -19,6 +19,7 @@ from spotmesh.store.base import Put
 from spotmesh.store.factory import open_store
 
 STEP_US = 33_333
+FIRST_TOKEN_S = 0.1
 GOLDEN_RATIO = 0.6180339887
 OFFERING = Offering("local", "a", "spot")
 
@@ -30,15 +31,12 @@ def get_time_us():
     return time.monotonic_ns() // 1000
 
 
-def format_token_end(due_us):
-    return b"%08x\n" % (due_us & 0xFFFFFFFF)
-
-
 class PacedEngine:
     streams_every_answer = True
 
     def __init__(self, phase_us):
-        self._streams = {}
+        self._prefilling = {}
+        self._decoding = {}
         self._loop = asyncio.get_running_loop()
         self._due_us = get_time_us() // STEP_US * STEP_US + phase_us
         self._run_step()
@@ -50,46 +48,42 @@ class PacedEngine:
         await asyncio.Future()
 
     def start(self, generation):
-        request = generation.request
-        seed_offset = request.body.rindex(b"@@") + 2
-        seed = int(request.body[seed_offset : seed_offset + 4], 16)
-        token_count = int(_find_max_tokens(request.body)[1])
-        check_digits = iter(_CHECK_DIGITS[seed + request.prefix_token_count : seed + token_count])
-        self._streams[generation] = (
-            generation.add_chunks,
-            check_digits,
-            _CHECK_DIGITS[seed + token_count - 1],
+        self._prefilling[generation] = self._loop.call_later(
+            FIRST_TOKEN_S, self._emit_first_token, generation
         )
-        self._loop.call_soon(self._emit_first_token, generation)
 
     def cancel(self, generation):
-        self._streams.pop(generation, None)
+        self._decoding.pop(generation, None)
+        if timer := self._prefilling.pop(generation, None):
+            timer.cancel()
 
     async def close(self):
         pass
 
     def _emit_first_token(self, generation):
-        if stream := self._streams.get(generation):
-            self._emit_tokens([(generation, stream)], get_time_us())
+        del self._prefilling[generation]
+        body = generation.request.body
+        seed_offset = body.rindex(b"@@") + 2
+        seed = int(body[seed_offset : seed_offset + 4], 16)
+        token_count = int(_find_max_tokens(body)[1])
+        remaining_digits = _CHECK_DIGITS[seed + generation.request.prefix_token_count : seed + token_count]
+        self._decoding[generation] = stream = (generation.add_chunks, remaining_digits[::-1], token_count)
+        self._emit_tokens([(generation, stream)], get_time_us())
 
     def _run_step(self):
         while self._due_us <= get_time_us():
-            self._emit_tokens(list(self._streams.items()), self._due_us)
+            self._emit_tokens(list(self._decoding.items()), self._due_us)
             self._due_us += STEP_US
         self._loop.call_later(max(0.001, (self._due_us - get_time_us()) / 1e6), self._run_step)
 
     def _emit_tokens(self, streams, due_us):
-        token_end = format_token_end(due_us)
-        for generation, (add_chunks, check_digits, last_digits) in streams:
-            digits = next(check_digits, None)
-            if digits is not None:
-                add_chunks(digits + token_end, 1)
-            if digits is last_digits or digits is None:
-                del self._streams[generation]
-                request = generation.request
-                generation.finish(
-                    "length", request.prompt_token_count, int(_find_max_tokens(request.body)[1])
-                )
+        token_end = b"%08x\n" % (due_us & 0xFFFFFFFF)
+        for generation, (add_chunks, remaining_digits, token_count) in streams:
+            if remaining_digits:
+                add_chunks(remaining_digits.pop() + token_end, 1)
+            if not remaining_digits:
+                del self._decoding[generation]
+                generation.finish("length", generation.request.prompt_token_count, token_count)
 
 
 @dataclass
