@@ -13,6 +13,7 @@ STREAMS_PER_LINK = 50
 CORES_PER_WORKER = 4
 """One for the proxy, one for its replicas and the ledger, and two for load generators."""
 MAX_ADDED_DELAY_MS = 50
+MAX_ADDED_TTFT_MS = 100
 
 
 class Tools(msgspec.Struct, frozen=True):
@@ -87,7 +88,7 @@ class Result(msgspec.Struct, kw_only=True):
 
     def meets_target(self, case):
         limit_ms = MAX_ADDED_DELAY_MS + 1000 * case.flush_interval_s
-        is_timely = self.delay_p99_ms < limit_ms and self.ttft_p99_ms < limit_ms
+        is_timely = self.delay_p99_ms < limit_ms and self.ttft_p99_ms < MAX_ADDED_TTFT_MS
         return is_timely and not self.error_count and not self.refused_share
 
 
