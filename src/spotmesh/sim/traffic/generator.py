@@ -18,6 +18,10 @@ from spotmesh.sim.traffic.polling import LoopPoller
 
 TOKENS_PER_GENERATOR_S = 75_000
 """About 2,300 streams, or two thirds of a core at three tokens per read (journal/traffic-and-checker.md)."""
+UNMERGED_TOKENS_PER_GENERATOR_S = 39_000
+"""About 1,200 streams: the same CPU at one token per read, which is how routers with idle time deliver."""
+MAX_UNMERGED_GENERATORS = 16
+"""A run that needs more is large enough to keep its routers busy, so they merge tokens."""
 REQUEST_COST_TOKENS = 20
 """Sending and recording an attempt takes as much CPU as receiving this many tokens."""
 POLL_INTERVAL_S = 0.05
@@ -29,8 +33,9 @@ def count_generators(scenario: Scenario) -> int:
     traffic = scenario.traffic
     rates = [rate for time_s, rate in traffic.requests_per_s if time_s <= scenario.duration_s]
     peak_rate = max([*rates, traffic.get_request_rate(scenario.duration_s)])
-    cost_tokens = load_lengths(scenario).mean_output_tokens + REQUEST_COST_TOKENS
-    return max(1, math.ceil(peak_rate * cost_tokens / TOKENS_PER_GENERATOR_S))
+    token_rate = peak_rate * (load_lengths(scenario).mean_output_tokens + REQUEST_COST_TOKENS)
+    unmerged_count = min(math.ceil(token_rate / UNMERGED_TOKENS_PER_GENERATOR_S), MAX_UNMERGED_GENERATORS)
+    return max(1, unmerged_count, math.ceil(token_rate / TOKENS_PER_GENERATOR_S))
 
 
 def read_progress(directory: RunDirectory) -> TrafficProgress:
