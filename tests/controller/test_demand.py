@@ -2,9 +2,11 @@
 
 import itertools
 
+import numpy as np
 import pytest
 
 from spotmesh.controller.demand import DemandEstimator
+from spotmesh.policy.forecast import DemandForecaster
 from spotmesh.protocol.control import ID_SAMPLE_PERIOD, TTFT_BUCKETS_S, DemandReport
 from tests.support.control_plane.world import build_config
 
@@ -58,7 +60,7 @@ def routers():
 
 def test_demand_is_unknown_until_traffic_has_warmed_up():
     routers = Routers()
-    assert set(routers.report_for(600, rate=0) + routers.report_for(20)) == {None}
+    assert set(routers.report_for(600, rate=0) + routers.report_for(35)) == {None}
     assert routers.report_for(10)[-1] == pytest.approx(OFFERED_STREAMS)
 
 
@@ -100,3 +102,43 @@ def test_demand_stands_while_every_router_is_silent(routers):
 def test_ttft_quantiles_lie_in_their_bucket(routers):
     assert routers.estimator.traffic.ttft_p50_s == pytest.approx(0.25)
     assert routers.estimator.traffic.ttft_p99_s == pytest.approx(0.299)
+
+
+def forecast_traffic(rates, seed):
+    """Return (true demand, estimate, forecast) in replicas for each second, from an idle start.
+
+    Durations are log-normal with a mean of 8 s, cut at 35 s. The rate has 2% of noise each second.
+    """
+    rng = np.random.default_rng(seed)
+    config = build_config(rates[0] * 8 / 100, load_time_s=360, max_replicas=10_000)
+    estimator, forecaster = DemandEstimator(config), DemandForecaster(config)
+    ends_per_second, open_count, samples = np.zeros(len(rates) + 40, int), 0, []
+    for second, rate in enumerate(rates):
+        count = int(rng.poisson(rate * rng.normal(1, 0.02)))
+        durations_s = np.minimum(rng.lognormal(np.log(8) - 0.18, 0.6, count), 35)
+        ends_per_second[second : second + 37] += np.bincount(
+            (rng.random(count) + durations_s).astype(int), minlength=37
+        )
+        open_count += count - int(ends_per_second[second])
+        estimator.record_report(DemandReport("a", "r0", 1.0, open_count, count, count, 0, 0, [], []), second)
+        estimator.update(second)
+        estimate = estimator.demand and estimator.demand.stream_count / 100
+        samples.append(
+            (rate * 8 / 100, estimate, forecaster.update_forecast(second, estimator.demand).replicas)
+        )
+    return samples
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_start_of_constant_traffic_is_measured_without_bias(seed):
+    samples = forecast_traffic([25_000] * 200, seed)
+    errors = [estimate / true_demand - 1 for true_demand, estimate, _ in samples if estimate]
+    assert len(errors) > 150
+    assert abs(np.mean(errors[:20]) - np.mean(errors[-100:])) < 0.012
+    assert abs(np.mean(errors)) < 0.01
+
+
+def test_ramp_is_forecast_within_90_seconds():
+    true_demand, estimate, forecast = forecast_traffic(np.linspace(15_000, 16_500, 90), seed=0)[-1]
+    assert estimate == pytest.approx(true_demand, rel=0.02)
+    assert forecast > 1.1 * true_demand

@@ -80,3 +80,16 @@ def test_next_leader_continues_from_the_stored_policy_state(start_world):
     world.run_for(15)
     assert world.leader.observer.estimator.demand is None
     assert world.leader.get_status().needed_replicas == needed_replicas == 8.5
+
+
+def test_new_leader_does_not_adopt_a_terminated_machine_from_a_stale_listing(start_world):
+    world = start_world(build_config())
+    market = world.markets["r0"]
+    market.list_delay_s = 20
+    world.run_for(20)
+    market.machines[0].is_draining = True
+    world.run_until(lambda: not market.machines[0].is_running and world.is_consistent(), 10)
+    world.run_for(1)
+    world.leader.crash()
+    world.run_for(60)
+    assert "adopt" not in {decision.action for decision in world.leader.get_status().decisions}

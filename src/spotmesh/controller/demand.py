@@ -7,6 +7,7 @@ streams over admitted requests per second. Its median over minutes is used, beca
 ledger outage or a dead link are open without using a replica.
 """
 
+import itertools
 import math
 import operator
 import statistics
@@ -22,12 +23,16 @@ WINDOW_S = 10.0
 ROUTER_TIMEOUT_S = 3.0
 SILENT_ROUTER_RETENTION_S = 120.0
 ID_RETENTION_S = 60.0
-DURATION_WARM_UP_S = 15.0
-"""Open streams approach their steady count a few stream durations after traffic starts."""
-WARM_UP_S = 25.0
+STEADY_DURATION_COUNT = 3.5
+"""Little's law holds once the admitted rate has stayed within a factor of 2 for this many mean durations.
+Earlier samples are too low, and the forecast would extrapolate their rise as growth in demand."""
+MIN_DURATION_SAMPLES = 10
+MAX_WARM_UP_S = 120.0
+"""Demand is published after this much traffic, even if the admitted rate was never steady."""
 MIN_IDLE_DURATION_S = 900.0
 """A service that has never had traffic keeps initial_replicas for this long, or for two load times."""
-DURATION_SAMPLE_COUNT = 180
+HISTORY_LENGTH = 180
+"""In calls of update()."""
 INITIAL_STREAM_DURATION_S = 10.0
 """Assumed until a request has been admitted."""
 MIN_SAMPLED_ATTEMPTS = 30
@@ -75,7 +80,9 @@ class DemandEstimator:
         self._rotated_at = -math.inf
         self._first_report_at = math.inf
         self._first_traffic_at = math.inf
-        self._durations_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        self._admitted_rates: deque[float] = deque(maxlen=HISTORY_LENGTH)
+        self._durations_s: deque[float] = deque(maxlen=HISTORY_LENGTH)
+        self._latest_duration_s = INITIAL_STREAM_DURATION_S
 
     def record_report(self, report: DemandReport, now: float) -> None:
         if report.interval_s <= 0 or report.region not in self._config.regions:
@@ -100,14 +107,9 @@ class DemandEstimator:
         """Recompute demand and traffic. Call it about once a second."""
         live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
         totals = self._sum_windows(live)
-        if totals.admitted > 0 and now >= self._first_traffic_at + DURATION_WARM_UP_S:
-            self._durations_s.append(totals.open_streams / totals.admitted)
-        idle_duration_s = max(MIN_IDLE_DURATION_S, 2 * self._config.replica.load_time_s)
-        has_traffic = self._first_traffic_at <= now
-        warm_at = (
-            self._first_traffic_at + WARM_UP_S if has_traffic else self._first_report_at + idle_duration_s
-        )
-        if live and now >= warm_at:
+        if live:
+            self._sample_duration(totals)
+        if live and self._is_warm(now):
             self.demand = self._account_for_silent_routers(self._compute_demand(totals), now)
         ttft_counts: Counter[int] = Counter()
         for window in live:
@@ -122,6 +124,23 @@ class DemandEstimator:
             ttft_p99_s=_estimate_ttft_quantile(ttft_counts, 0.99),
             reporting_routers=len(live),
         )
+
+    def _sample_duration(self, totals: _Totals) -> None:
+        self._admitted_rates.appendleft(totals.admitted)
+        if totals.admitted > 0:
+            self._latest_duration_s = totals.open_streams / totals.admitted
+            steady_count = min(math.ceil(STEADY_DURATION_COUNT * self._latest_duration_s), HISTORY_LENGTH)
+            rates = list(itertools.islice(self._admitted_rates, steady_count))
+            if len(rates) == steady_count and all(0.5 <= rate / totals.admitted <= 2 for rate in rates):
+                self._durations_s.append(self._latest_duration_s)
+
+    def _is_warm(self, now: float) -> bool:
+        if self._first_traffic_at <= now:
+            return (
+                len(self._durations_s) >= MIN_DURATION_SAMPLES
+                or now - self._first_traffic_at >= MAX_WARM_UP_S
+            )
+        return now - self._first_report_at >= max(MIN_IDLE_DURATION_S, 2 * self._config.replica.load_time_s)
 
     def _account_for_silent_routers(self, live_demand: Demand, now: float) -> Demand:
         """Keep the estimate from falling, but never raise it.
@@ -165,7 +184,7 @@ class DemandEstimator:
 
     def _compute_demand(self, totals: _Totals) -> Demand:
         unique_rate = totals.get_unique_rate()
-        duration_s = statistics.median(self._durations_s or [INITIAL_STREAM_DURATION_S])
+        duration_s = statistics.median(self._durations_s or [self._latest_duration_s])
         if not totals.attempts:
             return Demand(totals.open_streams, 0.0, {})
         return Demand(

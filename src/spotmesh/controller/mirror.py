@@ -22,6 +22,7 @@ class StoreMirror:
         self,
         store: Store,
         on_slot_change: Callable[[SlotRecord], None],
+        on_slot_close: Callable[[SlotRecord], None],
         on_settings_change: Callable[[], None],
     ) -> None:
         self.records: dict[str, SlotRecord] = {}
@@ -31,6 +32,7 @@ class StoreMirror:
         """The highest version seen. It survives the loss or a rollback of the store."""
         self._store = store
         self._on_slot_change = on_slot_change
+        self._on_slot_close = on_slot_close
         self._on_settings_change = on_settings_change
         self._is_watching = {SLOT_PREFIX: False, WATCHED_PREFIX: False}
 
@@ -73,7 +75,9 @@ class StoreMirror:
         if key == LEADER_KEY:
             self.leader_name = None if value is None else parse_leader_name(value)
         elif value is None:
-            self.records.pop(key.removeprefix(SLOT_PREFIX), None)
+            closed_record = self.records.pop(key.removeprefix(SLOT_PREFIX), None)
+            if closed_record is not None:
+                self._on_slot_close(closed_record)
         elif key == SETTINGS_KEY:
             self.apply_settings(msgspec.json.decode(value, type=OperatorSettings))
         elif key == SUMMARY_KEY:

@@ -9,6 +9,7 @@ from spotmesh.controller.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.demand import DemandEstimator
 from spotmesh.controller.markets import Market
 from spotmesh.controller.mirror import StoreMirror
+from spotmesh.controller.tombstones import Tombstones
 from spotmesh.protocol.control import AgentReport
 from spotmesh.providers.base import CloudProvider
 from spotmesh.store.base import Store
@@ -17,6 +18,8 @@ UPDATE_INTERVAL_S = 1.0
 CONNECT_PERIOD_S = 3.0
 """Agents dial a restarted controller within this time."""
 FIRST_LISTING_TIMEOUT_S = 15.0
+CLOSED_SLOT_RETENTION_S = 35.0
+"""Longer than a listing lags, and short enough to adopt a machine whose record was deleted by mistake."""
 
 
 class Observer:
@@ -33,7 +36,11 @@ class Observer:
         self.changed = asyncio.Event()
         """Set by every observation that the leader should act on before its next periodic pass."""
         self.registry = AgentRegistry(get_time, self.changed.set)
-        self.mirror = StoreMirror(store, self.registry.send_directive, self.changed.set)
+        self.closed_slots = Tombstones(get_time, CLOSED_SLOT_RETENTION_S)
+        """Records that any leader deleted."""
+        self.mirror = StoreMirror(
+            store, self.registry.send_directive, self.closed_slots.add_record, self.changed.set
+        )
         self.estimator = DemandEstimator(config)
         self.markets = {
             region: Market(region, provider, get_time, self.changed.set)

@@ -15,8 +15,6 @@ from spotmesh.protocol.slots import Offering, SlotRecord
 
 ROLLOUT_SURGE_SHARE = 0.25
 """The share of the fleet that a rollout replaces at a time, which bounds its cost and a bad revision's."""
-SCALE_IN_DELAY_S = 60.0
-"""A restarted controller needs this long to measure demand, and keeps ready replicas meanwhile."""
 
 
 class Reconciler:
@@ -84,6 +82,9 @@ class Reconciler:
             offering, state = record.offering, record.state
             if state == "draining" or state == "terminating" or record.slot_id in assessment.missing:
                 continue
+            if state == "ready" and record.address is None:
+                # Adopted from a listing. It prevents a second launch, but must not justify a retirement.
+                state = "loading"
             if state == "launching" and offering.region not in reachable_regions:
                 continue
             needs_replacement = (
@@ -136,8 +137,6 @@ class Reconciler:
         """Skip what is unsafe now. The policy asks again in a later pass."""
         if not retirements:
             return
-        now = snapshot.now
-        may_scale_in = snapshot.demand is not None or now - self._observer.started_at > SCALE_IN_DELAY_S
         ready_counts = _count_durable_replicas(
             [
                 replica
@@ -151,7 +150,7 @@ class Reconciler:
                 continue
             if record.state == "ready":
                 # An agent that does not report cannot be drained, and may be serving.
-                if not may_scale_in or not self._is_reporting(record):
+                if not self._is_reporting(record):
                     continue
                 if record.notice_deadline is None:
                     remaining_counts = ready_counts - Counter([record.offering.region])

@@ -78,6 +78,8 @@ class Sweeper:
             self._table.update(record.slot_id, state=report.state, address=report.address)
 
     def _apply_running_machine(self, machine: Machine, now: float) -> None:
+        if self._observer.closed_slots.has_machine(machine.identity.slot_id, machine.identity.machine_id):
+            return
         # An old machine whose agent is silent may be serving, so it must not fall under the load timeout.
         has_loaded = now - machine.launched_at > self._observer.config.replica.load_time_s
         self._track_machine(machine.identity, "ready" if has_loaded else "loading", machine.launched_at)
@@ -111,7 +113,7 @@ class Sweeper:
             slot_id, state, reason = f"{slot_id}-{machine_id}", "terminating", "another machine has its slot"
         elif state == "loading" and len(self._table.records) >= self._observer.config.max_replicas:
             state, reason = "terminating", "a machine without a record exceeds max_replicas"
-        if slot_id in self._table.records or self._terminator.is_confirmed_gone(slot_id, machine_id):
+        if slot_id in self._table.records or self._terminator.gone_machines.has_machine(slot_id, machine_id):
             return None
         record = self._table.create(
             SlotRecord(

@@ -7,6 +7,7 @@ from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.pacer import CallPacer
 from spotmesh.controller.table import SlotTable
+from spotmesh.controller.tombstones import Tombstones
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.providers.base import ProviderError, ThrottledError
 
@@ -29,7 +30,7 @@ class Terminator:
         self._decisions = decisions
         self._tasks = tasks
         self._pacers = {region: CallPacer(observer.get_time) for region in observer.markets}
-        self._tombstones: dict[tuple[str, str | None], float] = {}
+        self.gone_machines = Tombstones(observer.get_time, TOMBSTONE_RETENTION_S)
 
     def retire_slot(self, record: SlotRecord, reason: str) -> None:
         """Drain a `ready` replica first. A `loading` one has no streams."""
@@ -62,16 +63,9 @@ class Terminator:
 
     def close_slot(self, record: SlotRecord) -> None:
         """Close the record of a machine that the market has confirmed gone."""
-        now = self._observer.get_time()
         self._table.close(record.slot_id)
-        self._tombstones[record.slot_id, record.machine_id] = now
-        while now - self._tombstones[oldest_key := next(iter(self._tombstones))] > TOMBSTONE_RETENTION_S:
-            del self._tombstones[oldest_key]
+        self.gone_machines.add_record(record)
         self._observer.changed.set()
-
-    def is_confirmed_gone(self, slot_id: str, machine_id: str) -> bool:
-        """Stale listings and late reports may still show such a machine as running."""
-        return (slot_id, machine_id) in self._tombstones
 
     def _start_termination(self, record: SlotRecord) -> None:
         self.resume_termination(self._table.update(record.slot_id, state="terminating"))
