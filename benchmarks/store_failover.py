@@ -41,8 +41,9 @@ async def copy_stream(reader, writer, delay_s):
 
     async with asyncio.TaskGroup() as group:
         group.create_task(write_chunks())
-        while data := await reader.read(1 << 18):
-            await queue.put((time.monotonic() + delay_s, data))
+        with contextlib.suppress(OSError):
+            while data := await reader.read(1 << 18):
+                await queue.put((time.monotonic() + delay_s, data))
         await queue.put((time.monotonic() + delay_s, b""))
 
 

@@ -45,6 +45,23 @@ async def test_stock_etcd_with_a_stale_disk_has_two_winners(tmp_path):
             await store.close()
 
 
+@pytest.mark.scenario
+async def test_stock_force_new_cluster_drops_an_acknowledged_write(tmp_path):
+    with EtcdCluster(tmp_path, 3) as cluster:
+        leader = cluster.wait_for_leader()
+        follower, lagging = (name for name in cluster.names if name != leader)
+        cluster.kill_member(lagging)
+        store = cluster.open_store()
+        try:
+            assert await complete_request(store, b"first")
+            cluster.kill_member(follower)
+            cluster.kill_member(leader)
+            cluster.start_member(follower, "--force-new-cluster")
+            assert await complete_request(store, b"second")
+        finally:
+            await store.close()
+
+
 async def commit_on_two_disks(cluster):
     """Return (leader, follower, lagging member). The follower may not know that the entry is committed."""
     for name in cluster.names:

@@ -5,6 +5,8 @@ import contextlib
 import os
 import random
 import signal
+import subprocess
+import sys
 
 import msgspec
 import psutil
@@ -18,12 +20,26 @@ from spotmesh.store.factory import open_store
 from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.recovery import RecoveryError, recover_store
 from spotmesh.store.member.supervisor import supervise_member
+from tests.support.documents import load_test_config
 from tests.support.store_members import SupervisedCluster, wait_until
 
 
 def open_peers(cluster, **security_fields):
     security = msgspec.structs.replace(cluster.security, **security_fields)
     return contextlib.aclosing(Peers(cluster.config, load_credentials(security)))
+
+
+async def run_recovery_command(cluster, *flags):
+    changes = {"control_store": cluster.config, "security": cluster.security}
+    directory = cluster.directory / "operator"
+    directory.mkdir(exist_ok=True)
+    load_test_config(directory, msgspec.to_builtins(changes))
+    arguments = ["recover-store", "--config", directory / "service.json", "--name", cluster.names[0], *flags]
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "spotmesh", *arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    )
+    output, _ = await process.communicate()
+    return process.returncode, output.decode()
 
 
 async def commit_with_retries(store, *writes):
@@ -112,8 +128,13 @@ async def test_operator_recovers_a_store_that_failed_closed(tmp_path, fault):
             survivor, "are empty" if fault == "empty disks" else "has no leader"
         )
         await cluster.wait_for_unready_reason(first, "spotmesh recover-store")
-        async with open_peers(cluster) as peers:
-            assert (await recover_store(peers, cluster.names, None)).name == survivor
+        exit_code, output = await run_recovery_command(cluster)
+        assert exit_code == 1
+        assert f"{first}: stopped, no log" in output
+        assert "add --accept-data-loss" in output
+        exit_code, output = await run_recovery_command(cluster, "--accept-data-loss")
+        assert exit_code == 0
+        assert f"{survivor} is starting generation 2" in output
         if fault == "absent member":
             await cluster.wait_until_ready(survivor, first)
             cluster.start_members(second)

@@ -70,7 +70,7 @@ class EtcdCluster:
         addresses = [self.config.members[name].client_address for name in names or self.names]
         return EtcdStore(addresses, burst_bytes=burst_bytes)
 
-    def start_member(self, name):
+    def start_member(self, name, *flags):
         member = self.config.members[name]
         peers = ",".join(f"{key}=http://{value.peer_address}" for key, value in self.config.members.items())
         command = [
@@ -87,6 +87,7 @@ class EtcdCluster:
             "--election-timeout=650",
             "--max-request-bytes=8388608",
             "--grpc-keepalive-min-time=1s",
+            *flags,
         ]
         self.directory.mkdir(parents=True, exist_ok=True)
         with (self.directory / f"{name}.log").open("ab") as log_file:

@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import time
-from typing import Any
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
@@ -24,6 +26,8 @@ from spotmesh.store.member.messages import (
 from spotmesh.store.member.process import EtcdProcess, build_command, get_url
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 CALL_TIMEOUT_S = 2.0
 DEFRAGMENT_TIMEOUT_S = 300.0
@@ -53,27 +57,29 @@ class Node:
         self._credentials = load_channel_credentials(tls)
         self._process: EtcdProcess | None = None
         self._next_defragment_at = 0.0
+        # One thread, so that an operation whose caller was cancelled ends before the next one starts.
+        self._disk_executor = ThreadPoolExecutor(1, thread_name_prefix="disk")
 
     async def read_disk(self) -> DiskReport:
-        return await asyncio.to_thread(self._disk.read_report)
+        return await self._access_disk(self._disk.read_report)
 
     async def read_last_index(self, member_id: int) -> int:
-        return await asyncio.to_thread(self._disk.read_last_index, member_id)
+        return await self._access_disk(self._disk.read_last_index, member_id)
 
     async def save_generation(self, generation: int) -> None:
-        await asyncio.to_thread(self._disk.save_generation, generation)
+        await self._access_disk(self._disk.save_generation, generation)
 
     async def delete_old_logs(self, member_id: int) -> None:
-        await asyncio.to_thread(self._disk.delete_other_members, member_id)
+        await self._access_disk(self._disk.delete_other_members, member_id)
 
     async def start_learner(self, invitation: Invitation) -> None:
-        await asyncio.to_thread(self._disk.prepare_learner, invitation)
+        await self._access_disk(self._disk.prepare_learner, invitation)
         self._start_process(invitation.member_id)
 
     async def start_seed(self, generation: int) -> ClusterView:
         """Return the new cluster, whose only member is this one."""
         peer_url = self._peer_urls[self._name]
-        log = await asyncio.to_thread(self._disk.prepare_seed, generation, self._name, peer_url)
+        log = await self._access_disk(self._disk.prepare_seed, generation, self._name, peer_url)
         self._start_process(log.member_id, "--force-new-cluster")
         member = ClusterMember(log.member_id, self._name, is_learner=False)
         return ClusterView(log.cluster_id, generation * TERMS_PER_GENERATION, log.position.index, (member,))
@@ -137,6 +143,9 @@ class Node:
         for alarm in response.alarms:
             if alarm.alarm == rpc.NOSPACE and alarm.memberID not in other_ids:
                 await self._clear_alarm(alarm.memberID, rpc.NOSPACE)
+
+    async def _access_disk(self, operation: Callable[..., T], *arguments: object) -> T:
+        return await asyncio.wrap_future(self._disk_executor.submit(operation, *arguments))
 
     async def _defragment_database(self) -> None:
         logger.warning("defragmenting the database after a NOSPACE alarm")
