@@ -62,6 +62,9 @@ class Dispatcher:
         if stream.link is not None:
             stream.link.cancel_stream(stream)
 
+    def count_generating_streams(self) -> int:
+        return sum([len(link.streams) for link in self.links]) + len(self._resume_queue)
+
     def set_flush_interval(self, interval_s: float) -> None:
         if interval_s != self.flush_interval_s:
             self.flush_interval_s = interval_s

@@ -11,6 +11,7 @@ from spotmesh.config.base import split_address
 from spotmesh.protocol.openai import ApiError
 from spotmesh.router.connection import Application, HttpConnection
 from spotmesh.router.responses import format_error_headers, format_response
+from spotmesh.runtime.sockets import disable_pacing
 
 ACCEPT_BATCH_SIZE = 64
 ACCEPT_RETRY_S = 0.1
@@ -44,6 +45,7 @@ class Listener:
         # Accepted sockets inherit these options.
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+        disable_pacing(self._socket)
         self._socket.setblocking(False)
         self._socket.listen(8192)
         self._loop = asyncio.get_running_loop()

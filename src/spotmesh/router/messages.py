@@ -15,6 +15,8 @@ class WorkerReport(msgspec.Struct):
     """Since the previous report."""
     unready_reason: str | None
     stream_count: int
+    committing_count: int
+    """The streams that wait for the ledger, and so no longer use a replica."""
     connection_count: int
     ready_link_count: int
     ready_region_count: int

@@ -138,7 +138,9 @@ class Supervisor:
                 router_name=self._name,
                 region=self._router.region,
                 interval_s=time.monotonic() - started_at,
-                open_stream_count=self._count_open_streams(),
+                open_stream_count=sum(
+                    each.stream_count - each.committing_count for each in self._pool.reports.values()
+                ),
                 attempt_count=totals["attempts"],
                 admitted_count=max(0, totals["admitted"] - totals["duplicates"] - totals["late_refusals"]),
                 refused_count=totals["refused"],

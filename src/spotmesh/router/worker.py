@@ -141,6 +141,7 @@ class Worker:
                 counters=dispatcher.counters,
                 unready_reason=self._api.get_unready_reason(),
                 stream_count=len(dispatcher.streams),
+                committing_count=len(dispatcher.streams) - dispatcher.count_generating_streams(),
                 connection_count=len(self._api.connections),
                 ready_link_count=len(ready_links),
                 ready_region_count=len({link.entry.region for link in ready_links}),

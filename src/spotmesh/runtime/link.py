@@ -16,6 +16,7 @@ import msgspec
 
 from spotmesh.config.base import ConfigError, is_loopback, split_address
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
+from spotmesh.runtime.sockets import disable_pacing
 
 GREETING_PREFIX = b"spotmesh/1 "
 MAX_GREETING_BYTES = 1024
@@ -74,6 +75,9 @@ class Link(asyncio.Protocol, Generic[Incoming]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        link_socket = transport.get_extra_info("socket")
+        if link_socket is not None and link_socket.family != socket.AF_UNIX:
+            disable_pacing(link_socket)
         self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
         if self._is_dialer:
             self._write_frame(self._greeting)
