@@ -117,3 +117,14 @@ def test_launches_in_a_region_with_an_unreachable_api_move_elsewhere(start_world
     for controller in world.controllers.values():
         controller.unreachable_peers.clear()
     world.run_until(world.is_converged, 90)
+
+
+def test_agents_that_return_one_by_one_after_a_stall_are_not_replaced(start_world):
+    world = start_world(build_config(12), controller_count=1)
+    world.leader.pause(10)
+    world.run_for(5)
+    for index, machine in enumerate(world.list_machines()):
+        machine.is_silent = True
+        world.schedule(5 + index, setattr, machine, "is_silent", False)
+    world.run_for(60)
+    assert len(world.list_machines()) == 12

@@ -42,6 +42,8 @@ class AgentRegistry:
     def __init__(self, get_time: Callable[[], float], on_change: Callable[[], None]) -> None:
         self.agents: dict[tuple[str, str | None], Agent] = {}
         """By slot ID and machine ID."""
+        self.reconnected_at = 0.0
+        """When an agent last returned after closing its link."""
         self._get_time = get_time
         self._on_change = on_change
 
@@ -62,6 +64,8 @@ class AgentRegistry:
         ):
             self._on_change()
         if agent.connection is not connection:
+            if agent.closed_by_peer_at is not None:
+                self.reconnected_at = now
             agent.connection, agent.directive, agent.closed_by_peer_at = connection, None, None
         interval_s = min(now - agent.reported_at, REPORT_TIMEOUT_S)
         if report.state == "ready" and report.speed < SLOW_SPEED:

@@ -70,6 +70,8 @@ class HealthMonitor:
             region: self._reachable_since.get(region, now) for region in reachable_regions
         }
         is_connected = reporting_counts.total() >= int(MIN_REPORTING_SHARE * len(replicas))
+        # After a stall of this controller, every agent closes its link, and they return over several seconds.
+        trusts_closed_links = is_connected and now - self._registry.reconnected_at >= RECONNECT_TIMEOUT_S
         self._refill_tokens(len(replicas), now)
         previously_replaced, self._replaced = self._replaced, set()
         assessment = Assessment()
@@ -91,7 +93,7 @@ class HealthMonitor:
                 continue
             closed_at = agent.closed_by_peer_at if agent else None
             was_replaced = record.slot_id in previously_replaced
-            if closed_at is not None and now - closed_at >= RECONNECT_TIMEOUT_S and is_connected:
+            if closed_at is not None and now - closed_at >= RECONNECT_TIMEOUT_S and trusts_closed_links:
                 assessment.missing.add(record.slot_id)
             elif self._is_unhealthy(record, agent, silence_s, now) and (was_replaced or self._take_token()):
                 self._replaced.add(record.slot_id)

@@ -12,6 +12,8 @@ from spotmesh.providers.base import (
 )
 
 CONFIRMATION_TIMEOUT_S = 45.0
+SHORT_PAUSE_S = 4.0
+"""An agent keeps its link through a shorter pause of the controller."""
 
 
 @dataclass(eq=False)
@@ -141,14 +143,22 @@ class FakeMarket:
             self._world.schedule(1.0, self._run_agent, machine)
 
     def _send_reports(self, machine):
-        report = machine.build_report(self._world.now)
         for controller in self._world.controllers.values():
-            if controller.is_running and controller.can_reach("agents") and not machine.is_silent:
-                if controller not in machine.connections:
-                    machine.connections[controller] = AgentConnection(machine)
-                controller.observer.record_agent_report(machine.connections[controller], report)
-            elif controller in machine.connections:
-                self._close_connection(machine, controller, is_timeout=controller.is_running)
+            self._send_report(machine, controller)
+
+    def _send_report(self, machine, controller):
+        remaining_pause_s = controller.paused_until - self._world.now
+        if not machine.is_running:
+            return
+        if controller.is_alive and 0 < remaining_pause_s < SHORT_PAUSE_S:
+            self._world.schedule(remaining_pause_s, self._send_report, machine, controller)
+        elif controller.is_running and controller.can_reach("agents") and not machine.is_silent:
+            if controller not in machine.connections:
+                machine.connections[controller] = AgentConnection(machine)
+            report = machine.build_report(self._world.now)
+            controller.observer.record_agent_report(machine.connections[controller], report)
+        elif controller in machine.connections:
+            self._close_connection(machine, controller, is_timeout=controller.is_running)
 
     def _close_connection(self, machine, controller, *, is_timeout):
         connection = machine.connections.pop(controller)
