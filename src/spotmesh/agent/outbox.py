@@ -1,12 +1,20 @@
 """Collects what an agent has for one router worker, and sends it as one frame per flush."""
 
 import asyncio
+import functools
+import random
 import time
 from collections.abc import Callable
 
 from spotmesh.protocol.frames import STATUS_INTERVAL_S, AgentFrame, Status, StreamMessage
 
 MIN_STATUS_INTERVAL_S = 0.05
+
+
+@functools.cache
+def _get_flush_phase_s() -> float:
+    """Differs between processes, so that a worker's frames do not all arrive together."""
+    return random.uniform(0, 1000)
 
 
 class Outbox:
@@ -20,7 +28,6 @@ class Outbox:
         self._first_chunks: dict[int, bytes] = {}
         self._messages: list[StreamMessage] = []
         self._is_urgent_frame_scheduled = False
-        self._flushed_at = 0.0
         self._status_sent_at = 0.0
 
     def add_first_chunks(self, stream_id: int, chunks: bytes) -> None:
@@ -48,13 +55,15 @@ class Outbox:
             self.schedule_status()
 
     def schedule_flush(self) -> None:
-        delay_s = self._flushed_at + self.flush_interval_s - time.monotonic()
-        self.flush_handle = self._loop.call_later(max(0.0, delay_s), self.flush)
+        # All outboxes of a process flush at the same instants, since a wake-up costs more than a frame.
+        interval_s = self.flush_interval_s
+        delay_s = -(time.monotonic() + _get_flush_phase_s()) % interval_s if interval_s else 0
+        self.flush_handle = self._loop.call_later(delay_s, self.flush)
 
     def flush(self) -> None:
         self._send_urgent_frame()
         self.flush_handle = None
-        self._flushed_at = now = time.monotonic()
+        now = time.monotonic()
         status = None
         if now - self._status_sent_at >= MIN_STATUS_INTERVAL_S:
             status, self._status_sent_at = self._build_status(), now
