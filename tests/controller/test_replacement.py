@@ -1,5 +1,6 @@
 """When the controller replaces a replica, and when it must not."""
 
+from spotmesh.policy.base import Launch, Plan, Retire
 from spotmesh.protocol.slots import Offering
 from tests.support.control_plane.world import build_config
 
@@ -128,3 +129,24 @@ def test_agents_that_return_one_by_one_after_a_stall_are_not_replaced(start_worl
         world.schedule(5 + index, setattr, machine, "is_silent", False)
     world.run_for(60)
     assert len(world.list_machines()) == 12
+
+
+class ChurningPolicy:
+    """Asks for unlimited launches, and for the retirement of every replica."""
+
+    def plan(self, snapshot):
+        launches = [Launch(Offering("r0", "a", "spot"), 100, "more")]
+        return Plan(launches, [Retire(replica.slot_id, "fewer") for replica in snapshot.replicas], 0, 0)
+
+    def export_state(self):
+        return b""
+
+
+def test_floor_and_cap_hold_against_a_faulty_policy(start_world, monkeypatch):
+    monkeypatch.setattr("spotmesh.controller.leadership.create_policy", lambda *_: ChurningPolicy())
+    world = start_world(build_config(min_ready_replicas=4, max_replicas=8), is_converged=False)
+    world.run_until(lambda: len(world.list_ready_machines()) >= 4, 16)
+    for _ in range(100):
+        world.run_for(0.25)
+        assert len(world.list_ready_machines()) >= 4
+        assert len(world.list_running_machines()) <= 8

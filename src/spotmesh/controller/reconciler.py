@@ -5,7 +5,6 @@ from collections import Counter
 
 from spotmesh.controller.health import Assessment, HealthMonitor
 from spotmesh.controller.launcher import Launcher
-from spotmesh.controller.lifecycle import ACTIVE_STATES
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.sweep import Sweeper
 from spotmesh.controller.table import SlotTable
@@ -144,9 +143,16 @@ class Reconciler:
                 if self._is_reporting(self._table.records[replica.slot_id])
             ]
         )
+        # Below the floor, the oldest loading replicas are the fastest way back to it.
+        loading_replicas = sorted(
+            (item for item in snapshot.replicas if item.state == "loading" and item.notice_deadline is None),
+            key=lambda replica: replica.created_at,
+        )
+        deficit = max(self._config.min_ready_replicas - ready_counts.total(), 0)
+        protected_ids = {item.slot_id for item in loading_replicas[:deficit] if not item.needs_replacement}
         for retirement in retirements:
             record = self._table.records[retirement.slot_id]
-            if record.state == "launching" or record.state not in ACTIVE_STATES:
+            if record.state not in ("loading", "ready") or record.slot_id in protected_ids:
                 continue
             if record.state == "ready":
                 # An agent that does not report cannot be drained, and may be serving.

@@ -91,7 +91,9 @@ class Sweeper:
         if record.state == "launching":
             record = self._launcher.confirm_launch(record.slot_id, identity.machine_id)
         if record.machine_id == identity.machine_id:
-            if record.state in ("loading", "ready") and record.notice_deadline is None:
+            # A machine whose agent never reported may have been terminated by a former leader.
+            has_reported = self._observer.registry.get_agent(record) is not None
+            if record.state in ("loading", "ready") and record.notice_deadline is None and has_reported:
                 self._record_preemption(record, "the machine ended without a notice")
             self._terminator.close_slot(record)
 
