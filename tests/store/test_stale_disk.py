@@ -74,6 +74,7 @@ async def commit_on_two_disks(cluster):
     return leader, follower, lagging
 
 
+@pytest.mark.scenario
 async def test_stale_majority_fails_closed_until_the_last_member_reports(tmp_path):
     async with SupervisedCluster(tmp_path) as cluster:
         leader, follower, lagging = await commit_on_two_disks(cluster)

@@ -1,0 +1,61 @@
+# The etcd member supervisor
+
+## Problem
+
+Raft assumes that a disk never forgets. `tests/store/test_stale_disk.py` shows what stock etcd 3.4.23 does otherwise:
+a write is acknowledged by the leader and one follower, the leader dies, and that follower returns with an old copy of
+its disk. It and the lagging third member elect a leader, and the same compare-and-set wins again. In the ledger that is
+a double completion. A stale disk looks valid, so no restart may trust its disk.
+
+With a live quorum the remedy is known: remove the member, add it as a learner, promote it. The hard case is a lost
+quorum, which that rule makes more likely, since any simultaneous restart of a majority now causes one.
+
+## Options for a lost quorum
+
+| Option | Verdict |
+| --- | --- |
+| Restart everyone from disk | The double completion above. |
+| Wait for a majority, take the most advanced | The stale disk and the lagging member are a majority. The model test finds the loss when this rule is substituted. |
+| `--force-new-cluster` on the most advanced | Drops entries above the locally recorded commit index. A follower's record lags, so a test loses an acknowledged write this way. |
+| Restart exactly a quorum from disk, including the most advanced | Not built. It needs no database copy, so it is faster for a large store. But a stale disk may hold an old membership, uncommitted changes move the quorum, and it still needs a forced restart when too few disks match. |
+| Wait for all; mark the most advanced log as committed; then `--force-new-cluster` | **Chosen.** One mechanism also serves the first start, one member, and manual recovery. |
+
+The cost of the choice is that the outage includes one copy of the database. I did not measure that beyond 20 MB of data.
+
+## Details that the argument needs
+
+- **Generations are in the Raft term.** Generation g starts at term g × 10⁹. My first design labelled each directory
+  with a generation, but then a half-copied learner of a new generation outranked a complete older disk, and the label
+  could race with the join. With the term, plain (term, index) order is right in every case.
+- **Reports go stale.** So the chosen member asks all members to promise the generation, and each accepts only if it has
+  stayed stopped since its report. This also excludes two simultaneous seeds.
+- **A seed is one disk.** If it served clients, the next stale disk would lose their writes; the model test finds that
+  when the gate is removed. The supervisor appends a CORRUPT alarm to the log before etcd starts, and clears it once a
+  second member votes. NOSPACE would not do: it allows reads, and the ledger resolves an ambiguous commit by reading.
+- **The joiner's ID is written by the supervisor.** etcd's own join asks any peer for it, and a lagging peer can answer
+  with the old voter's ID, which would vote from an empty disk. I found this by reasoning and did not reproduce it.
+- **The old log stays until the new ID votes**, so a crash during a rejoin removes no copy.
+
+## What went wrong
+
+| Observation | Cause | Fix and result |
+| --- | --- | --- |
+| Most learners took 6.5 s to be promoted; five members took 10.7 to 29.1 s to recover on loopback | I promoted when the learner answered `Status`. etcd serves nothing until it has applied its own first proposal. When the snapshot already contains that proposal, it waits out a 6.3 s timeout. | Read the learner's position from its log. Invitation to promotion: 0.3 to 0.4 s. Its `/readyz` still lags by 6 s. |
+| At 230 ms one learner took 56 s, the others 4 to 5 s. At 70 ms a full recovery stalled commits for 5.9, 9.0, 12.0 and 12.1 s | Before its first snapshot etcd replays the whole log. My explanation, not confirmed: a leader that joined late is unknown to the learner until the replay reaches that point, so it must use single HTTP requests instead of a stream. | `--snapshot-count` 100 instead of 1,000: 6.5, 6.5, 7.8 and 8.1 s at 70 ms, and no slow learner at 230 ms. |
+| After a deletion, a NOSPACE alarm cleared in 1 s in one run and 52 s in the next | I defragmented only when etcd reported free space, and it appears to update that figure only when it writes. | Defragment periodically while the alarm lasts. The test takes 5 s instead of 58 s. |
+
+## Results
+
+Failover times are in `docs/stores.md`. They were taken on an overloaded machine, four trials each. At 230 ms between
+every pair of five members, a leader failover stalls commits for 1.9 to 3.1 s, which misses the aim of 2 s: a pre-vote,
+a vote and two commits alone take 0.9 s after the election timeout.
+At 70 ms, etcd's default election timeout of 1 s stalled commits for 1.6 to 2.1 s (median 1.8 s); 0.65 s gave 1.0 to
+2.5 s (median 1.35 s), with eight kills and pauses each.
+
+The real `Lifecycle` class runs against a model of Raft, disks and the network in virtual time. 1,024 seeds of 25 faults
+each (crashes, pauses at every I/O, one-way partitions of either layer, old and empty disks) lost no write, and all
+members always returned. The model is not etcd, so three further seeds run eight rounds of crashes on real processes.
+Power loss is covered only by the model and by the torn-log property test, not on real disks.
+
+With 50 commits/s of 16 KB and 30 s of data retained, the database stayed at 73 to 74 MB and the directory at 257 MB
+from 120 s to 330 s. etcd's anonymous memory levelled off at about 0.2 GB, which is its 5,000 retained log entries.
