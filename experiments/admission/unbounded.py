@@ -1,0 +1,41 @@
+"""Negative control: routers refuse nothing while they have a replica, and agents accept every Start.
+
+Balancing, ejection and resumption stay. In an overload, engines are expected to crash.
+"""
+
+from functools import partial
+from unittest.mock import patch
+
+from experiments.admission.roles import serve_patched_replica, serve_patched_router
+
+
+def return_true(*arguments):
+    return True
+
+
+def return_none(*arguments):
+    return None
+
+
+def choose_least_loaded(balancer, stream):
+    links = [link for link in balancer.links if link.is_ready and link.remaining_s > 0]
+    return min(links, key=lambda link: (link is stream.failed_link, link.cost), default=None)
+
+
+def has_time_left(balancer, link, duration_s):
+    return link.is_ready and link.remaining_s > duration_s
+
+
+def patch_worker():
+    patch("spotmesh.router.balancer.Balancer._has_room", has_time_left).start()
+    patch("spotmesh.router.balancer.Balancer._has_credit", return_true).start()
+    patch("spotmesh.router.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
+    patch("spotmesh.router.shedding.LoadShedder.update_pressure", return_none).start()
+
+
+def patch_agent():
+    patch("spotmesh.agent.replica.WorkerSession._has_room", return_true).start()
+
+
+serve_router_role = partial(serve_patched_router, patch_worker)
+serve_replica_role = partial(serve_patched_replica, patch_agent)
