@@ -32,9 +32,13 @@ def test_noise_is_not_taken_for_a_trend():
     assert max(forecasts) < 102
 
 
+def test_drift_in_the_first_buckets_buys_few_replicas():
+    assert max(compute_forecasts(lambda now: 100 + min(now, 30) / 10, 400, noise=0.002)) < 112
+
+
 def test_ramp_is_projected_one_load_time_ahead():
     forecasts = compute_forecasts(lambda now: 100 + 0.04 * now, 900)
-    for now in range(120, 900):
+    for now in range(150, 900):
         assert forecasts[now] == pytest.approx(100 + 0.04 * (now + LOAD_TIME_S), rel=0.03)
 
 

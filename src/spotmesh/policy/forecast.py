@@ -21,13 +21,18 @@ MIN_FIT_TIMESCALE_S = 120.0
 BUCKETS_PER_TIMESCALE = 36
 WINDOW_TIMESCALES = (0.25, 1.0, 4.0)
 MIN_BUCKETS_PER_FIT = 3
-MIN_BUCKETS_FOR_NOISE = 8
-PRIOR_NOISE_SHARE = 0.005
+MIN_BUCKETS_FOR_NOISE = 18
+PRIOR_NOISE_SHARE = 0.009
+"""The least noise that is assumed until there are MIN_BUCKETS_FOR_NOISE buckets to estimate it from."""
+CORRELATION_FACTOR = 1.3
+"""Adjacent buckets share streams, so their differences understate the noise."""
 AGREEMENT_STANDARD_ERRORS = 3.5
 MAX_GROWTH = 0.2
 """Bounds the extrapolation, because a line through a step in demand overshoots several times."""
-TREND_PRIOR_DEVIATION = 0.05
+TREND_PRIOR_DEVIATION = 0.055
 """Standard deviation of the growth within one timescale, until there are samples to estimate it from."""
+GROWTH_PRIOR_FACTOR = 2.5
+"""Widens that prior when a fitted trend is weighed against it, because steep trends are not that rare."""
 MAX_DECLINE_PER_TIMESCALE = 0.25
 """Applies for one timescale after a peak, so that a dip in demand reports retires few replicas."""
 
@@ -114,9 +119,9 @@ class DemandForecaster:
             return float(demands[-2:].mean())
         # Second differences cancel a trend, and their median ignores steps. 1.65 = 0.6745 * sqrt(6).
         differences = np.sort(np.abs(demands[2:] - 2 * demands[1:-1] + demands[:-2]))
-        noise = float(differences[len(differences) // 2]) / 1.65
+        noise = float(differences[len(differences) // 2]) / 1.65 * CORRELATION_FACTOR
         if len(demands) < MIN_BUCKETS_FOR_NOISE:
-            noise = PRIOR_NOISE_SHARE * latest
+            noise = max(noise, PRIOR_NOISE_SHARE * latest)
         noise = max(noise, self._get_arrival_noise(latest))
         fits: list[_Fit] = []
         for timescales in WINDOW_TIMESCALES:
@@ -134,7 +139,11 @@ class DemandForecaster:
         projection_error = min(noise * fits[-1].error_factor, self._trend_deviation * latest)
         self.state.deviation = math.hypot(noise, projection_error)
         level = min(max(fits[-1].level, latest - 4 * noise), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
-        return max(level, min(fits[-1].projection, level * (1 + MAX_GROWTH)), 0.0)
+        # The posterior mean of the growth: a few noisy buckets cannot buy many replicas.
+        prior_variance = (GROWTH_PRIOR_FACTOR * self._trend_deviation * latest) ** 2
+        weight = prior_variance / (prior_variance + (noise * fits[-1].error_factor) ** 2 + 1e-12)
+        growth = weight * (fits[-1].projection - fits[-1].level)
+        return max(level + min(max(growth, 0.0), MAX_GROWTH * level), 0.0)
 
     def _get_arrival_noise(self, replicas: float) -> float:
         """Return the least possible noise, in replicas: open streams have a Poisson distribution."""

@@ -2,7 +2,9 @@
 
 A drop is a burst of preemptions in one zone. A zone's age is the time since its last drop or, if the
 drop emptied it, since it accepted a launch again. The hazard is a rate by age, pooled over all zones,
-times a factor per zone. Each estimate is a ratio of decayed counts that starts from a prior.
+times three factors: for the zone, for its context (the state of its siblings, the other zones of its
+region), and for the whole fleet in the last half hour. Each estimate is a ratio of decayed counts that
+starts from a prior.
 """
 
 import bisect
@@ -32,11 +34,12 @@ PRIOR_CONTEXT_FACTORS = {
 }
 DROP_GAP_S = 100.0
 """A preemption after this much silence in its zone starts a new drop."""
+MIN_INFORMATIVE_COUNT = 4
+"""With fewer replicas, a drop's fraction and duration say little about the market."""
+TOTAL_LOSS_FRACTION = 0.9
 ACCOUNTING_INTERVAL_S = 20.0
 MAX_EXPOSURE_GAP_S = 120.0
 """No exposure is counted beyond this gap between passes, because its preemptions may have been missed."""
-
-
 UNKNOWN_AGE_S = 4 * 3600.0
 """Assumed for a zone that has capacity when it is first tried, since such a zone is mostly in a long run."""
 PRIOR_CORRELATION = 0.25
@@ -240,6 +243,9 @@ class HazardModel:
                 zone.factor.add_observation(0, 0, 1 - elapsed_s / ZONE_MEMORY_S)
                 for ratio, estimate in self._terms[index]:
                     ratio.exposure += self.rates_per_s[index] / estimate * elapsed_s
+            elif zone.stable_since is not None:
+                # A zone that is not in use may have dropped unseen.
+                zone.stable_since = max(zone.stable_since, now - UNKNOWN_AGE_S)
 
     def _record_preemptions(self, index: int, times: list[float], held_counts: Sequence[int]) -> bool:
         """Return True if `times` start a drop."""
@@ -253,11 +259,7 @@ class HazardModel:
             for ratio, _ in self._terms[index]:
                 ratio.observed += 1
             for sibling in self._topology.zones_by_region[self._topology.region_by_pool[index]]:
-                if (
-                    sibling != index
-                    and (held_counts[sibling] or self._zones[sibling].drop)
-                    and self.rates_per_s[index]
-                ):
+                if sibling != index and (held_counts[sibling] or self._zones[sibling].drop):
                     rate_ratio = self.rates_per_s[sibling] / self.rates_per_s[index]
                     zone.drop.sibling_rates[self._names[sibling]] = min(rate_ratio, 1.0)
         zone.drop.preempted_count += len(times)
@@ -268,13 +270,12 @@ class HazardModel:
         self._zones[index].drop = None
         self._dropping_zones.discard(index)
         state = self.state
-        # With a few replicas, the fraction and the duration say little about the market.
-        if drop.held_count >= 4:
+        if drop.held_count >= MIN_INFORMATIVE_COUNT:
             fraction = drop.preempted_count / drop.held_count
-            state.total_loss_share.add_observation(fraction >= 0.9, 1, DECAY_PER_DROP)
-            if fraction < 0.9:
+            state.total_loss_share.add_observation(fraction >= TOTAL_LOSS_FRACTION, 1, DECAY_PER_DROP)
+            if fraction < TOTAL_LOSS_FRACTION:
                 state.partial_loss_fraction.add_observation(fraction, 1, DECAY_PER_DROP)
-        if drop.preempted_count >= 4:
+        if drop.preempted_count >= MIN_INFORMATIVE_COUNT:
             state.drop_duration_s.add_observation(
                 drop.last_preemption_at - drop.started_at, 1, DECAY_PER_DROP
             )

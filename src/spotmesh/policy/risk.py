@@ -18,7 +18,7 @@ RESIZE_CHANGE_SHARE = 0.01
 """Headroom is computed again when the hazards change, or this share of the spot replicas."""
 CANARY_MIN_DEMAND_PER_ZONE = 3.0
 """A fleet this large keeps a replica in every zone, because only a zone in use shows its age."""
-SCALE_IN_DELAY_S = 20.0
+SCALE_IN_DELAY_S = 30.0
 SCALE_IN_MARGIN_SHARE = 0.003
 MAX_CANCEL_AGE_SHARE = 0.4
 """An on-demand replica that has loaded for longer is not given up for a spot replica that starts later."""
@@ -98,7 +98,7 @@ class RiskPolicy(Planner):
         for _ in range(MAX_SIZING_ROUNDS):
             headroom = self._sizer.headroom
             target = min(math.ceil(needed) + headroom, self._max_size)
-            reason = f"forecast demand of {needed:.1f} replicas, plus {headroom} for reclaims"
+            reason = f"forecast demand of {needed:.1f} replicas, plus headroom of {headroom}"
             if not draft.launch_replicas(target - held.spot, self._spot_pools, rank, reason):
                 break
             self._update_headroom(draft, forecast)
@@ -126,13 +126,15 @@ class RiskPolicy(Planner):
 
     def _update_tolerated_size(self, now: float, size: float, deviation: float) -> None:
         """Tolerate the largest recent `size` plus a margin, so that noise does not restart replicas."""
+        predicted_count = sum(self._predicted_preemptions.values())
+        size += predicted_count
         peaks = self._peak_sizes
         while peaks and (peaks[-1][1] <= size or peaks[-1][0] > now):
             peaks.pop()
         peaks.append((now, size))
         while peaks[0][0] < now - SCALE_IN_DELAY_S:
             peaks.popleft()
-        peak = peaks[0][1]
+        peak = peaks[0][1] - predicted_count
         margin = max(SCALE_IN_MARGIN_SHARE * peak, min(3 * deviation, 1.0))
         self._tolerated_size = min(math.ceil(peak + margin), self._max_size)
 

@@ -9,7 +9,8 @@ from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.hazard import Ratio
 from spotmesh.policy.headroom import compute_expected_shortfalls, compute_loss_distribution, find_headroom
 
-BUDGET_SHARE = 1.0
+MODEL_PESSIMISM = 1.25
+"""Unserved demand that the model predicts over what occurs on traces (journal/risk-policy.md)."""
 MAX_HEADROOM_SHARE = 0.7
 """With very few zones no amount of spot reaches the target, so headroom stops at this share of demand."""
 SHORTFALL_MEMORY_S = 86400.0
@@ -59,7 +60,7 @@ class HeadroomSizer:
         distribution = compute_loss_distribution(exposure.get_loss_sources(counts), sum(counts) + 1)
         shortfalls = compute_expected_shortfalls(distribution, forecast.deviation)
         probabilities = shortfalls[:-1] - shortfalls[1:]
-        budget_share = BUDGET_SHARE * (1 - self._config.policy.availability_target)
+        budget_share = MODEL_PESSIMISM * (1 - self._config.policy.availability_target)
 
         index = max(find_headroom(shortfalls, budget_share * needed) - 1, 0)
         mean_shortfall = shortfalls[index] / probabilities[index] if probabilities[index] > 0 else 1.0

@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.policy import PolicyConfig
-from spotmesh.controller.demand import WARM_UP_S
 from spotmesh.policy.base import Demand, Policy, Snapshot
 from spotmesh.policy.factory import create_policy
 from spotmesh.sim.offline.fleet import SimulatedFleet
@@ -20,6 +19,8 @@ from spotmesh.sim.scenario.events import ReclaimEvent, StockoutEvent
 
 MAX_STARTUP_S = 300
 """How long before time 0 the policy may launch its first fleet. Those machines load at once."""
+DEMAND_DELAY_S = 40
+"""A live controller reports no demand for about this long, until open streams reach a steady count."""
 PASSES_PER_LOAD_TIME = 24
 """The policy plans at least this often, and also within one step of a notice or a refusal."""
 STEPS_PER_LOAD_TIME = 180
@@ -98,7 +99,7 @@ def validate_scenario(scenario: Scenario) -> None:
 
 def _measure_demand(scenario: Scenario, load: OfferedLoad, start: int, end: int) -> Demand | None:
     """Return the mean over the seconds from `start` to `end`, all of which lie in the past."""
-    if end < WARM_UP_S:
+    if end < DEMAND_DELAY_S:
         return None
     return Demand(
         float(load.stream_counts[start:end].sum()) / (end - start),
