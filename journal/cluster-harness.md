@@ -41,7 +41,8 @@ and one of all members, need no special case.
   Controllers now start once every market listens.
 - **Five scenario tests in parallel on a busy machine** gave generator lags of 38 to 87 ms at p99 against the
   limit of 20, and with them token gaps over 250 ms and one refusal after 207 ms. The checker rightly called those
-  runs invalid. Scenario tests must run one at a time.
+  runs invalid. A scenario test needs cores of its own. With etcd, the short scenarios first took 1.9
+  cores and were invalid when pinned to 2 shared ones, so their world shrank from 6 regions to 4 and to half the traffic.
 - **The demo's first wave took 60% of a region with 8 s of notice and a 12 s load**, from a fleet of 15 with 3
   spares, and 57 of 2,373 requests were refused. That is the correct outcome for such a loss, but not the brief's
   wave. It now takes 40%, as in the brief, and the second wave, with a longer notice, 60%.

@@ -1,6 +1,6 @@
 # Night traffic, so the floor sets the fleet. One cloud is lost whole, and the floor holds. Later every market
 # refuses while two clouds reclaim everything: status says degraded, and the fleet recovers by itself.
-extends: ../small.yaml
+extends: world.yaml
 name: short-floor
 seed: 15
 duration_s: 90

@@ -1,6 +1,6 @@
-# Half of two clouds is reclaimed while no market sells, and most clients retry blindly.
+# Most of two clouds is reclaimed while no market sells, and most clients retry blindly.
 # The excess is refused quickly, no survivor crashes, and the fleet recovers once markets sell again.
-extends: ../small.yaml
+extends: world.yaml
 name: short-overload
 seed: 12
 duration_s: 75

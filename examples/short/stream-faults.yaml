@@ -1,5 +1,5 @@
 # Streams are cut in every way while clients retry blindly and send duplicates. Needs --store etcd.
-extends: ../small.yaml
+extends: world.yaml
 name: short-stream-faults
 seed: 14
 duration_s: 95
