@@ -1,6 +1,6 @@
 /* Open-loop load generator. It checks every answer and prints one JSON object.
  *
- * Usage: generator PORT LENGTHS_FILE RATE PRELOAD_US WINDOW_START_US WINDOW_END_US
+ * Usage: generator FIRST_PORT-LAST_PORT LENGTHS_FILE RATE PRELOAD_US WINDOW_START_US WINDOW_END_US
  *                  USES_TLS RECONNECTS IS_STREAMING CANCELLED_SHARE
  *
  * LENGTHS_FILE has one "prompt_bytes token_count" per line. Arrivals are Poisson, and latencies count from
@@ -40,7 +40,7 @@ static uint16_t idle_head, idle_tail;
 static struct { int prompt_bytes, token_count; } lengths[MAX_LENGTH_COUNT];
 static Buffer prompt_text;
 static SSL_CTX *tls_context;
-static int epoll, port, length_count, open_count;
+static int epoll, first_port, last_port, connect_count, length_count, open_count;
 static bool reconnects, is_streaming;
 static double cancelled_share;
 static int64_t now_us, window_start_us, window_end_us;
@@ -108,7 +108,7 @@ static Connection *acquire_connection(void) {
     if (connection->state == IDLE) return connection;
   }
   int descriptor = create_socket(SOCK_NONBLOCK);
-  struct sockaddr_in address = make_loopback_address(port);
+  struct sockaddr_in address = make_loopback_address(first_port + connect_count++ % (last_port - first_port + 1));
   connect(descriptor, (struct sockaddr *)&address, sizeof address);
   watch_descriptor(epoll, EPOLL_CTL_ADD, descriptor, EPOLLIN);
   if (tls_context) {
@@ -328,7 +328,7 @@ int main(int argument_count, char **arguments) {
   if (getrandom(&seed, sizeof seed, 0) < 0) return perror("getrandom"), 1;
   srand48(seed);
   signal(SIGPIPE, SIG_IGN);
-  port = atoi(arguments[1]);
+  sscanf(arguments[1], "%d-%d", &first_port, &last_port);
   read_lengths(arguments[2]);
   window_start_us = atoll(arguments[5]);
   window_end_us = atoll(arguments[6]);

@@ -19,8 +19,8 @@ from benchmarks.router.proxies import FIRST_REPLICA_PORT, Deployment, fetch_json
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
-# BBR, the default on some systems, adds a pacing timer to every send.
-NETWORK_SETUP = "ip link set lo up && ip route replace local 127.0.0.1 dev lo table local congctl cubic"
+# The router selects Reno for its own sockets, and this route gives every proxy the same.
+NETWORK_SETUP = "ip link set lo up && ip route replace local 127.0.0.1 dev lo table local congctl reno"
 
 
 def run_case(case, tools, cores):
@@ -60,9 +60,9 @@ def sample_usage(case, proxy_processes, support_processes_by_core, sample_time):
 
 
 def start_generators(case, tools, deployment, window_start):
-    cores = deployment.generator_cores
+    cores, port_range = deployment.generator_cores, f"{deployment.ports[0]}-{deployment.ports[-1]}"
     command = [
-        *(f"{tools.build_directory}/generator", deployment.port, "lengths", case.request_rate / len(cores)),
+        *(f"{tools.build_directory}/generator", port_range, "lengths", case.request_rate / len(cores)),
         *(int(time_s * 1e6) for time_s in (case.preload_s, window_start, window_start + case.window_s)),
         *map(int, (case.has_client_tls, case.reconnects, case.is_streaming)),
         case.cancelled_share,

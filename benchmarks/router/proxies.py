@@ -92,7 +92,7 @@ class Deployment:
         self.proxy_cores = cores[:worker_count]
         self.replica_cores = cores[worker_count : 2 * worker_count]
         self.generator_cores = cores[2 * worker_count :]
-        self.port = PROXY_PORT
+        self.ports = [PROXY_PORT]
         self._case = case
         self._tools = tools
         self._authority = create_authority(Path("certificates").absolute())
@@ -110,14 +110,14 @@ class Deployment:
         ports = range(FIRST_REPLICA_PORT, FIRST_REPLICA_PORT + case.count_replicas())
         backend_command = (f"{self._tools.build_directory}/backend", ports[0], len(ports))
         if case.proxy == "floor":
-            # The generators connect to one replica, whose sends are the measurement.
-            self.port = ports[0]
+            # The generators connect to the replicas, whose sends are the measurement.
+            self.ports = ports
             process = self.start_process(self.proxy_cores, *backend_command, case.flush_interval_s * 1e6)
         else:
             self.start_process(self.replica_cores, *backend_command, case.flush_interval_s * 1e6)
             wait_until_listening(ports[-1])
             process = self.start_process(self.proxy_cores, *self._configure_peer(ports))
-        wait_until_listening(self.port)
+        wait_until_listening(self.ports[-1])
         if case.proxy == "sglang":
             url = f"http://127.0.0.1:{PROXY_PORT}/readiness"
             wait_until(lambda: fetch_json(url)["healthy_workers"] == len(ports), "sglang-router's readiness")
