@@ -6,6 +6,7 @@ import ssl
 import subprocess
 import sys
 import urllib.request
+import uuid
 
 import pytest
 import yaml
@@ -61,7 +62,7 @@ class Deployment:
         return subprocess.check_output(build_command(*arguments), cwd=self.directory, text=True)
 
     def fetch_text(self, port, path, token, body=None):
-        headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": token[-8:]}
+        headers = {"Authorization": f"Bearer {token}", "Idempotency-Key": uuid.uuid4().hex}
         data = json.dumps(body).encode() if body else None
         request = urllib.request.Request(f"https://127.0.0.1:{port}{path}", data, headers)
         with urllib.request.urlopen(request, context=self.tls_context, timeout=30) as response:

@@ -12,6 +12,7 @@ from tests.support.model_server import ANSWER
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 ROLES = ["router", "controller", "ledger", "store", "agent"]
+CHAT_BODY = {"model": "coder", "messages": [{"role": "user", "content": "Write."}]}
 
 pytestmark = pytest.mark.external
 
@@ -28,6 +29,11 @@ def test_promtool_accepts_live_metrics(deployment, role):
     "file_name", ["deploy/prometheus/alerts.yml", "docs/monitoring.md", "docs/runbook.md"]
 )
 def test_rules_and_documents_name_only_series_that_exist(deployment, file_name):
+    def is_demand_measured():
+        deployment.fetch_text(deployment.port, "/v1/chat/completions", deployment.api_key, CHAT_BODY)
+        return "offered_streams" in deployment.fetch_metrics("controller")
+
+    wait_until(is_demand_measured, "a measurement of demand", 180)
     metrics = "".join(deployment.fetch_metrics(role) for role in ROLES)
     live_names = set(re.findall(r"^(?:# TYPE )?(spotmesh_\w+)", metrics, re.MULTILINE))
     text = (REPOSITORY_DIRECTORY / file_name).read_text()
@@ -51,8 +57,7 @@ def test_rotated_key_takes_effect_in_a_running_router(deployment):
 
     key = deployment.run_command("keys", "add", "--config", "spotmesh.yaml").strip()
     wait_until(lambda: get_status(key) == 200, "the new key")
-    body = {"model": "coder", "messages": [{"role": "user", "content": "Write."}]}
-    reply = json.loads(deployment.fetch_text(deployment.port, "/v1/chat/completions", key, body))
+    reply = json.loads(deployment.fetch_text(deployment.port, "/v1/chat/completions", key, CHAT_BODY))
     assert reply["choices"][0]["message"]["content"] == ANSWER
     deployment.run_command("keys", "remove", key[-6:], "--config", "spotmesh.yaml")
     wait_until(lambda: get_status(key) == 401, "the removal")
