@@ -1,0 +1,220 @@
+"""Checks a Record against the promises. Each check yields one message per violation."""
+
+from collections import Counter
+
+REFUSAL_TIMEOUT_S = 0.2
+MAX_TOKEN_GAP_S = 0.25
+DEGRADED_TIMEOUT_S = 5
+MAX_SCHEDULING_DELAY_S = 3
+"""A longer delay is not blamed on the machine's load."""
+FAULT_MARGIN_S = 2
+"""A fault's effects may last this much longer than the fault."""
+DATA_PLANE_ROLES = ("replica", "router", "network", "ledger", "ledger_store")
+
+
+def describe_attempt(record, attempt):
+    return (
+        f"ID {attempt.request.request_id} to {attempt.router} "
+        f"at {attempt.sent_at - record.start_time:.2f} s, "
+        f"stream={attempt.request.is_streaming}: status {attempt.status}, error {attempt.error_code}, "
+        f"{attempt.text.count(' ')} of {attempt.request.max_tokens} tokens, "
+        f"{attempt.ending} after {attempt.ended_at - attempt.sent_at:.3f} s"
+    )
+
+
+def list_faults(record, attempt, roles):
+    return [
+        fault
+        for fault in record.faults
+        if fault.role in roles
+        and fault.started_at <= attempt.ended_at
+        and attempt.sent_at <= fault.ended_at + FAULT_MARGIN_S
+    ]
+
+
+def has_router_fault(record, attempt):
+    return any(fault.router == attempt.router for fault in list_faults(record, attempt, ["router"]))
+
+
+def is_exempt_from_timing(record, attempt):
+    """A client cannot see which replica it had, so any replica's fault counts."""
+    return has_router_fault(record, attempt) or bool(list_faults(record, attempt, ["replica", "network"]))
+
+
+def list_running_machines(record, time):
+    events = [event for event in record.market_events if event["time"] <= time]
+    terminated_ids = {event["machine_id"] for event in events if event["event"] == "terminate"}
+    return [each for each in events if each["event"] == "launch" and each["machine_id"] not in terminated_ids]
+
+
+def is_fleet_converged(record):
+    """Whether the last status is healthy and has one open slot record per running machine."""
+    sample = record.samples[-1]
+    slot_counts = {name: sum(each["replicas"].values()) for name, each in sample.status["regions"].items()}
+    machine_counts = Counter(each["region"] for each in list_running_machines(record, sample.answered_at))
+    return sample.status["health"] == "healthy" and Counter(slot_counts) == machine_counts
+
+
+def check_one_completion(record):
+    counts = Counter(each.request.request_id for each in record.attempts if each.is_marked_complete)
+    for request_id, count in counts.items():
+        if request_id and count > 1:
+            yield f"ID {request_id} completed {count} times"
+
+
+def check_exact_text(record):
+    for attempt in record.attempts:
+        expected_text = attempt.request.compute_expected_text()
+        if attempt.text != (
+            expected_text if attempt.is_marked_complete else expected_text[: len(attempt.text)]
+        ):
+            yield describe_attempt(record, attempt)
+        elif attempt.completion_tokens not in (None, attempt.request.max_tokens):
+            yield f"usage counts {attempt.completion_tokens} tokens: {describe_attempt(record, attempt)}"
+
+
+def check_explicit_error(record):
+    for attempt in record.attempts:
+        if attempt.ending == "hang_up":
+            continue
+        if attempt.ending == "clean":
+            marker = ["finish_reason", "usage", *["done"] * attempt.request.is_streaming]
+            is_success = attempt.marker_parts == marker and not attempt.error_code
+            is_explicit = is_success if attempt.status == 200 else attempt.error_code
+        else:
+            has_error_event = attempt.ending == "broken" and attempt.error_code
+            is_explicit = (has_error_event and not attempt.marker_parts) or has_router_fault(record, attempt)
+        if not is_explicit:
+            yield describe_attempt(record, attempt)
+
+
+def check_headers(record):
+    for attempt in record.attempts:
+        request_id = attempt.request.request_id
+        if attempt.status and request_id and attempt.headers.get("x-request-id") != request_id:
+            yield f"x-request-id is not echoed: {describe_attempt(record, attempt)}"
+        if attempt.status in (429, 503) and not {"retry-after", "retry-after-ms"} <= set(attempt.headers):
+            yield f"Retry-After is missing: {describe_attempt(record, attempt)}"
+
+
+def check_no_false_conflict(record):
+    """`request_completed` needs an attempt that completed, or whose commit a fault or hang-up cut."""
+    committed_ids = {
+        attempt.request.request_id
+        for attempt in record.attempts
+        if attempt.is_marked_complete
+        or attempt.error_code in ("ledger_unavailable", "commit_timeout")
+        or (attempt.ending != "clean" and not attempt.error_code)
+    }
+    for attempt in record.attempts:
+        if attempt.error_code == "request_completed" and attempt.request.request_id not in committed_ids:
+            yield describe_attempt(record, attempt)
+
+
+def check_recovery(record):
+    for attempt in record.final_attempts:
+        if not attempt.is_marked_complete:
+            yield describe_attempt(record, attempt)
+
+
+def check_no_double_launch(record):
+    counts = Counter(event["slot_id"] for event in record.market_events if event["event"] == "launch")
+    yield from (f"slot {slot_id} has {count} machines" for slot_id, count in counts.items() if count > 1)
+
+
+def check_no_untracked(record):
+    if not is_fleet_converged(record):
+        status = record.samples[-1].status
+        machine_count = len(list_running_machines(record, record.samples[-1].answered_at))
+        yield f"{machine_count} machines, but slots {status['replicas']} and reasons {status['reasons']}"
+    yield from (f"replica process {pid} outlived the cluster" for pid in record.leaked_pids)
+
+
+def check_degraded_status(record):
+    """Running machines are an upper bound on ready replicas."""
+    for sample in record.samples:
+        fleets = [
+            list_running_machines(record, time)
+            for time in (sample.requested_at - DEGRADED_TIMEOUT_S, sample.requested_at, sample.answered_at)
+        ]
+        is_below_floor = all(
+            len(fleet) < record.service["min_ready_replicas"]
+            or len({machine["region"] for machine in fleet}) < record.service["min_regions"]
+            for fleet in fleets
+        )
+        if is_below_floor and sample.status["health"] != "degraded":
+            yield f"healthy below the floor at {sample.requested_at - record.start_time:.1f} s"
+
+
+def check_resumption(record):
+    """With spare capacity that the router can reach, no replica's failure reaches a client."""
+    if any(attempt.request.tenant == "heavy" for attempt in record.attempts):
+        return
+    for attempt in record.attempts:
+        is_excused = has_router_fault(record, attempt) or list_faults(record, attempt, ["network"])
+        if attempt.error_code == "replica_failed" and not is_excused:
+            yield describe_attempt(record, attempt)
+
+
+def check_no_delayed_refusal(record):
+    return check_fast_refusal(record, MAX_SCHEDULING_DELAY_S)
+
+
+def check_fast_refusal(record, timeout_s=REFUSAL_TIMEOUT_S):
+    for attempt in record.attempts:
+        is_late = attempt.status in (429, 503) and attempt.ended_at - attempt.sent_at > timeout_s
+        if is_late and not is_exempt_from_timing(record, attempt):
+            yield describe_attempt(record, attempt)
+
+
+def check_no_queueing(record):
+    for attempt in record.attempts:
+        ttft_s = (attempt.first_content_at or 0) - attempt.sent_at
+        if ttft_s > record.service["ttft_target_s"] and not is_exempt_from_timing(record, attempt):
+            yield f"TTFT of {ttft_s:.2f} s: {describe_attempt(record, attempt)}"
+
+
+def check_smooth_streams(record):
+    gaps = [
+        attempt.longest_gap_s
+        for attempt in record.attempts
+        if attempt.first_content_at and not (attempt.is_slow_reader or is_exempt_from_timing(record, attempt))
+    ]
+    long_gap_count = sum(gap_s > MAX_TOKEN_GAP_S for gap_s in gaps)
+    if long_gap_count > len(gaps) / 100:
+        yield f"{long_gap_count} of {len(gaps)} streams have a gap over {MAX_TOKEN_GAP_S} s"
+
+
+def check_fair_shedding(record):
+    """Beside a heavy tenant, and without faults, the others are refused under half as often as it is."""
+    refusals = {True: [], False: []}
+    for attempt in record.attempts:
+        if attempt.request.prompt != "replay" and not list_faults(record, attempt, DATA_PLANE_ROLES):
+            refusals[attempt.request.tenant == "heavy"].append(attempt.status == 429)
+    if refusals[True] and refusals[False]:
+        heavy_share, light_share = (sum(each) / len(each) for each in refusals.values())
+        if light_share > heavy_share / 2:
+            yield f"refused: {light_share:.0%} for light tenants, {heavy_share:.0%} for the heavy one"
+
+
+LOGIC_CHECKS = (
+    check_one_completion,
+    check_exact_text,
+    check_explicit_error,
+    check_headers,
+    check_no_false_conflict,
+    check_recovery,
+    check_no_double_launch,
+    check_no_untracked,
+    check_degraded_status,
+    check_fair_shedding,
+    check_resumption,
+    check_no_delayed_refusal,
+)
+TIMING_CHECKS = (check_fast_refusal, check_no_queueing, check_smooth_streams)
+
+
+def find_violations(record, checks):
+    """Return the messages of each check that has any, by its name."""
+    messages = {check.__name__.removeprefix("check_"): list(check(record)) for check in checks}
+    return {name: each for name, each in messages.items() if each}
