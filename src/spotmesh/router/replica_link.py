@@ -21,6 +21,7 @@ from spotmesh.protocol.frames import (
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.stream import Stream
+from spotmesh.router.token_writer import write_chunks
 from spotmesh.runtime.link import Link
 
 NO_NOTICE = float("inf")
@@ -68,6 +69,11 @@ class ReplicaLink(Link[AgentFrame]):
         self.lost_s = 0.0
         self.failure_count = 0
         self.penalty_s = 0.0
+        self.sent_at = 0.0
+        self._queued_chunks: dict[int, bytes] = {}
+        self._is_queued = False
+        self._unqueued_ids: set[int] = set()
+        """Streams whose chunks skip the send queue: first tokens, and output that is not sent yet."""
         self._owner = owner
         self._bounds = owner.bounds
         self._stream_ids = itertools.count(1)
@@ -80,6 +86,7 @@ class ReplicaLink(Link[AgentFrame]):
         request, token_count = stream.request, estimate_prompt_tokens(stream)
         stream.link, stream.stream_id, stream.revision = self, next(self._stream_ids), self.revision
         self.streams[stream.stream_id] = stream
+        self._unqueued_ids.add(stream.stream_id)
         self.send(
             Start(
                 stream_id=stream.stream_id,
@@ -113,24 +120,38 @@ class ReplicaLink(Link[AgentFrame]):
         self.silent_s = 0.0
         if message.status is not None:
             self._apply_status(message.status)
-        get_stream, send_queue = self.streams.get, self._owner.send_queue
-        enqueue = send_queue.next_round.append
-        for stream, chunks in zip(map(get_stream, message.stream_ids), message.chunks):  # noqa: B905
-            if stream is not None:
-                stream.text += chunks
-                if stream.is_idle:
-                    stream.is_idle = False
-                    enqueue(stream)
-                elif not stream.has_begun:
-                    stream.begin_response()
-        send_queue.schedule_sends()
+        if message.stream_ids:
+            self._queue_chunks(dict(zip(message.stream_ids, message.chunks)))  # noqa: B905
         for stream_message in message.messages:
-            if stream := get_stream(stream_message.stream_id):
+            stream_id = stream_message.stream_id
+            if (chunks := self._queued_chunks.pop(stream_id, None)) and stream_id in self.streams:
+                self.streams[stream_id].add_chunks(chunks)
+            if stream := self.streams.get(stream_id):
                 self._apply_stream_message(stream, stream_message)
+
+    def send_chunks(self) -> int:
+        queued, self._queued_chunks, self._is_queued = self._queued_chunks, {}, False
+        # A stream that has left the link loses its queued chunks. If it resumes, they are generated again.
+        write_chunks(list(map(self.streams.get, queued)), queued.values())
+        return len(queued)
 
     def handle_close(self) -> None:
         self.is_ready = False
         self._owner.handle_link_closed(self)
+
+    def _queue_chunks(self, chunks_by_id: dict[int, bytes]) -> None:
+        for stream_id in chunks_by_id.keys() & self._unqueued_ids:
+            stream = self.streams[stream_id]
+            stream.add_chunks(chunks_by_id.pop(stream_id))
+            if stream.has_begun:
+                self._unqueued_ids.discard(stream_id)
+        if self._is_queued:
+            queued = self._queued_chunks
+            for stream_id, chunks in chunks_by_id.items():
+                queued[stream_id] = queued.get(stream_id, b"") + chunks
+        elif chunks_by_id:
+            self._queued_chunks, self._is_queued = chunks_by_id, True
+            self._owner.send_queue.add_sender(self)
 
     def _apply_stream_message(self, stream: Stream, message: StreamMessage) -> None:
         if isinstance(message, Event):
@@ -147,6 +168,7 @@ class ReplicaLink(Link[AgentFrame]):
 
     def _detach_stream(self, stream: Stream) -> None:
         del self.streams[stream.stream_id]
+        self._unqueued_ids.discard(stream.stream_id)
         stream.link = None
 
     def _apply_status(self, status: Status) -> None:

@@ -4,7 +4,7 @@
 
 Any state can end with an error: an HTTP status while waiting, and afterwards an error event followed by a
 close without the last chunk. Only the ledger's grant leads to a completion marker. Replicas come and go
-underneath (dispatcher.py); `text` holds all chunks so far, and is both the send buffer and the resume prefix.
+underneath (dispatcher.py); `text` holds all chunks so far, which are the prefix for a resume.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from spotmesh.router.connection import HttpConnection
 from spotmesh.router.counters import Counters
 from spotmesh.router.errors import CLIENT_TOO_SLOW, VERDICT_ERRORS
 from spotmesh.router.responses import LAST_CHUNK, STREAM_HEAD, format_chunk
+from spotmesh.router.token_writer import TokenWriter, write_chunks
 
 if TYPE_CHECKING:
     from spotmesh.router.replica_link import ReplicaLink
@@ -36,19 +37,15 @@ class StreamOwner(Protocol):
     def remove_stream(self, stream: "Stream") -> None: ...
 
 
-class Stream:
+class Stream(TokenWriter):
     __slots__ = (
         "_claim_timer",
         "_connection",
         "_held_events",
         "_is_claim_pending",
         "_key",
-        "_overhead",
         "_owner",
         "_result",
-        "_sent_size",
-        "_separator",
-        "_template",
         "_token",
         "admitted_at",
         "checked_size",
@@ -58,7 +55,6 @@ class Stream:
         "format",
         "has_begun",
         "has_ended",
-        "is_idle",
         "is_resume",
         "link",
         "request",
@@ -67,7 +63,6 @@ class Stream:
         "silent_s",
         "stream_id",
         "tenant",
-        "text",
         "token_surplus",
     )
 
@@ -80,19 +75,17 @@ class Stream:
         tenant: int,
         answer_format: AnswerFormat,
     ) -> None:
+        super().__init__()
         self.request = request
         self.request_id = request_id
         self.tenant = tenant
         self.format = answer_format
         self.admitted_at = time.monotonic()
-        self.text = bytearray()
         self.token_surplus = 0
         self.event_count = 0
         self.has_begun = False
         """The response's head is sent."""
         self.has_ended = False
-        self.is_idle = False
-        """The stream has begun and is not in the send queue."""
         self.link: ReplicaLink | None = None
         self.failed_link: ReplicaLink | None = None
         self.stream_id = 0
@@ -103,7 +96,6 @@ class Stream:
         self.silent_s = 0.0
         self._owner = owner
         self._connection = connection
-        self._sent_size = 0
         self._held_events = b""
         self._result: Finish | Response | None = None
         self._key: RequestKey | None = None
@@ -121,35 +113,16 @@ class Stream:
         self._is_claim_pending = True
         self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
 
-    def send_chunks(self) -> None:
-        """Send the unsent chunks as one HTTP chunk. This is the hot path: it inlines ClientSocket.write()."""
-        text, sent_size = self.text, self._sent_size
-        self._sent_size = size = len(text)
-        self.is_idle = True
-        if size <= sent_size:
-            return
-        events = text[sent_size:-1].replace(CHUNK_TERMINATOR, self._separator)
-        data = self._template % (len(events) + self._overhead, events)
-        connection = self._connection
-        if connection.unsent:
-            self._write(data)
-            return
-        try:
-            sent_size = connection.send(data)
-        except OSError:
-            sent_size = 0
-        if sent_size < len(data):
-            connection.buffer_unsent(data[sent_size:])
-
-    def begin_response(self) -> None:
-        """Send the head and the first output, unless the claim is still worth waiting for."""
-        if self.has_begun or self._claim_timer is not None or not self.request.is_streaming:
-            return
-        wait_s = self.admitted_at + CLAIM_TIMEOUT_S - time.monotonic()
-        if self._is_claim_pending and wait_s > 0:
-            self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_waiting_for_claim)
+    def add_chunks(self, chunks: bytes) -> None:
+        if self.has_begun:
+            write_chunks([self], [chunks])
         else:
-            self._send_head()
+            self.text += chunks
+            self._begin_response()
+
+    def buffer_unsent(self, data: bytes) -> None:
+        self._connection.buffer_unsent(data)
+        self._check_unread_size()
 
     def discard_output(self) -> None:
         """Forget output that the client has not seen, so that the request can start again."""
@@ -160,24 +133,18 @@ class Stream:
     def add_event(self, payload: bytes) -> None:
         self.event_count += 1
         if self.has_begun:
-            self._flush_chunks()
-            if not self.has_ended:
-                self._write(format_chunk(format_event(payload)))
+            self._write(format_chunk(format_event(payload)))
         else:
             self._held_events += format_event(payload)
-            self.begin_response()
+            self._begin_response()
 
     def complete(self, result: Finish | Response) -> None:
         """The replica's work is done. Hold the completion marker until the ledger grants it."""
         if isinstance(result, Response) and result.status != 200:
             self._pass_engine_error(result)
             return
-        if self.has_begun:
-            self._flush_chunks()
-            if self.has_ended:
-                return
-        elif self.text or self._held_events:
-            self.begin_response()
+        if not self.has_begun and (self.text or self._held_events):
+            self._begin_response()
         self._result = result
         if self._key is None:
             self._handle_commit_verdict(Verdict.GRANTED)
@@ -194,28 +161,37 @@ class Stream:
         else:
             self._connection.respond_error(error, self._format_id_header())
 
+    def _begin_response(self) -> None:
+        """Send the head and the first output, unless the claim is still worth waiting for."""
+        if self.has_begun or self._claim_timer is not None or not self.request.is_streaming:
+            return
+        wait_s = self.admitted_at + CLAIM_TIMEOUT_S - time.monotonic()
+        if self._is_claim_pending and wait_s > 0:
+            self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_waiting_for_claim)
+        else:
+            self._send_head()
+
     def _send_head(self) -> None:
         first_prefix, prefix, suffix = self.format.get_event_affixes()
-        self._separator = suffix + prefix
-        self._overhead = len(self._separator)
-        self._template = b"%%x\r\n%b%%b%b\r\n" % (prefix.replace(b"%", b"%%"), suffix)
+        self.set_event_affixes(prefix, suffix)
         events, self._held_events = self._held_events, b""
         if self.text or not events or self.request.is_plain_text:
-            texts = self.text[:-1].replace(CHUNK_TERMINATOR, self._separator)
+            texts = self.text[:-1].replace(CHUNK_TERMINATOR, self.separator)
             events = first_prefix + texts + suffix + events
-        self._sent_size = len(self.text)
-        self.has_begun = self.is_idle = True
+        self.has_begun = True
         self._owner.counters.record_ttft(time.monotonic() - self.admitted_at)
         self._connection.write(STREAM_HEAD % self.request_id + format_chunk(events))
+        self.send = self._write if self._connection.unsent else self._connection.send
 
-    def _flush_chunks(self) -> None:
-        was_idle = self.is_idle
-        self.send_chunks()
-        self.is_idle = was_idle
-
-    def _write(self, data: bytes) -> None:
+    def _write(self, data: bytes) -> int:
         self._connection.write(data)
-        if len(self._connection.unsent) > self._owner.max_unread_bytes:
+        self._check_unread_size()
+        return len(data)
+
+    def _check_unread_size(self) -> None:
+        unsent_size = len(self._connection.unsent)
+        self.send = self._write if unsent_size else self._connection.send
+        if unsent_size > self._owner.max_unread_bytes:
             self.fail(CLIENT_TOO_SLOW)
 
     def _stop_waiting_for_claim(self) -> None:
@@ -224,7 +200,7 @@ class Stream:
             self._claim_timer.cancel()
             self._claim_timer = None
             if self.text or self._held_events:
-                self.begin_response()
+                self._begin_response()
 
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
         if verdict is Verdict.GRANTED:
@@ -269,8 +245,8 @@ class Stream:
         self.has_ended = True
         self._owner.counters.totals[outcome] += 1
         self._owner.counters.totals["tokens"] += self.text.count(CHUNK_TERMINATOR) + self.token_surplus
-        # The stream may still be in the send queue, and must not write into the connection's next response.
-        self.text.clear()
+        if self.has_begun:
+            del self.send  # It may be a bound method of this object, which is a reference cycle.
         if self._claim_timer is not None:
             self._claim_timer.cancel()
         if self._key is not None:
