@@ -36,6 +36,8 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
     has_client_tls: bool = False
     has_internal_tls: bool = False
     flush_interval_s: float = 0.0
+    max_events_per_read: float = 1.05
+    """A proxy that falls behind merges events by itself. Above this, delivery no longer counts as equal."""
     worker_count: int = 1
     replica_count: int | None = None
     """None: as many as give each link STREAMS_PER_LINK streams."""
@@ -89,7 +91,8 @@ class Result(msgspec.Struct, kw_only=True):
     def meets_target(self, case):
         limit_ms = MAX_ADDED_DELAY_MS + 1000 * case.flush_interval_s
         is_timely = self.delay_p99_ms < limit_ms and self.ttft_p99_ms < MAX_ADDED_TTFT_MS
-        return is_timely and not self.error_count and not self.refused_share
+        is_equal = self.events_per_read <= case.max_events_per_read
+        return is_timely and is_equal and not self.error_count and not self.refused_share
 
 
 def compute_quantile_ms(histogram_us: Counter, fraction):

@@ -11,6 +11,8 @@ from benchmarks.router.model import Case
 REFERENCE_STREAM_COUNT = 1000
 """CPU time per token falls as load rises, so proxies are compared at one load as well as at their limits."""
 MERGED_FLUSH_INTERVAL_S = 0.1
+DEFAULT_FLUSH_INTERVAL_S = 0.135
+UNLIMITED_EVENTS_PER_READ = 1000.0
 SEARCH_STEP = 1.2
 SEARCH_RESOLUTION = 1.05
 MIN_STREAM_COUNT = 100
@@ -74,9 +76,18 @@ def list_equal_jobs(routers, peers):
         yield Job(proxy, Case(proxy=proxy), search_capacity)
 
 
+def list_saturated_jobs(routers, peers):
+    for proxy in (*routers, *peers):
+        yield Job(proxy, Case(proxy=proxy, max_events_per_read=UNLIMITED_EVENTS_PER_READ), search_capacity)
+
+
 def list_merged_jobs(routers, peers):
     for proxy in (*routers, *peers):
-        case = Case(proxy=proxy, flush_interval_s=MERGED_FLUSH_INTERVAL_S)
+        case = Case(
+            proxy=proxy,
+            flush_interval_s=MERGED_FLUSH_INTERVAL_S,
+            max_events_per_read=UNLIMITED_EVENTS_PER_READ,
+        )
         # The router merges only while it is busy, so the reference load must keep it busy.
         yield Job(proxy, case, partial(search_capacity, reference_count=3 * REFERENCE_STREAM_COUNT))
 
@@ -94,7 +105,7 @@ def list_shape_jobs(routers, peers):
         for proxy in (*routers, *{"haproxy"}.intersection(peers)):
             yield Job(f"{name}/{proxy}", Case(proxy=proxy, replica_count=32, **options), measure_once)
     for proxy in routers:
-        case = Case(proxy=proxy, request_rate=8000, replica_count=32, rated_streams=1, preload_s=0)
+        case = Case(proxy=proxy, request_rate=5000, replica_count=32, rated_streams=1, preload_s=0)
         yield Job(f"refusal/{proxy}", case, measure_once)
 
 
@@ -102,7 +113,7 @@ def list_overload_jobs(routers, _peers):
     for proxy in routers:
         yield Job(f"equal/{proxy}", Case(proxy=proxy), measure_overload)
         yield Job(
-            f"merged/{proxy}", Case(proxy=proxy, flush_interval_s=MERGED_FLUSH_INTERVAL_S), measure_overload
+            f"default/{proxy}", Case(proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S), measure_overload
         )
 
 
@@ -113,6 +124,7 @@ def list_scaling_jobs(routers, _peers):
 
 SUITES = {
     "equal": list_equal_jobs,
+    "saturated": list_saturated_jobs,
     "merged": list_merged_jobs,
     "tls": list_tls_jobs,
     "shapes": list_shape_jobs,
