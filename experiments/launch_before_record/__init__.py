@@ -1,8 +1,6 @@
 """Negative control: a controller that launches first, and stores a slot's record once the replica is ready.
 
-Until then the launch exists in the leader's memory only, and agents are confirmed without a record. Run a
-cluster with it through `RunOptions(entry_points={"controller": ENTRY_POINT})`, or a single process with
-`python -m experiments.launch_before_record CONFIG_FILE NAME`.
+Until then the launch exists in the leader's memory only, and agents are confirmed without a record.
 """
 
 from unittest import mock
@@ -44,13 +42,9 @@ def _precedes_readiness(write):
     )
 
 
-async def serve_controller_without_records(config, name):
+async def serve_controller_role(spec):
     with (
         mock.patch.object(service, "open_store", lambda *arguments: LateRecordStore(open_store(*arguments))),
         mock.patch.object(service, "Observer", ConfirmingObserver),
     ):
-        await service.serve_controller(config, name)
-
-
-async def serve_controller_role(spec):
-    await serve_controller_without_records(spec.config, spec.endpoint.name)
+        await service.serve_controller(spec.config, spec.endpoint.name)

@@ -111,3 +111,13 @@ def test_repeated_change_keeps_the_version():
     assert apply_change(build_config(), settings, change) == OperatorSettings(
         cordoned_regions=("r0",), version=1
     )
+
+
+def test_status_is_degraded_while_routers_refuse_despite_free_capacity(start_world):
+    world = start_world(build_config())
+    world.run_for(60)
+    world.refuses_requests = True
+    world.run_until(lambda: world.leader.get_status().health == "degraded", 5)
+    assert "/readyz" in world.leader.get_status().reasons[0]
+    world.refuses_requests = False
+    world.run_until(lambda: world.leader.get_status().health == "healthy", 15)

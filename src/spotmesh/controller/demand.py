@@ -120,6 +120,7 @@ class DemandEstimator:
             open_streams=round(totals.open_streams),
             requests_per_s=totals.get_unique_rate(),
             refusals_per_s=totals.refused,
+            refused_share=totals.refused / (totals.refused + totals.admitted) if totals.refused else 0.0,
             ttft_p50_s=_estimate_ttft_quantile(ttft_counts, 0.5),
             ttft_p99_s=_estimate_ttft_quantile(ttft_counts, 0.99),
             reporting_routers=len(live),

@@ -55,30 +55,30 @@ class HealthMonitor:
     def assess_replicas(
         self, records: Mapping[str, SlotRecord], reachable_regions: Set[str], now: float
     ) -> Assessment:
-        replicas = [
-            (record, self._registry.get_agent(record))
-            for record in records.values()
-            if record.state != "launching" and record.state != "terminating"
-        ]
-        reporting_counts = Counter(
-            record.offering.region for record, agent in replicas if agent and agent.is_reporting(now)
-        )
+        replica_count, reporting_counts, suspects = 0, Counter[str](), []
+        for record in records.values():
+            if record.state == "launching" or record.state == "terminating":
+                continue
+            replica_count += 1
+            agent = self._registry.get_agent(record)
+            is_reporting = agent is not None and agent.is_reporting(now)
+            if is_reporting:
+                reporting_counts[record.offering.region] += 1
+            if not is_reporting or record.state != "ready" or (agent is not None and agent.slow_duration_s):
+                suspects.append((record, agent, is_reporting))
         self._reporting_since = {
             region: self._reporting_since.get(region, now) for region in reporting_counts
         }
         self._reachable_since = {
             region: self._reachable_since.get(region, now) for region in reachable_regions
         }
-        is_connected = reporting_counts.total() >= int(MIN_REPORTING_SHARE * len(replicas))
+        is_connected = reporting_counts.total() >= int(MIN_REPORTING_SHARE * replica_count)
         # After a stall of this controller, every agent closes its link, and they return over several seconds.
         trusts_closed_links = is_connected and now - self._registry.reconnected_at >= RECONNECT_TIMEOUT_S
-        self._refill_tokens(len(replicas), now)
+        self._refill_tokens(replica_count, now)
         previously_replaced, self._replaced = self._replaced, set()
         assessment = Assessment()
-        for record, agent in replicas:
-            is_reporting = agent is not None and agent.is_reporting(now)
-            if is_reporting and record.state == "ready" and agent is not None and not agent.slow_duration_s:
-                continue
+        for record, agent, is_reporting in suspects:
             region = record.offering.region
             silence_s = 0.0 if is_reporting else now - self._get_silence_start(record, agent)
             if region in reachable_regions:

@@ -18,7 +18,7 @@ def collect_metrics(
 ) -> Iterator[Metric]:
     gauges: dict[str, tuple[str, float | None]] = {
         "is_leader": ("1 on the leader.", status.source == "leader"),
-        "degraded": ("1 while the floor is missed or demand exceeds capacity.", status.health == "degraded"),
+        "degraded": ("1 while the floor is missed or requests are refused.", status.health == "degraded"),
         "store_reachable": ("1 while the watch of the control store is open.", is_store_reachable),
         "launches_paused": ("1 after `pause` or `teardown`.", status.settings.mode != "running"),
         "ready_replicas": ("Replicas whose agents report ready.", status.ready_replicas),

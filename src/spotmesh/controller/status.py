@@ -11,6 +11,8 @@ from spotmesh.controller.observer import Observer
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.protocol.status import CostStatus, RegionStatus, ServiceStatus, TrafficStatus
 
+MAX_HEALTHY_REFUSED_SHARE = 0.01
+
 
 def build_status(
     observer: Observer, controller_name: str, leader_summary: LeaderSummary | None
@@ -112,10 +114,13 @@ def _list_reasons(observer: Observer, ready_counts: Counter[str], traffic: Traff
         reasons.append(
             f"{len(ready_counts)} regions have ready replicas, and min_regions is {config.min_regions}"
         )
-    if traffic.refusals_per_s and (traffic.offered_streams or 0) > traffic.capacity_streams:
-        reasons.append(
-            f"demand is {traffic.offered_streams:.0f} streams, and capacity is {traffic.capacity_streams}"
-        )
+    if traffic.refused_share > MAX_HEALTHY_REFUSED_SHARE:
+        cause = "each router's /readyz names its own faults, such as an unavailable ledger"
+        if (traffic.offered_streams or 0) > traffic.capacity_streams:
+            cause = (
+                f"demand is {traffic.offered_streams:.0f} streams, and capacity is {traffic.capacity_streams}"
+            )
+        reasons.append(f"routers refuse {traffic.refused_share:.0%} of attempts; {cause}")
     return reasons
 
 

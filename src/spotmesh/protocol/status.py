@@ -73,6 +73,8 @@ class TrafficStatus(msgspec.Struct, frozen=True, kw_only=True):
     open_streams: int = 0
     requests_per_s: float = 0.0
     refusals_per_s: float = 0.0
+    refused_share: float = 0.0
+    """Of all attempts, retries included."""
     ttft_p50_s: float | None = None
     ttft_p99_s: float | None = None
     reporting_routers: int = 0

@@ -157,6 +157,7 @@ class World:
         self.late_delivery_share = 0.0
         """The share of those that takes effect up to MAX_LATE_DELIVERY_S later."""
         self.on_checkpoint = lambda controller, kind, phase: None
+        self.refuses_requests = False
         self.demand_replicas = config.initial_replicas
         self._context = contextvars.Context()
         self.schedule(1.0, self._report_demand)
@@ -211,7 +212,8 @@ class World:
     def _report_demand(self):
         stream_count = int((self.demand_replicas - 0.5) * self.config.replica.rated_streams)
         request_count = stream_count // 10
-        report = DemandReport("router", "r0", 1.0, stream_count, request_count, request_count, 0, 0, [], [])
+        counts = (0, request_count) if self.refuses_requests else (request_count, 0)
+        report = DemandReport("router", "r0", 1.0, stream_count, request_count, *counts, 0, [], [])
         for controller in self.controllers.values():
             if controller.is_running:
                 controller.observer.estimator.record_report(report, self.now)
