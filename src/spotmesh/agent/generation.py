@@ -10,7 +10,7 @@ from spotmesh.protocol.frames import Cut, Event, Finish, Response, Start, TokenS
 
 
 class ForwardedGeneration:
-    __slots__ = ("_has_output", "_meter", "_on_end", "_outbox", "_stream_id", "request")
+    __slots__ = ("_first_output_at", "_is_batched", "_meter", "_on_end", "_outbox", "_stream_id", "request")
 
     def __init__(
         self,
@@ -24,29 +24,43 @@ class ForwardedGeneration:
         self._outbox = outbox
         self._meter = meter
         self._on_end = on_end
-        self._has_output = False
+        self._first_output_at: float | None = None
+        self._is_batched = False
 
     def add_chunks(self, chunks: bytes, token_count: int) -> None:
         self._meter.token_count += token_count
         outbox = self._outbox
-        if self._has_output:
+        if self._is_batched or self._begin_batching():
             pending = outbox.chunks
             pending[self._stream_id] = pending.get(self._stream_id, b"") + chunks
             if outbox.flush_handle is None:
                 outbox.schedule_flush()
         else:
-            self._has_output = True
-            self._meter.record_first_token(self, time.monotonic())
-            outbox.add_first_chunks(self._stream_id, chunks)
+            outbox.add_urgent_chunks(self._stream_id, chunks)
+
+    def _begin_batching(self) -> bool:
+        """Return False for the first chunks, and for the second if they just missed a flush.
+
+        Waiting for the next one would make the stream's first gap longer than the flush interval.
+        """
+        now, outbox = time.monotonic(), self._outbox
+        if self._first_output_at is None:
+            self._first_output_at = now
+            self._meter.record_first_token(self, now)
+            return False
+        self._is_batched = True
+        gap_s = now + outbox.get_flush_delay_s(now) - self._first_output_at
+        return gap_s <= outbox.flush_interval_s or not outbox.flush_interval_s
 
     def add_token_surplus(self, token_count: int) -> None:
         self._outbox.add_message(TokenSurplus(self._stream_id, token_count))
 
     def add_event(self, payload: bytes) -> None:
         # Events are not tokens, so this answer no longer says anything about the engine's speed.
-        self._meter.record_end(self, time.monotonic())
-        self._outbox.add_message(Event(self._stream_id, payload), is_urgent=not self._has_output)
-        self._has_output = True
+        now = time.monotonic()
+        self._meter.record_end(self, now)
+        self._outbox.add_message(Event(self._stream_id, payload), is_urgent=self._first_output_at is None)
+        self._first_output_at = self._first_output_at or now
 
     def finish(
         self,

@@ -25,14 +25,17 @@ class Outbox:
         self._send = send
         self._build_status = build_status
         self._loop = asyncio.get_running_loop()
-        self._first_chunks: dict[int, bytes] = {}
+        self._urgent_chunks: dict[int, bytes] = {}
         self._messages: list[StreamMessage] = []
         self._is_urgent_frame_scheduled = False
         self._status_sent_at = 0.0
 
-    def add_first_chunks(self, stream_id: int, chunks: bytes) -> None:
-        """Send these at once, in a frame of their own, so that the other streams' batches stay whole."""
-        self._first_chunks[stream_id] = chunks
+    def add_urgent_chunks(self, stream_id: int, chunks: bytes) -> None:
+        """Send these at once, in a frame of their own, so that the other streams' batches stay whole.
+
+        The stream must have nothing in `chunks`.
+        """
+        self._urgent_chunks[stream_id] = self._urgent_chunks.get(stream_id, b"") + chunks
         self.schedule_status()
 
     def add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
@@ -55,10 +58,12 @@ class Outbox:
             self.schedule_status()
 
     def schedule_flush(self) -> None:
+        self.flush_handle = self._loop.call_later(self.get_flush_delay_s(time.monotonic()), self.flush)
+
+    def get_flush_delay_s(self, now: float) -> float:
         # All outboxes of a process flush at the same instants, since a wake-up costs more than a frame.
         interval_s = self.flush_interval_s
-        delay_s = -(time.monotonic() + _get_flush_phase_s()) % interval_s if interval_s else 0
-        self.flush_handle = self._loop.call_later(delay_s, self.flush)
+        return -(now + _get_flush_phase_s()) % interval_s if interval_s else 0.0
 
     def flush(self) -> None:
         self._send_urgent_frame()
@@ -75,5 +80,5 @@ class Outbox:
         if self._is_urgent_frame_scheduled:
             self._is_urgent_frame_scheduled = False
             self._status_sent_at = time.monotonic()
-            chunks, self._first_chunks = self._first_chunks, {}
+            chunks, self._urgent_chunks = self._urgent_chunks, {}
             self._send(AgentFrame(list(chunks), list(chunks.values()), [], self._build_status()))

@@ -19,6 +19,7 @@ class WorkerReport(msgspec.Struct):
     """The streams that wait for the ledger, and so no longer use a replica."""
     connection_count: int
     ready_link_count: int
+    ready_replica_count: int
     ready_region_count: int
     ejected_link_count: int
     backlog_s: float

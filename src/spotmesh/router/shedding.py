@@ -7,9 +7,9 @@ estimate of any tenant's rate, which retries would distort.
 
 from collections import deque
 
-STREAM_UTILIZATION_RANGE = (0.995, 1.045)
+STREAM_UTILIZATION_RANGE = (1.015, 1.055)
 PREFILL_UTILIZATION_RANGE = (0.5, 0.95)
-BACKLOG_RANGE_S = (0.06, 0.11)
+BACKLOG_RANGE_S = (0.08, 0.14)
 """A round of the send queue adds to the gap between a stream's tokens, which must stay under 250 ms."""
 BACKLOG_SAMPLE_COUNT = 3
 """Only a backlog that persists counts, so that one scheduling delay refuses nothing."""

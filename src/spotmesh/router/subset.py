@@ -55,7 +55,7 @@ class LinkSubset:
         region: str,
         credentials: Credentials,
         dispatcher: Dispatcher,
-        min_link_count: int,
+        verifies_floor: bool,
     ) -> None:
         geography = config.regions[region].geography
         self._round_trips_s = {
@@ -64,7 +64,10 @@ class LinkSubset:
         }
         self._credentials = credentials
         self._dispatcher = dispatcher
-        self._min_link_count = max(MIN_LINK_COUNT, min_link_count)
+        self._floor = config.min_ready_replicas
+        self._verifies_floor = verifies_floor
+        self._sampled_replica_count = 0
+        """The ready replicas in the whole directory, extrapolated from the candidates that were dialed."""
         self._size = 0.0
         self._candidates: dict[str, _Candidate] = {}
         self._ranking: list[_Candidate] = []
@@ -91,12 +94,15 @@ class LinkSubset:
 
     def update_links(self) -> None:
         size = self._update_size()
-        now, dial_count, promising_count = time.monotonic(), 0, 0
+        if self._verifies_floor and self._is_near_floor():
+            size = max(size, self._floor * 9 / 8)
+        now, dial_count, promising_count, sampled_count = time.monotonic(), 0, 0, 0
         regions: set[str] = set()
         for candidate in self._ranking:
             link = candidate.link
             if link is None and not candidate.is_listed:
                 continue
+            sampled_count += promising_count < size
             # One link into every region lets the router verify the floor's regions.
             is_first_in_region = candidate.entry.region not in regions
             if link is not None:
@@ -111,11 +117,23 @@ class LinkSubset:
             if candidate.is_promising():
                 promising_count += 1
                 regions.add(candidate.entry.region)
+        listed_count = sum(candidate.is_listed for candidate in self._ranking)
+        self._sampled_replica_count = int(listed_count * min(promising_count, size) / max(1, sampled_count))
+
+    def estimate_ready_replicas(self, ready_link_count: int) -> int:
+        """Return a count that is exact near the floor, for a worker that verifies the floor."""
+        if self._is_near_floor() or ready_link_count < MIN_LINK_COUNT / 2:
+            return ready_link_count
+        return self._sampled_replica_count
 
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _is_near_floor(self) -> bool:
+        # The margin covers the sample's error and its bias toward nearby replicas.
+        return self._sampled_replica_count < 3 * self._floor
 
     def _update_size(self) -> float:
         dispatcher = self._dispatcher
@@ -128,7 +146,7 @@ class LinkSubset:
         if prefill_utilization > 0.25:
             # Short answers to long prompts fill replicas without holding many streams.
             size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))
-        self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE, self._min_link_count)
+        self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE)
         return self._size
 
     def _dial_candidate(self, candidate: _Candidate) -> None:

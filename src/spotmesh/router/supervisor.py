@@ -162,10 +162,10 @@ class Supervisor:
         )
 
     def _count_reachable_replicas(self) -> tuple[int, int]:
-        """Return lower bounds on the ready replicas and their regions, which are exact near the floor."""
+        """Return estimates of the ready replicas and their regions, which are exact near the floor."""
         reports = self._pool.reports.values()
         return (
-            max((report.ready_link_count for report in reports), default=0),
+            max((report.ready_replica_count for report in reports), default=0),
             max((report.ready_region_count for report in reports), default=0),
         )
 

@@ -31,7 +31,7 @@ IDLE_CPU_SHARE = 0.25
 BUSY_BACKLOG_S = 0.02
 IDLE_REPORTS_PER_STEP = 25
 """A worker that competes for its core uses little CPU time, so only lasting idleness ends the batching."""
-FLUSH_INTERVAL_STEP_COUNT = 4
+FLUSH_INTERVAL_STEP_COUNT = 5
 
 
 class _SupervisorLink(Link[SupervisorMessage]):
@@ -57,9 +57,8 @@ class Worker:
         self._tls_context = create_tls_context(router.tls, is_server=True) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
         self._api = Api(config, self.dispatcher)
-        # The first worker links to enough replicas to tell, without a controller, whether the floor holds.
-        min_link_count = config.min_ready_replicas * 9 // 8 if index == 0 else 0
-        self._subset = LinkSubset(config, router.region, self._credentials, self.dispatcher, min_link_count)
+        # The first worker tells, without a controller, whether the floor holds.
+        self._subset = LinkSubset(config, router.region, self._credentials, self.dispatcher, index == 0)
         self._supervisor = _SupervisorLink(self._api, self._subset)
         self._flush_step = 0
         self._idle_report_count = 0
@@ -144,6 +143,7 @@ class Worker:
                 committing_count=len(dispatcher.streams) - dispatcher.count_generating_streams(),
                 connection_count=len(self._api.connections),
                 ready_link_count=len(ready_links),
+                ready_replica_count=self._subset.estimate_ready_replicas(len(ready_links)),
                 ready_region_count=len({link.entry.region for link in ready_links}),
                 ejected_link_count=sum(link.is_ejected for link in dispatcher.links),
                 backlog_s=dispatcher.backlog_s,
