@@ -17,7 +17,7 @@ def derive_strict_bounds(config):
     return replace(bounds, credit_streams=bounds.rated_streams)
 
 
-def choose_by_credit(balancer, request, *, requires_credit):
+def choose_by_credit(balancer, request, elapsed_s=0.0):
     duration_s = balancer._estimate_duration_s(request, 0)
     candidates = [
         link

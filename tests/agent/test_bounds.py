@@ -43,6 +43,18 @@ async def test_flood_of_prompts_cannot_queue_past_the_ttft_target(tmp_path):
     assert 10 <= len(replica.engine.generations) <= 16
 
 
+async def test_prompt_beyond_every_bound_is_announced_to_all_workers_at_once(tmp_path):
+    replica, frames = create_replica(tmp_path, prefill_tokens_per_s=1000), []
+    session = WorkerSession(replica, lambda frame: None)
+    WorkerSession(replica, frames.append)
+    await asyncio.sleep(0)
+    assert frames[-1].status.prompt_token_limit > 0
+    session.start_stream(create_start(1, prompt_token_count=100_000))
+    await asyncio.sleep(0)
+    assert len(replica.engine.generations) == 1
+    assert frames[-1].status.prompt_token_limit == 0
+
+
 async def test_closed_link_cancels_its_streams_only(tmp_path):
     replica = create_replica(tmp_path)
     sessions = [WorkerSession(replica, lambda frame: None) for _ in range(2)]

@@ -79,7 +79,11 @@ class WorkerSession:
         is_metered = request.is_plain_text and (request.is_streaming or replica.engine.streams_every_answer)
         replica.meter.record_start(generation, request.prompt_token_count, is_metered, now)
         replica.engine.start(generation)
-        if (
+        if replica.meter.get_prefill_wait_s(now) > replica.bounds.credit_prefill_wait_s:
+            # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
+            for session in replica.sessions:
+                session.outbox.schedule_status()
+        elif (
             self._stream_account.used >= self._refill_start_count
             or self._prompt_account.used >= self._refill_prompt_token_count
         ):
@@ -107,8 +111,8 @@ class WorkerSession:
             reserved_count = replica.stream_credit.get_reserved_by_others(self._stream_account)
             if replica.stream_count + reserved_count >= bounds.max_streams:
                 return False
-        # An empty queue takes a prompt of any size, or the largest prompts could never run.
-        if wait_s == 0 or request.prompt_token_count <= self._prompt_account.get_reserved():
+        has_credit = request.prompt_token_count <= self._prompt_account.get_reserved()
+        if has_credit or wait_s <= bounds.idle_prefill_wait_s:
             return True
         token_count = request.prompt_token_count
         token_count += replica.prompt_credit.get_reserved_by_others(self._prompt_account)

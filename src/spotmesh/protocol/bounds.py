@@ -4,6 +4,9 @@ import msgspec
 
 from spotmesh.config.service import FleetConfig
 
+DELIVERY_MARGIN_S = 0.07
+"""Scheduling and transmission delays of a first token, beyond the configured round trip."""
+
 
 class ReplicaBounds(msgspec.Struct, frozen=True):
     """Each resource has a target that routers steer by, and higher bounds that the agent enforces.
@@ -17,14 +20,24 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     credit_streams: int
     max_streams: int
     prefill_tokens_per_s: float
+    idle_prefill_wait_s: float
+    """A queue this short takes a prompt of any size, or the largest prompts could never run."""
     target_prefill_wait_s: float
+    unreserved_prefill_wait_s: float
+    """What a prompt without credit can expect: the hard bound less the half of the credit that is granted."""
     credit_prefill_wait_s: float
     max_prefill_wait_s: float
 
 
 def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
     rated_streams = config.replica.rated_streams
-    max_wait_s = max(config.ttft_target_s - config.replica.first_token_s, config.ttft_target_s / 2)
+    round_trips_ms = [value for row in config.round_trip_ms.values() for value in row.values()]
+    round_trip_s = max(round_trips_ms, default=0.0) / 1000
+    # The longest wait still meets the target from the farthest router. After a rejection, which costs
+    # a second round trip, it still keeps the time in queues within the target.
+    overhead_s = round_trip_s + max(config.replica.first_token_s, round_trip_s) + DELIVERY_MARGIN_S
+    max_wait_s = max(config.ttft_target_s - overhead_s, config.ttft_target_s / 2)
+    credit_wait_s = max_wait_s * 0.85
     return ReplicaBounds(
         rated_streams=rated_streams,
         # Streams share the engine, so 6% more of them make a 30 s answer 2 s late.
@@ -32,8 +45,10 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
         credit_streams=int(rated_streams * 1.25),
         max_streams=max(int(rated_streams * 1.5), rated_streams + 1),
         prefill_tokens_per_s=config.replica.prefill_tokens_per_s,
-        # The rest of the TTFT target covers the round trip, the request's own prefill and the overshoot.
+        idle_prefill_wait_s=max_wait_s * 0.1,
+        # The rest of the TTFT target covers the request's own prefill and the overshoot.
         target_prefill_wait_s=max_wait_s * 0.45,
-        credit_prefill_wait_s=max_wait_s * 0.85,
+        unreserved_prefill_wait_s=max_wait_s - credit_wait_s / 2,
+        credit_prefill_wait_s=credit_wait_s,
         max_prefill_wait_s=max_wait_s,
     )

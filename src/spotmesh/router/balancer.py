@@ -1,6 +1,7 @@
 """Chooses the replica for a stream, from what the worker knows locally."""
 
 import random
+import time
 from operator import attrgetter
 
 from spotmesh.config.service import ServiceConfig
@@ -12,8 +13,12 @@ from spotmesh.router.stream import Stream
 
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
-NEAR_ROUND_TRIP_S = 0.085
-"""From a replica this near, even a second rejection returns within the 200 ms allowed for a refusal."""
+REJECTION_DEADLINE_S = 0.145
+"""A Start without credit prefers replicas whose rejection would return this soon after admission."""
+REFUSAL_DEADLINE_S = 0.18
+"""After this, a refusal would not reach the client within the promised 200 ms."""
+MIN_FREE_LINK_SHARE = 0.75
+"""With room on this share of the links, a far replica is tried without credit: another can follow it."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
 
@@ -27,11 +32,9 @@ class Balancer:
         self._bounds = bounds
         self._tokens_per_s = config.replica.tokens_per_s
         self._max_tokens = config.limits.max_tokens
-        self._has_near_link = False
 
     def set_links(self, links: list[ReplicaLink]) -> None:
         self.links = links
-        self._has_near_link = any(link.round_trip_s <= NEAR_ROUND_TRIP_S for link in links)
 
     def get_utilization(self) -> tuple[float, float]:
         """Return the mean streams over rated streams, and the mean prefill wait over its target."""
@@ -43,7 +46,7 @@ class Balancer:
             sum([link.prefill_wait_s for link in links]) / len(links) / self._bounds.target_prefill_wait_s,
         )
 
-    def choose_for_request(self, request: CompletionRequest, *, requires_credit: bool) -> ReplicaLink | None:
+    def choose_for_request(self, request: CompletionRequest, elapsed_s: float = 0.0) -> ReplicaLink | None:
         """Return a link whose agent will accept the request, or whose rejection leaves time to refuse it."""
         if not self.links:
             return None
@@ -54,15 +57,17 @@ class Balancer:
                 return link
         links = [link for link in self.links if self._has_room(link, duration_s)]
         candidates = [link for link in links if self._has_credit(link, token_count)]
-        if not candidates and not requires_credit:
-            # A burst, or a prompt larger than any one worker's share of a replica.
-            candidates = [
-                link
-                for link in links
-                if (link.round_trip_s <= NEAR_ROUND_TRIP_S or not self._has_near_link)
-                and self._has_prefill_room(link, token_count, self._bounds.credit_prefill_wait_s)
-            ]
+        if not candidates:
+            candidates = self._list_links_without_credit(links, token_count, elapsed_s)
         return min(candidates, key=_get_cost, default=None)
+
+    def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
+        """A request that can no longer be refused in time uses the slack, as a resume does."""
+        elapsed_s = time.monotonic() - stream.admitted_at
+        link = self.choose_for_request(stream.request, elapsed_s)
+        if link is None and elapsed_s > REFUSAL_DEADLINE_S:
+            return self.choose_for_resume(stream)
+        return link
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the targets, which is how they go before new requests."""
@@ -79,6 +84,17 @@ class Balancer:
         ]
         return min(candidates, key=lambda link: (link is stream.failed_link, link.cost), default=None)
 
+    def _list_links_without_credit(
+        self, links: list[ReplicaLink], token_count: int, elapsed_s: float
+    ) -> list[ReplicaLink]:
+        """For a burst, or a prompt larger than any one worker's share of a replica."""
+        max_wait_s = self._bounds.unreserved_prefill_wait_s
+        links = [link for link in links if self._has_prefill_room(link, token_count, max_wait_s)]
+        near_links = [link for link in links if elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S]
+        if near_links or len(links) < MIN_FREE_LINK_SHARE * len(self.links):
+            return near_links
+        return links
+
     def _has_room(self, link: ReplicaLink, duration_s: float) -> bool:
         return (
             link.stream_count < self._bounds.target_streams
@@ -91,8 +107,10 @@ class Balancer:
         return link.stream_credit > 0 and link.prompt_credit >= prompt_token_count
 
     def _has_prefill_room(self, link: ReplicaLink, token_count: int, max_wait_s: float) -> bool:
-        wait_s = link.prefill_wait_s
-        return wait_s == 0 or wait_s + token_count / self._bounds.prefill_tokens_per_s <= max_wait_s
+        wait_s, bounds = link.prefill_wait_s, self._bounds
+        # Half of the agent's limit, so that the queue may grow while the Start is in flight.
+        is_idle = wait_s <= bounds.idle_prefill_wait_s / 2
+        return is_idle or wait_s + token_count / bounds.prefill_tokens_per_s <= max_wait_s
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
         """Return how long a replica under notice must still live to be given this request."""

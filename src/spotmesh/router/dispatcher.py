@@ -8,7 +8,7 @@ from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.frames import SetFlushInterval
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors, health
-from spotmesh.router.balancer import NEAR_ROUND_TRIP_S, Balancer
+from spotmesh.router.balancer import Balancer
 from spotmesh.router.counters import Counters
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.send_queue import SendQueue
@@ -46,7 +46,7 @@ class Dispatcher:
             return errors.ROUTER_OVERLOADED
         if self.shedder.is_over_fair_share(tenant):
             return errors.OVER_FAIR_SHARE
-        link = self.balancer.choose_for_request(request, requires_credit=False)
+        link = self.balancer.choose_for_request(request)
         return link or (errors.OVER_CAPACITY if self.balancer.links else errors.NO_REPLICAS)
 
     def add_stream(self, stream: Stream, link: ReplicaLink) -> None:
@@ -136,9 +136,8 @@ class Dispatcher:
 
     def _redirect_rejected_stream(self, stream: Stream) -> None:
         self.counters.totals["rejections"] += 1
-        is_late = time.monotonic() - stream.admitted_at > NEAR_ROUND_TRIP_S
         stream.failure_count += 1
-        link = self.balancer.choose_for_request(stream.request, requires_credit=is_late)
+        link = self.balancer.choose_after_rejection(stream)
         if link is not None and stream.failure_count <= MAX_FAILURES_PER_STREAM:
             link.start_stream(stream)
         else:
