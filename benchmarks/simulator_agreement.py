@@ -42,7 +42,7 @@ def main():
     axes.plot(live_ready, label=f"ready, live (cost {live_cost:.4f})")
     axes.plot(result.ready_replicas, linestyle="--", label=f"ready, offline (cost {offline_cost:.4f})")
     axes.set(xlabel="time (s)", ylabel="replicas", title=run.scenario.name)
-    axes.legend()
+    figure.legend(loc="outside lower center", ncols=3)
     figure.savefig(arguments.plot, dpi=100)
 
     difference = offline_cost / live_cost - 1

@@ -68,6 +68,13 @@ def test_floor_recovers_within_a_load_time_and_a_minute_after_all_markets_refuse
     assert result.ready_replicas[-1] <= 32
 
 
+def test_loading_fallback_is_not_cancelled_for_later_spot_while_below_the_floor(name):
+    events = [build_stockout(20, ["all"], 80, on_demand=True), build_reclaim(30, ["all"], for_s=170)]
+    scenario = build_scenario(5, floor=20, min_regions=3, events=events, load_time_s=360)
+    result, _ = run_policy(scenario, name)
+    assert result.ready_replicas[100 + 360 + 40 :].min() >= 20
+
+
 def test_fleet_returns_to_its_smallest_size_when_a_lost_cloud_recovers(name):
     events = [build_stockout(0, ["azure"], 300, on_demand=True)]
     result, policy = run_policy(

@@ -53,7 +53,7 @@ def test_replicas_move_to_the_zones_that_reclaim_least(unstable_run):
 
 def test_costs_less_than_spothedge_with_no_more_unserved_demand(unstable_scenario, unstable_run):
     report = unstable_run[0].report
-    baseline = run_policy(unstable_scenario, "spothedge", extra_replicas=25)[0].report
+    baseline = run_policy(unstable_scenario, "spothedge", extra_replicas=28)[0].report
     assert report.relative_cost < baseline.relative_cost
     assert report.unserved_per_million <= baseline.unserved_per_million
 
@@ -90,6 +90,16 @@ def test_wave_is_replaced_on_spot_before_its_last_notice():
     assert early_count >= result.report.counts["preemptions"] > 15
     assert count_on_demand_launches(result) == 0
     assert result.report.unserved_per_million == 0
+
+
+def test_simultaneous_losses_are_not_extrapolated_to_the_survivors():
+    events = [build_reclaim(20.5, ["gcp-east/a"], fraction=0.2, over_s=0.1, for_s=0, notice_s=0)]
+    result, policy = run_policy(
+        build_scenario(120, events=events, load_time_s=10, duration_s=35), extra_replicas=12
+    )
+    assert (
+        sum(launch.count for _, launch in policy.list_launches()) == result.report.counts["preemptions"] == 3
+    )
 
 
 def test_stockout_falls_back_within_10_s_and_returns_to_spot():

@@ -63,6 +63,7 @@ class FleetDraft:
         self.starting_replicas: list[tuple[int, Replica]] = []
         self.outdated_replicas: list[tuple[int, Replica]] = []
         """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
+        self.has_counted_launches = False
         self._refusing_pools = refusing_pools
         self._launch_limit = snapshot.launch_limit
         self._launch_counts: dict[tuple[int, str], int] = {}
@@ -119,6 +120,7 @@ class FleetDraft:
             self._closed_pools.add(pool)
             return False
         self.held.add_replicas(pool, 1)
+        self.has_counted_launches = True
         return True
 
     def launch_replicas(self, count: int, pools: Iterable[int], rank: PoolRank, reason: str) -> int:

@@ -37,6 +37,8 @@ DROP_GAP_S = 100.0
 MIN_INFORMATIVE_COUNT = 4
 """With fewer replicas, a drop's fraction and duration say little about the market."""
 TOTAL_LOSS_FRACTION = 0.9
+MIN_PREDICTION_S = 3.0
+"""Losses within a shorter time are one simultaneous event, and have no rate to extrapolate."""
 ACCOUNTING_INTERVAL_S = 20.0
 MAX_EXPOSURE_GAP_S = 120.0
 """No exposure is counted beyond this gap between passes, because its preemptions may have been missed."""
@@ -177,7 +179,7 @@ class HazardModel:
             assert drop is not None
             predictions[index] = 0
             elapsed_s = drop.last_preemption_at - drop.started_at
-            if elapsed_s <= 0:
+            if elapsed_s < MIN_PREDICTION_S:
                 continue
             interval_s = elapsed_s / (drop.preempted_count - 1)
             if now - drop.last_preemption_at <= 3 * interval_s + 1:

@@ -3,6 +3,7 @@
 import abc
 import heapq
 import logging
+from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -29,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 ROLLOUT_RESERVE_SHARE = 0.05
 """Share of max_replicas that is kept free for successors while replicas need replacement."""
+MAX_CANCEL_DELAY_S = 10.0
+"""A loading replica that is needed may be exchanged for one that started at most this much later."""
 MAX_RETIREMENTS_PER_STEP = 50
 """Bounds the duration of a pass. The next pass continues."""
 
@@ -171,16 +174,35 @@ class Planner(abc.ABC):
     def _cancel_newest(
         self, draft: FleetDraft, count: int, pools: range, reason: str, max_age_s: float = float("inf")
     ) -> int:
-        """Cancel up to `count` replicas that are not ready yet, and return how many."""
-        cancelled_count = 0
-        if count > 0:
-            for pool, replica in sorted(draft.starting_replicas, key=lambda item: -item[1].created_at):
-                if cancelled_count == count or draft.now - replica.created_at > max_age_s:
-                    break
-                if pool in pools and replica.state == "loading" and self._can_release(draft, pool):
-                    draft.cancel_starting(pool, replica, reason)
-                    cancelled_count += 1
-        return cancelled_count
+        """Cancel up to `count` loading replicas, and return how many.
+
+        A replica stays if the floor or the demand would otherwise wait for replicas that started later.
+        """
+        # This pass's launches are not in starting_replicas, and may yet be refused.
+        if count <= 0 or draft.has_counted_launches:
+            return 0
+        newest_first = sorted(draft.starting_replicas, key=lambda item: -item[1].created_at)
+        later_replicas = deque(newest_first)
+        counts_in_time, cancelled_ids = list(draft.held.by_region), set[str]()
+        for pool, replica in newest_first:
+            if len(cancelled_ids) == count or draft.now - replica.created_at > max_age_s:
+                break
+            while later_replicas[0][1].created_at > replica.created_at + MAX_CANCEL_DELAY_S:
+                later_pool, later_replica = later_replicas.popleft()
+                if later_replica.slot_id not in cancelled_ids:
+                    counts_in_time[self._topology.region_by_pool[later_pool]] -= 1
+            region = self._topology.region_by_pool[pool]
+            if (
+                pool in pools
+                and replica.state == "loading"
+                and sum(counts_in_time) - 1 >= min(self._forecaster.state.replicas, self._max_size)
+                and self._can_release(draft, pool)
+                and can_remove_replica(self._floor, counts_in_time, region)
+            ):
+                draft.cancel_starting(pool, replica, reason)
+                cancelled_ids.add(replica.slot_id)
+                counts_in_time[region] -= 1
+        return len(cancelled_ids)
 
     def _retire_worst(
         self, draft: FleetDraft, count: int, pools: Iterable[int], rank: PoolRank, reason: str

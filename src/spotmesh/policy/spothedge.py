@@ -27,7 +27,7 @@ class SpotHedgeVariant(NamedTuple):
 
     placement: Literal["least-loaded", "random"] = "least-loaded"
     """`random` is the paper's rule: an unused zone if there is one, or else any."""
-    cooldown_s: float = 180.0
+    cooldown_s: float = 7200.0
     """How long a failed zone is excluded. The paper waits until fewer than two zones remain."""
 
 

@@ -73,10 +73,12 @@ def simulate_scenario(
     step_s = max(1, int(scenario.replica.load_time_s / STEPS_PER_LOAD_TIME))
     max_interval_s = scenario.replica.load_time_s / PASSES_PER_LOAD_TIME
     planned_at = -1
+    generator = np.random.default_rng(scenario.seed)
     for second in range(0, math.ceil(scenario.duration_s), step_s):
         fleet.advance_markets(second)
         if fleet.has_news or second - planned_at >= max_interval_s:
-            _run_pass(scenario, policy, fleet, second, _measure_demand(scenario, load, planned_at, second))
+            demand = _measure_demand(scenario, load, planned_at, second, generator)
+            _run_pass(scenario, policy, fleet, second, demand)
             planned_at = second
             if report_progress is not None:
                 report_progress(second)
@@ -97,13 +99,17 @@ def validate_scenario(scenario: Scenario) -> None:
             )
 
 
-def _measure_demand(scenario: Scenario, load: OfferedLoad, start: int, end: int) -> Demand | None:
-    """Return the mean over the seconds from `start` to `end`, all of which lie in the past."""
+def _measure_demand(
+    scenario: Scenario, load: OfferedLoad, start: int, end: int, generator: np.random.Generator
+) -> Demand | None:
+    """Return the mean over the past seconds from `start` to `end`, with the noise of Poisson arrivals."""
     if end < DEMAND_DELAY_S:
         return None
+    expected_count = float(load.requests_per_s[start:end].sum())
+    weight = (generator.poisson(expected_count) / expected_count if expected_count else 1.0) / (end - start)
     return Demand(
-        float(load.stream_counts[start:end].sum()) / (end - start),
-        float(load.prompt_tokens_per_s[start:end].sum()) / (end - start),
+        weight * float(load.stream_counts[start:end].sum()),
+        weight * float(load.prompt_tokens_per_s[start:end].sum()),
         scenario.traffic.get_origin_shares(end),
     )
 
