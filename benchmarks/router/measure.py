@@ -82,8 +82,8 @@ def measure_case(case, tools, cores):
     generators = start_generators(case, tools, deployment, window_start)
     time.sleep(0.1)
     support_processes = defaultdict(list)
-    for process in psutil.Process().children():
-        if process != proxy and len(affinity := process.cpu_affinity()) == 1:
+    for process in psutil.Process().children(recursive=True):
+        if process not in proxy_processes and len(affinity := process.cpu_affinity()) == 1:
             support_processes[affinity[0]].append(process)
     before = sample_usage(case, proxy_processes, support_processes, window_start)
     after = sample_usage(case, proxy_processes, support_processes, window_start + case.window_s)

@@ -11,7 +11,7 @@ CHAT_TOKEN_COUNT = 240
 CHAT_DURATION_S = CHAT_TOKEN_COUNT / TOKENS_PER_S
 STREAMS_PER_LINK = 50
 CORES_PER_WORKER = 4
-"""One for the proxy, one for its replicas and the ledger, and two for load generators."""
+"""One for the proxy, one for the ledger or the backend, and two for generators. Agents share the last 3."""
 MAX_ADDED_DELAY_MS = 50
 MAX_ADDED_TTFT_MS = 100
 

@@ -153,11 +153,14 @@ class Deployment:
         self.start_process(
             self.replica_cores, *role_command, "ledger", "--config", "service.json", env=environment
         )
-        for offset, core in enumerate(self.replica_cores):
-            indexes = range(offset, replica_count, len(self.replica_cores))
-            command = (sys.executable, "-P", Path(__file__).with_name("replicas.py"), "service.json")
-            self.start_process([core], *command, FIRST_REPLICA_PORT, *indexes, env=environment)
-            wait_until_listening(FIRST_REPLICA_PORT + offset)
+        replicas_command = (sys.executable, "-P", Path(__file__).with_name("replicas.py"), "service.json")
+        self.start_process(
+            self.replica_cores + self.generator_cores,
+            *replicas_command,
+            FIRST_REPLICA_PORT,
+            replica_count,
+            env=environment,
+        )
         for index in range(replica_count):
             wait_until_listening(FIRST_REPLICA_PORT + index)
         router = self.start_process(

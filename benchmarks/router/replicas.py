@@ -1,13 +1,15 @@
-"""Runs real agents in one process, each with an engine that emits the tokens that common.h defines.
+"""Runs real agents, each in its own process and with an engine that emits the tokens that common.h defines.
 
-Usage: replicas.py CONFIG_FILE FIRST_PORT INDEX...
+Usage: replicas.py CONFIG_FILE FIRST_PORT REPLICA_COUNT
 """
 
 import asyncio
+import os
 import re
 import sys
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from spotmesh.agent.service import serve_agent
@@ -98,26 +100,43 @@ class Machine:
         """No controller confirms the slot, and the agent must keep serving."""
 
 
-async def serve_replicas(config, first_port, indexes):
+async def register_replicas(config, machines):
     store = open_store(config.control_store, config.security)
-    async with asyncio.TaskGroup() as tasks:
-        for index in indexes:
-            slot_id, address = f"slot-{index}", f"127.0.0.1:{first_port + index}"
-            machine = Machine(MachineIdentity(slot_id, slot_id, OFFERING, config.revision), address)
-            tasks.create_task(
-                serve_agent(config, machine, PacedEngine(int(index * GOLDEN_RATIO % 1 * STEP_US)))
-            )
-            record = SlotRecord(
-                slot_id=slot_id,
-                offering=OFFERING,
-                revision=config.revision,
-                state="ready",
-                created_at=time.time(),
-                address=address,
-            )
-            await store.commit([], [Put(SLOT_PREFIX + slot_id, encode_slot(record))])
+    for machine in machines:
+        record = SlotRecord(
+            slot_id=machine.identity.slot_id,
+            offering=OFFERING,
+            revision=config.revision,
+            state="ready",
+            created_at=time.time(),
+            address=machine.address,
+        )
+        await store.commit([], [Put(SLOT_PREFIX + record.slot_id, encode_slot(record))])
+    await store.close()
+
+
+async def serve_replica(config, machine, index):
+    await serve_agent(config, machine, PacedEngine(int(index * GOLDEN_RATIO % 1 * STEP_US)))
+
+
+def main():
+    config_file, first_port, replica_count = sys.argv[1:]
+    config, cores = load_config(Path(config_file)), sorted(os.sched_getaffinity(0))
+    machines = [
+        Machine(
+            MachineIdentity(f"slot-{index}", f"machine-{index}", OFFERING, config.revision),
+            f"127.0.0.1:{int(first_port) + index}",
+        )
+        for index in range(int(replica_count))
+    ]
+    asyncio.run(register_replicas(config, machines))
+    for index, machine in enumerate(machines):
+        if os.fork() == 0:
+            os.sched_setaffinity(0, [cores[index % len(cores)]])
+            run_process(partial(serve_replica, config, machine, index))
+            return
+    os.wait()
 
 
 if __name__ == "__main__":
-    config_file, first_port, *indexes = sys.argv[1:]
-    run_process(lambda: serve_replicas(load_config(Path(config_file)), int(first_port), map(int, indexes)))
+    main()
