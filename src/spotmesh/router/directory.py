@@ -31,6 +31,7 @@ class Directory:
     def __init__(self, store: Store, on_update: Callable[[DirectoryUpdate], None]) -> None:
         self.entries: dict[str, ReplicaEntry] = {}
         self.is_current = False
+        self.is_loaded = False
         self._store = store
         self._on_update = on_update
 
@@ -66,5 +67,6 @@ class Directory:
                     update.added.append(entry)
             elif self.entries.pop(slot_id, None):
                 update.removed_slot_ids.append(slot_id)
-        if update.added or update.removed_slot_ids:
+        if update.added or update.removed_slot_ids or not self.is_loaded:
+            self.is_loaded = True
             self._on_update(update)

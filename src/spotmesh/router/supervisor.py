@@ -104,6 +104,8 @@ class Supervisor:
         return ApiKeys(frozenset(key.encode() for key in read_secrets(self._config.security.api_keys_file)))
 
     def _get_initial_messages(self) -> list[SupervisorMessage]:
+        if not self._directory.is_loaded:
+            return [self._api_keys]
         return [self._api_keys, DirectoryUpdate(list(self._directory.entries.values()), [])]
 
     def _add_report(self, report: WorkerReport) -> None:

@@ -13,6 +13,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.router import errors, health
 from spotmesh.router.api import Api
+from spotmesh.router.batching import BatchingController
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
@@ -25,13 +26,8 @@ TICK_INTERVAL_S = 0.1
 TICKS_PER_REPORT = 2
 TICKS_PER_SWEEP = 5
 START_TIMEOUT_S = 3.0
-"""A worker listens once it is ready, so that a restart refuses nothing, or after this long."""
-BUSY_CPU_SHARE = 0.6
-IDLE_CPU_SHARE = 0.25
-BUSY_BACKLOG_S = 0.02
-IDLE_REPORTS_PER_STEP = 25
-"""A worker that competes for its core uses little CPU time, so only lasting idleness ends the batching."""
-FLUSH_INTERVAL_STEP_COUNT = 5
+"""A worker listens once it is ready, so that a restart refuses nothing, or this long after it got
+the slot records."""
 
 
 class _SupervisorLink(Link[SupervisorMessage]):
@@ -42,11 +38,13 @@ class _SupervisorLink(Link[SupervisorMessage]):
         super().__init__()
         self._api = api
         self._subset = subset
+        self.has_directory = False
 
     def handle_message(self, message: SupervisorMessage) -> None:
         if isinstance(message, ApiKeys):
             self._api.api_keys = message.keys
         else:
+            self.has_directory = True
             self._subset.apply_update(message)
 
 
@@ -60,8 +58,7 @@ class Worker:
         # The first worker tells, without a controller, whether the floor holds.
         self._subset = LinkSubset(config, router.region, self._credentials, self.dispatcher, index == 0)
         self._supervisor = _SupervisorLink(self._api, self._subset)
-        self._flush_step = 0
-        self._idle_report_count = 0
+        self._batching = BatchingController(router.max_flush_interval_s)
         self._cpu_sample = (time.monotonic(), time.process_time())
 
     async def run(self, supervisor_socket: socket.socket) -> None:
@@ -73,6 +70,9 @@ class Worker:
         ]
         orphaned = asyncio.create_task(self._supervisor.closed.wait())
         try:
+            # Without the slot records, this worker would only take connections from a healthy predecessor.
+            while not self._supervisor.has_directory and not orphaned.done():
+                await asyncio.sleep(TICK_INTERVAL_S)
             deadline = time.monotonic() + START_TIMEOUT_S
             while self._api.get_unready_reason() and time.monotonic() < deadline:
                 await asyncio.sleep(TICK_INTERVAL_S)
@@ -116,18 +116,10 @@ class Worker:
                     connection.handle_deadline()
 
     def _adapt_flush_interval(self, now: float) -> None:
-        """Have agents batch tokens while this worker is busy: fewer sends are the only large saving."""
         sampled_at, sampled_cpu_s = self._cpu_sample
         self._cpu_sample = (now, time.process_time())
         cpu_share = (self._cpu_sample[1] - sampled_cpu_s) / (now - sampled_at)
-        if cpu_share > BUSY_CPU_SHARE or self.dispatcher.backlog_s > BUSY_BACKLOG_S:
-            self._flush_step = min(self._flush_step + 1, FLUSH_INTERVAL_STEP_COUNT)
-            self._idle_report_count = 0
-        elif cpu_share < IDLE_CPU_SHARE:
-            self._idle_report_count += 1
-            if self._idle_report_count % IDLE_REPORTS_PER_STEP == 0:
-                self._flush_step = max(self._flush_step - 1, 0)
-        interval_s = self._router.max_flush_interval_s * self._flush_step / FLUSH_INTERVAL_STEP_COUNT
+        interval_s = self._batching.update_interval_s(cpu_share, self.dispatcher.backlog_s)
         self.dispatcher.set_flush_interval(interval_s)
 
     def _send_report(self) -> None:
