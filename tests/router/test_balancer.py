@@ -70,7 +70,7 @@ def test_start_without_credit_needs_time_for_a_rejection_while_most_replicas_are
 
 @pytest.mark.parametrize(("busy_link_count", "is_admitted"), [(0, True), (1, True), (2, False)])
 def test_large_prompt_goes_to_a_far_replica_only_while_most_have_room(config, busy_link_count, is_admitted):
-    links = [create_link(0.23, prefill_wait_s=0.3 * (index < busy_link_count)) for index in range(4)]
+    links = [create_link(0.23, prefill_wait_s=0.3 * (index < busy_link_count)) for index in range(10)]
     link = create_balancer(config, *links).choose_for_request(create_request(2000))
     assert (link is not None) == is_admitted
 

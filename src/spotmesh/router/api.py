@@ -110,7 +110,7 @@ class Api:
         self._count_demand(request, completion, key)
         tenant = hash((api_key, completion.user))
         has_ledger = key is None or dispatcher.ledger.is_available
-        link = dispatcher.choose_link(completion, tenant) if has_ledger else errors.LEDGER_UNAVAILABLE
+        link = dispatcher.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
         if isinstance(link, ApiError):
             dispatcher.counters.totals["refused"] += 1
             connection.respond_error(link, id_header)

@@ -17,7 +17,7 @@ REJECTION_DEADLINE_S = 0.145
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
 REFUSAL_DEADLINE_S = 0.18
 """After this, a refusal would not reach the client within the promised 200 ms."""
-MIN_FREE_LINK_SHARE = 0.75
+MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica is tried without credit: another can follow it."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0

@@ -6,6 +6,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.frames import SetFlushInterval
+from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors, health
 from spotmesh.router.balancer import Balancer
@@ -40,11 +41,13 @@ class Dispatcher:
         """In order of arrival. The value says whether the resume is charged to the budget."""
         self._resume_budget = float(MIN_RESUME_BUDGET_LIMIT)
 
-    def choose_link(self, request: CompletionRequest, tenant: int) -> ReplicaLink | ApiError:
+    def choose_link(
+        self, request: CompletionRequest, tenant: int, key: RequestKey | None
+    ) -> ReplicaLink | ApiError:
         """Return the replica for a new request, or its refusal."""
         if self.shedder.is_worker_overloaded:
             return errors.ROUTER_OVERLOADED
-        if self.shedder.is_over_fair_share(tenant):
+        if self.shedder.pressure and self.shedder.is_over_fair_share(tenant, self._is_overdue(key)):
             return errors.OVER_FAIR_SHARE
         link = self.balancer.choose_for_request(request)
         return link or (errors.OVER_CAPACITY if self.balancer.links else errors.NO_REPLICAS)
@@ -129,6 +132,10 @@ class Dispatcher:
                 stream.fail(errors.STREAM_STALLED if link else errors.REPLICA_FAILED)
             elif link and not is_opaque and 0 <= stream.silent_s - limits.stall_timeout_s / 2 < interval_s:
                 self._move_stream(stream, link)
+
+    def _is_overdue(self, key: RequestKey | None) -> bool:
+        """Return whether the time in a UUIDv7 request ID leaves less than half of the TTFT target."""
+        return key is not None and 0 < key.time_ms / 1000 < time.time() - self._config.ttft_target_s / 2
 
     def _update_balancer(self) -> None:
         links = [link for link in self.links if link.is_ready and not link.is_ejected]

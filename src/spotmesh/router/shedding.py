@@ -11,6 +11,8 @@ STREAM_UTILIZATION_RANGE = (1.015, 1.055)
 PREFILL_UTILIZATION_RANGE = (0.5, 0.95)
 BACKLOG_RANGE_S = (0.08, 0.14)
 """A round of the send queue adds to the gap between a stream's tokens, which must stay under 250 ms."""
+OVERDUE_LIMIT_FACTOR = 0.25
+"""A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
 BACKLOG_SAMPLE_COUNT = 3
 """Only a backlog that persists counts, so that one scheduling delay refuses nothing."""
 
@@ -40,10 +42,11 @@ class LoadShedder:
             _scale(prefill_utilization, PREFILL_UTILIZATION_RANGE),
         )
 
-    def is_over_fair_share(self, tenant: int) -> bool:
+    def is_over_fair_share(self, tenant: int, is_overdue: bool = False) -> bool:
         if not self.pressure or tenant not in self._stream_counts:
             return False
-        return bool(self._stream_counts[tenant] >= self._open_count ** (1 - self.pressure))
+        limit = self._open_count ** (1 - self.pressure) * (OVERDUE_LIMIT_FACTOR if is_overdue else 1)
+        return bool(self._stream_counts[tenant] >= limit)
 
     def add_stream(self, tenant: int) -> None:
         self._open_count += 1
