@@ -2,12 +2,14 @@
 
 Every worker ranks the replicas in its own random order, weighted toward nearby ones, and links to the first
 few. Sized in proportion to load, the subsets give each replica the same few links however many workers
-there are. They overlap at random, so load that moves along them reaches free capacity anywhere.
+there are. They overlap at random, so load that moves along them reaches free capacity anywhere. Chance alone
+would leave some replicas without a link, so each also has one home worker nearby, which ranks it first.
 """
 
 import asyncio
 import random
 import time
+import zlib
 from dataclasses import dataclass
 
 from spotmesh.config.base import ConfigError
@@ -19,13 +21,14 @@ from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import open_link
 
 MIN_LINK_COUNT = 32
-MIN_LINKS_PER_REPLICA = 4
-MAX_LINKS_PER_REPLICA = 12
+MIN_LINKS_PER_REPLICA = 3
+MAX_LINKS_PER_REPLICA = 5
 SHORTAGE_UTILIZATION_RANGE = (0.91, 0.99)
-"""With n links per replica, a share of about exp(-n) has none. That matters only as the fleet fills."""
+"""More links spread load more evenly, which matters only as the fleet fills. Fewer have fuller frames."""
 SIZE_DECAY_PER_UPDATE = 0.998
 RETIREMENT_MARGIN = 1.25
-MAX_DIALS_PER_UPDATE = 32
+MAX_DIALS_PER_UPDATE = 12
+"""A TLS handshake takes a few milliseconds, during which no token is sent."""
 HALF_WEIGHT_ROUND_TRIP_S = 0.1
 RETRY_DELAY_RANGE_S = (0.25, 4.0)
 
@@ -35,6 +38,7 @@ class _Candidate:
     entry: ReplicaEntry
     round_trip_s: float
     rank: float
+    is_home: bool
     is_listed: bool = True
     link: ReplicaLink | None = None
     failure_count: int = 0
@@ -48,16 +52,33 @@ class _Candidate:
         return link.is_ready and not link.is_ejected and link.remaining_s == NO_NOTICE
 
 
+def _list_nearest_workers(config: ServiceConfig, region: str) -> list[tuple[str, int]]:
+    geography = config.regions[region].geography
+    round_trips_s = {
+        name: config.get_round_trip_s(geography, config.regions[router.region].geography)
+        for name, router in config.routers.items()
+    }
+    return sorted(
+        (name, index)
+        for name, router in config.routers.items()
+        if round_trips_s[name] == min(round_trips_s.values())
+        for index in range(router.worker_count)
+    )
+
+
 class LinkSubset:
     def __init__(
         self,
         config: ServiceConfig,
-        region: str,
+        worker: tuple[str, int],
         credentials: Credentials,
         dispatcher: Dispatcher,
-        verifies_floor: bool,
     ) -> None:
-        geography = config.regions[region].geography
+        """worker is the router's name and the worker's index."""
+        router_name, worker_index = worker
+        geography = config.regions[config.routers[router_name].region].geography
+        self._worker = worker
+        self._nearest_workers = {name: _list_nearest_workers(config, name) for name in config.regions}
         self._round_trips_s = {
             name: config.get_round_trip_s(geography, other.geography)
             for name, other in config.regions.items()
@@ -65,10 +86,12 @@ class LinkSubset:
         self._credentials = credentials
         self._dispatcher = dispatcher
         self._floor = config.min_ready_replicas
-        self._verifies_floor = verifies_floor
+        self._verifies_floor = worker_index == 0
+        """One worker of each router tells, without a controller, whether the floor holds."""
         self._sampled_replica_count = 0
         """The ready replicas in the whole directory, extrapolated from the candidates that were dialed."""
         self._size = 0.0
+        self._home_count = 0
         self._candidates: dict[str, _Candidate] = {}
         self._ranking: list[_Candidate] = []
         self._tasks: set[asyncio.Task[None]] = set()
@@ -84,25 +107,29 @@ class LinkSubset:
             else:
                 round_trip_s = self._round_trips_s.get(entry.region, max(self._round_trips_s.values()))
                 rank = random.expovariate(1 / (1 + round_trip_s / HALF_WEIGHT_ROUND_TRIP_S))
-                self._candidates[entry.slot_id] = _Candidate(entry, round_trip_s, rank)
+                self._candidates[entry.slot_id] = _Candidate(entry, round_trip_s, rank, self._is_home(entry))
         self._candidates = {
             slot_id: candidate
             for slot_id, candidate in self._candidates.items()
             if candidate.is_listed or candidate.link
         }
-        self._ranking = sorted(self._candidates.values(), key=lambda candidate: candidate.rank)
+        self._ranking = sorted(self._candidates.values(), key=lambda each: (not each.is_home, each.rank))
+        self._home_count = sum(candidate.is_home for candidate in self._ranking)
 
     def update_links(self) -> None:
         size = self._update_size()
         if self._verifies_floor and self._is_near_floor():
             size = max(size, self._floor * 9 / 8)
-        now, dial_count, promising_count, sampled_count = time.monotonic(), 0, 0, 0
+        now, dial_count, promising_count = time.monotonic(), 0, 0
+        sample: list[bool] = []
         regions: set[str] = set()
         for candidate in self._ranking:
             link = candidate.link
             if link is None and not candidate.is_listed:
                 continue
-            sampled_count += promising_count < size
+            is_promising = candidate.is_promising()
+            if promising_count < size and not candidate.is_home:
+                sample.append(is_promising)
             # One link into every region lets the router verify the floor's regions.
             is_first_in_region = candidate.entry.region not in regions
             if link is not None:
@@ -114,11 +141,11 @@ class LinkSubset:
             elif now >= candidate.retry_at and dial_count < MAX_DIALS_PER_UPDATE:
                 dial_count += 1
                 self._dial_candidate(candidate)
-            if candidate.is_promising():
+            if is_promising:
                 promising_count += 1
                 regions.add(candidate.entry.region)
         listed_count = sum(candidate.is_listed for candidate in self._ranking)
-        self._sampled_replica_count = int(listed_count * min(promising_count, size) / max(1, sampled_count))
+        self._sampled_replica_count = listed_count * sum(sample) // max(1, len(sample))
 
     def estimate_ready_replicas(self, ready_link_count: int) -> int:
         """Return a count that is exact near the floor, for a worker that verifies the floor."""
@@ -130,6 +157,12 @@ class LinkSubset:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _is_home(self, entry: ReplicaEntry) -> bool:
+        workers = self._nearest_workers.get(entry.region)
+        return (
+            workers is not None and workers[zlib.crc32(entry.slot_id.encode()) % len(workers)] == self._worker
+        )
 
     def _is_near_floor(self) -> bool:
         # The margin covers the sample's error and its bias toward nearby replicas.
@@ -146,6 +179,8 @@ class LinkSubset:
         if prefill_utilization > 0.25:
             # Short answers to long prompts fill replicas without holding many streams.
             size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))
+        # Its home replicas must not crowd out the random ones, which connect this worker to the others.
+        size = max(size, self._home_count + MIN_LINK_COUNT / 2)
         self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE)
         return self._size
 

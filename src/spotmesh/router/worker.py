@@ -55,8 +55,7 @@ class Worker:
         self._tls_context = create_tls_context(router.tls, is_server=True) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
         self._api = Api(config, self.dispatcher)
-        # The first worker tells, without a controller, whether the floor holds.
-        self._subset = LinkSubset(config, router.region, self._credentials, self.dispatcher, index == 0)
+        self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(self._api, self._subset)
         self._batching = BatchingController(router.max_flush_interval_s)
         self._cpu_sample = (time.monotonic(), time.process_time())

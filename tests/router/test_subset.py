@@ -1,0 +1,89 @@
+"""Link subsets of a large fleet, with links that open at once and no sockets."""
+
+import asyncio
+import random
+from collections import Counter
+from unittest.mock import Mock
+
+import pytest
+
+from spotmesh.router import subset
+from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
+from spotmesh.router.dispatcher import Dispatcher
+from tests.support.data_plane import create_config
+
+GEOGRAPHIES = ("east", "west", "europe", "asia")
+WORKER_COUNT = 8
+ENTRIES = [
+    ReplicaEntry(f"slot-{index}", GEOGRAPHIES[index % 4], f"127.0.0.1:{index}") for index in range(500)
+]
+
+
+class Fleet:
+    def __init__(self, config):
+        self.config = config
+        self.links = []
+        self.dead_addresses = set()
+
+    async def open_link(self, address, credentials, link):
+        if address in self.dead_addresses:
+            raise ConnectionRefusedError
+        link.revision, link.is_ready = "1", True
+        self.links.append(link)
+
+    async def settle_subset(self, worker, stream_count):
+        dispatcher = Dispatcher(self.config, Mock())
+        dispatcher.streams = range(stream_count)
+        link_subset = subset.LinkSubset(self.config, worker, None, dispatcher)
+        link_subset.apply_update(DirectoryUpdate(ENTRIES, []))
+        for _ in range(60):
+            link_subset.update_links()
+            await asyncio.sleep(0)
+        await link_subset.close()
+        return link_subset
+
+
+@pytest.fixture
+def fleet(tmp_path, monkeypatch):
+    random.seed(1)
+    region = {
+        "cloud": "c",
+        "zones": ["a"],
+        "spot_price": 1,
+        "on_demand_price": 3,
+        "notice_s": 1,
+        "provider": "",
+    }
+    router = {"address": "127.0.0.1:1", "admin_address": "127.0.0.1:2", "worker_count": WORKER_COUNT}
+    config = create_config(
+        tmp_path,
+        replica={"rated_streams": 400},
+        min_ready_replicas=80,
+        regions={name: {**region, "geography": name} for name in GEOGRAPHIES},
+        routers={name: {**router, "region": name} for name in GEOGRAPHIES},
+        round_trip_ms={
+            first: {second: 150 for second in GEOGRAPHIES if second != first} for first in GEOGRAPHIES
+        },
+    )
+    fleet = Fleet(config)
+    monkeypatch.setattr(subset, "open_link", fleet.open_link)
+    monkeypatch.setattr(subset, "RETRY_DELAY_RANGE_S", (1000, 1000))
+    return fleet
+
+
+async def test_every_replica_has_a_link_and_few_have_many(fleet):
+    for name in GEOGRAPHIES:
+        for index in range(WORKER_COUNT):
+            await fleet.settle_subset((name, index), 6250)
+    link_counts = Counter(link.entry for link in fleet.links)
+    assert len(link_counts) == len(ENTRIES)
+    assert len(fleet.links) < 3.5 * len(ENTRIES)
+    assert sum(link.round_trip_s < 0.01 for link in fleet.links) > len(fleet.links) / 2
+
+
+@pytest.mark.parametrize("ready_count", [500, 85, 75, 10])
+async def test_first_worker_tells_whether_the_floor_holds_from_stale_records(fleet, ready_count):
+    nearest_first = sorted(ENTRIES, key=lambda entry: entry.region != "east")
+    fleet.dead_addresses = {entry.address for entry in nearest_first[ready_count:]}
+    link_subset = await fleet.settle_subset(("east", 0), 0)
+    assert (link_subset.estimate_ready_replicas(len(fleet.links)) >= 80) == (ready_count >= 80)
