@@ -183,6 +183,8 @@ class Clients:
         if received_tokens and math.isnan(first_content_time):
             first_content_time = exchange.end_time
         due_time = self._zero_time + arrival.due_s
+        # An emulated delay is paid once per attempt. A real one is also paid for each handshake.
+        round_trip_count = 1 if self._metadata.has_emulated_delays else 1 + exchange.handshake_count
         return AttemptRecord(
             request_key=compute_request_key(request.request_id),
             due_s=arrival.due_s,
@@ -190,7 +192,7 @@ class Clients:
             first_content_s=first_content_time - due_time,
             end_s=exchange.end_time - due_time,
             max_gap_s=exchange.max_gap_s,
-            round_trip_s=attempt.round_trip_s,
+            round_trip_s=attempt.round_trip_s * round_trip_count,
             prompt_tokens=arrival.prompt_tokens,
             output_tokens=arrival.output_tokens,
             hang_up_tokens=arrival.hang_up_tokens,

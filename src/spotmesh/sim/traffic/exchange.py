@@ -34,6 +34,7 @@ class Exchange(asyncio.Protocol):
         "end_time",
         "ending",
         "first_token_time",
+        "handshake_count",
         "headers",
         "is_reusable",
         "last_read_time",
@@ -61,6 +62,8 @@ class Exchange(asyncio.Protocol):
         self._is_message_complete = False
         self.transport: asyncio.Transport | None = None
         self.status = 0
+        self.handshake_count = 0
+        """The round trips that opening a connection took before the request could be sent."""
         self.headers: dict[bytes, bytes] = {}
         self.body = bytearray()
         self.last_read_time = monotonic()

@@ -50,6 +50,7 @@ class ConnectionPool:
                 transport.set_protocol(exchange)
                 exchange.connection_made(transport)
                 return
+        exchange.handshake_count = 2 if self._tls_context else 1
         self._connecting[exchange] = asyncio.create_task(self._connect(exchange))
 
     def release(self, exchange: Exchange) -> None:
