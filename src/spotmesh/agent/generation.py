@@ -6,7 +6,10 @@ from typing import Literal
 
 from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
-from spotmesh.protocol.frames import Cut, Event, Finish, Response, Start, TokenSurplus
+from spotmesh.protocol.frames import Cut, Event, Finish, Response, Start, StreamMessage, TokenSurplus
+
+NON_STREAMING_INTERVAL_S = 0.5
+"""The router needs a non-streaming answer's chunks only to detect a stall and to resume."""
 
 
 class ForwardedGeneration:
@@ -53,13 +56,13 @@ class ForwardedGeneration:
         return gap_s <= outbox.flush_interval_s or not outbox.flush_interval_s
 
     def add_token_surplus(self, token_count: int) -> None:
-        self._outbox.add_message(TokenSurplus(self._stream_id, token_count))
+        self._add_message(TokenSurplus(self._stream_id, token_count))
 
     def add_event(self, payload: bytes) -> None:
         # Events are not tokens, so this answer no longer says anything about the engine's speed.
         now = time.monotonic()
         self._meter.record_end(self, now)
-        self._outbox.add_message(Event(self._stream_id, payload), is_urgent=self._first_output_at is None)
+        self._add_message(Event(self._stream_id, payload), is_urgent=self._first_output_at is None)
         self._first_output_at = self._first_output_at or now
 
     def finish(
@@ -70,14 +73,51 @@ class ForwardedGeneration:
         marker_events: Sequence[bytes] = (),
     ) -> None:
         self._on_end(self)
-        self._outbox.add_message(
+        self._add_message(
             Finish(self._stream_id, finish_reason, prompt_tokens, completion_tokens, tuple(marker_events))
         )
 
     def respond(self, status: int, body: bytes) -> None:
         self._on_end(self)
-        self._outbox.add_message(Response(self._stream_id, status, body))
+        self._add_message(Response(self._stream_id, status, body))
 
     def cut(self, cause: Literal["handover", "engine_failure", "not_resumable"]) -> None:
         self._on_end(self)
-        self._outbox.add_message(Cut(self._stream_id, cause), is_urgent=True)
+        self._add_message(Cut(self._stream_id, cause), is_urgent=True)
+
+    def _add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
+        self._outbox.add_message(message, is_urgent=is_urgent)
+
+
+class NonStreamingGeneration(ForwardedGeneration):
+    """Forwards chunks once per NON_STREAMING_INTERVAL_S, and before any message."""
+
+    __slots__ = ("_forward_at", "_held_chunks")
+
+    def __init__(
+        self,
+        request: Start,
+        outbox: Outbox,
+        meter: ProgressMeter,
+        on_end: Callable[[ForwardedGeneration], None],
+    ) -> None:
+        super().__init__(request, outbox, meter, on_end)
+        self._held_chunks = b""
+        self._forward_at = 0.0
+
+    def add_chunks(self, chunks: bytes, token_count: int) -> None:
+        self._meter.token_count += token_count
+        self._held_chunks += chunks
+        if (now := time.monotonic()) >= self._forward_at:
+            # All generations forward at the same instants, so that they share frames.
+            self._forward_at = now + -now % NON_STREAMING_INTERVAL_S
+            self._forward_chunks()
+
+    def _forward_chunks(self) -> None:
+        if self._held_chunks:
+            super().add_chunks(self._held_chunks, 0)
+            self._held_chunks = b""
+
+    def _add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
+        self._forward_chunks()
+        super()._add_message(message, is_urgent=is_urgent)

@@ -7,7 +7,7 @@ from typing import Literal
 
 from spotmesh.agent.credit import CreditAccount, CreditPool
 from spotmesh.agent.engine import Engine
-from spotmesh.agent.generation import ForwardedGeneration
+from spotmesh.agent.generation import ForwardedGeneration, NonStreamingGeneration
 from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.config.service import FleetConfig
@@ -74,7 +74,8 @@ class WorkerSession:
             return
         replica.start_counts["resumed" if request.is_resume else "new"] += 1
         replica.stream_count += 1
-        generation = ForwardedGeneration(request, self.outbox, replica.meter, self._remove_generation)
+        generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
+        generation = generation_type(request, self.outbox, replica.meter, self._remove_generation)
         self.generations[request.stream_id] = generation
         is_metered = request.is_plain_text and (request.is_streaming or replica.engine.streams_every_answer)
         replica.meter.record_start(generation, request.prompt_token_count, is_metered, now)
