@@ -45,8 +45,8 @@ static bool reconnects, is_streaming;
 static double cancelled_share;
 static int64_t now_us, window_start_us, window_end_us;
 static Histogram ttfts, delays, gaps, refusal_times;
-/* `errors` covers the whole run, and the other counts cover the window. */
-static struct { long tokens, event_bytes, reads, requests, refusals, errors, open_streams; } counts;
+/* The first four cover the window, and the next three the whole run. */
+static struct { long tokens, event_bytes, reads, requests, all_requests, refusals, errors, open_streams; } counts;
 
 static bool is_in_window(int64_t time_us) { return window_start_us <= time_us && time_us < window_end_us; }
 
@@ -155,6 +155,7 @@ static void start_request(int64_t scheduled_us, int prompt_bytes, int token_coun
       .scheduled_us = scheduled_us,
   };
   open_count++;
+  counts.all_requests++;
   counts.requests += is_in_window(scheduled_us);
   format_request(connection, prompt_bytes);
   send_request(connection);
@@ -222,8 +223,8 @@ static void parse_head(Connection *connection) {
 static void parse_body(Connection *connection) {
   if ((long)connection->input.size < connection->body_size) return;
   if (connection->is_refused) {
-    counts.refusals += is_in_window(connection->scheduled_us);
-    if (is_in_window(connection->scheduled_us)) record_duration(refusal_times, now_us - connection->scheduled_us);
+    counts.refusals++;
+    record_duration(refusal_times, now_us - connection->scheduled_us);
     return end_request(connection);
   }
   if (!check_json(connection, connection->input.data)) return fail_request(connection, "wrong body");
@@ -349,8 +350,8 @@ int main(int argument_count, char **arguments) {
   print_histogram("delays_us", delays);
   print_histogram("gaps_us", gaps);
   print_histogram("refusal_times_us", refusal_times);
-  printf("\"counts\":{\"tokens\":%ld,\"event_bytes\":%ld,\"reads\":%ld,\"requests\":%ld,\"refusals\":%ld,"
-         "\"errors\":%ld,\"open_streams\":%ld}}\n",
-         counts.tokens, counts.event_bytes, counts.reads, counts.requests, counts.refusals, counts.errors,
-         counts.open_streams);
+  printf("\"counts\":{\"tokens\":%ld,\"event_bytes\":%ld,\"reads\":%ld,\"requests\":%ld,\"all_requests\":%ld,"
+         "\"refusals\":%ld,\"errors\":%ld,\"open_streams\":%ld}}\n",
+         counts.tokens, counts.event_bytes, counts.reads, counts.requests, counts.all_requests, counts.refusals,
+         counts.errors, counts.open_streams);
 }

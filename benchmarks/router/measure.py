@@ -112,7 +112,7 @@ def measure_case(case, tools, cores):
         ttft_p99_ms=compute_quantile_ms(totals["ttfts_us"], 0.99),
         gap_p99_ms=compute_quantile_ms(totals["gaps_us"], 0.99),
         refusal_max_ms=compute_quantile_ms(totals["refusal_times_us"], 1),
-        refused_share=counts["refusals"] / max(1, counts["requests"]),
+        refused_share=counts["refusals"] / counts["all_requests"],
         error_count=counts["errors"],
         memory_kib_per_stream=grown_kib / max(1, counts["open_streams"]) - kept_kib,
         support_utilization=max(support_cpu_s) / elapsed_s,

@@ -42,8 +42,8 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
     replica_count: int | None = None
     """None: as many as give each link STREAMS_PER_LINK streams."""
     rated_streams: int = 400
-    preload_s: float = 2.0
-    warmup_s: float = 3.0
+    preload_s: float = 5.0
+    warmup_s: float = 5.5
     window_s: float = 5.0
 
     def with_streams(self, stream_count):

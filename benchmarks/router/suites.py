@@ -94,8 +94,7 @@ def list_merged_jobs(routers, peers):
 
 def list_tls_jobs(routers, peers):
     for proxy in (*routers, *{"haproxy"}.intersection(peers)):
-        # Opening 1,000 TLS connections takes longer than the default warm-up allows for.
-        yield Job(proxy, Case(proxy=proxy, has_client_tls=True, preload_s=4, warmup_s=5), search_capacity)
+        yield Job(proxy, Case(proxy=proxy, has_client_tls=True), search_capacity)
     for proxy in routers:
         yield Job(f"{proxy}-links", Case(proxy=proxy, has_internal_tls=True), search_capacity)
 
