@@ -91,12 +91,3 @@ def test_shedding_caps_the_heaviest_tenant_and_spares_the_rest():
     assert refused[True] / offered[True] > 0.7
     assert refused[False] / offered[False] < 0.05
     assert min(utilizations[100:]) > 0.97
-
-
-def test_one_scheduling_delay_sheds_nothing_but_a_lasting_backlog_sheds_everything():
-    shedder = LoadShedder()
-    for backlog_s in (0, 0, 0.5, 0, 0.5, 0.5):
-        shedder.update_pressure(0, 0, backlog_s)
-        assert shedder.pressure == 0
-    shedder.update_pressure(0, 0, 0.5)
-    assert shedder.is_worker_overloaded

@@ -5,16 +5,14 @@ streams, so load settles where exactly the heaviest tenants are capped. That is 
 estimate of any tenant's rate, which retries would distort.
 """
 
-from collections import deque
+from spotmesh.router.stream_limit import StreamLimit
 
 STREAM_UTILIZATION_RANGE = (1.015, 1.055)
 PREFILL_UTILIZATION_RANGE = (0.5, 0.95)
-BACKLOG_RANGE_S = (0.08, 0.14)
-"""A round of the send queue adds to the gap between a stream's tokens, which must stay under 250 ms."""
+WORKER_UTILIZATION_RANGE = (0.97, 1.0)
+"""Open streams over the worker's limit."""
 OVERDUE_LIMIT_FACTOR = 0.25
 """A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
-BACKLOG_SAMPLE_COUNT = 3
-"""Only a backlog that persists counts, so that one scheduling delay refuses nothing."""
 
 
 def _scale(value: float, value_range: tuple[float, float]) -> float:
@@ -24,20 +22,21 @@ def _scale(value: float, value_range: tuple[float, float]) -> float:
 
 class LoadShedder:
     def __init__(self) -> None:
-        self.is_worker_overloaded = False
         self.pressure = 0.0
         self._stream_counts: dict[int, int] = {}
         self._open_count = 0
-        self._backlogs_s = deque([0.0], maxlen=BACKLOG_SAMPLE_COUNT)
+        self._stream_limit = StreamLimit()
+
+    @property
+    def is_worker_overloaded(self) -> bool:
+        return self._open_count >= self._stream_limit.value
 
     def update_pressure(
         self, stream_utilization: float, prefill_utilization: float, backlog_s: float
     ) -> None:
-        self._backlogs_s.append(backlog_s)
-        worker_pressure = _scale(min(self._backlogs_s), BACKLOG_RANGE_S)
-        self.is_worker_overloaded = worker_pressure == 1
+        self._stream_limit.update_value(self._open_count, backlog_s)
         self.pressure = max(
-            worker_pressure,
+            _scale(self._open_count / self._stream_limit.value, WORKER_UTILIZATION_RANGE),
             _scale(stream_utilization, STREAM_UTILIZATION_RANGE),
             _scale(prefill_utilization, PREFILL_UTILIZATION_RANGE),
         )
