@@ -7,6 +7,7 @@ describes the method.
 import argparse
 import contextlib
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -69,6 +70,12 @@ def parse_arguments():
         type=Path,
         help="CSV with ContextTokens and GeneratedTokens; without it, the shape `short` is skipped",
     )
+    parser.add_argument(
+        "--series",
+        type=re.compile,
+        default="",
+        help="run only the jobs whose SUITE/NAME matches this regular expression",
+    )
     parser.add_argument("--runs", type=int, default=3)
     return parser.parse_args()
 
@@ -115,7 +122,8 @@ def main():
             (suite_name, job)
             for suite_name in arguments.suites
             for job in SUITES[suite_name](list(tools.source_trees), arguments.peers)
-            if CORES_PER_WORKER * job.case.worker_count <= len(cores)
+            if arguments.series.search(f"{suite_name}/{job.name}")
+            and CORES_PER_WORKER * job.case.worker_count <= len(cores)
             and (tools.lengths_file or not job.case.uses_lengths_file)
         ]
         print(",".join(["series", *Result.__struct_fields__]))

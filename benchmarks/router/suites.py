@@ -13,10 +13,11 @@ REFERENCE_STREAM_COUNT = 1000
 MERGED_FLUSH_INTERVAL_S = 0.1
 DEFAULT_FLUSH_INTERVAL_S = 0.135
 UNLIMITED_EVENTS_PER_READ = 1000.0
-SEARCH_STEP = 1.2
+SEARCH_STEP = 1.1
 SEARCH_RESOLUTION = 1.05
 MIN_STREAM_COUNT = 100
 OVERLOAD_FACTOR = 3
+SCALING_STREAMS_PER_WORKER = 1800
 
 SHAPES = {
     "short": {"request_rate": 1500, "uses_lengths_file": True, "cancelled_share": 0.5, "preload_s": 0},
@@ -41,7 +42,7 @@ def measure_once(case, measure):
 
 def search_capacity(case, measure, reference_count=REFERENCE_STREAM_COUNT):
     """Return the results at the reference load and at the highest load that meets the target, within 5%."""
-    reference = measure(case.with_streams(reference_count * case.worker_count))
+    reference = measure(case.with_streams(reference_count))
     stream_count = reference.stream_count / reference.utilization
     best, failed_count = None, None
     while stream_count >= MIN_STREAM_COUNT:
@@ -78,7 +79,8 @@ def list_equal_jobs(routers, peers):
 
 def list_saturated_jobs(routers, peers):
     for proxy in (*routers, *peers):
-        yield Job(proxy, Case(proxy=proxy, max_events_per_read=UNLIMITED_EVENTS_PER_READ), search_capacity)
+        case = Case(proxy=proxy, max_events_per_read=UNLIMITED_EVENTS_PER_READ)
+        yield Job(proxy, case, partial(search_capacity, reference_count=2 * REFERENCE_STREAM_COUNT))
 
 
 def list_merged_jobs(routers, peers):
@@ -118,7 +120,10 @@ def list_overload_jobs(routers, _peers):
 
 def list_scaling_jobs(routers, _peers):
     for worker_count in (16, 8, 4, 2, 1):
-        yield Job(f"{worker_count}", Case(proxy=routers[0], worker_count=worker_count), search_capacity)
+        case = Case(proxy=routers[0], worker_count=worker_count)
+        yield Job(
+            f"{worker_count}", case.with_streams(worker_count * SCALING_STREAMS_PER_WORKER), measure_once
+        )
 
 
 SUITES = {
