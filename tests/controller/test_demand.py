@@ -99,6 +99,13 @@ def test_demand_stands_while_every_router_is_silent(routers):
     assert routers.estimator.traffic.reporting_routers == 0
 
 
+def test_routers_with_repeated_report_gaps_are_counted_again(routers):
+    for _ in range(20):
+        routers.report_for(2, [])
+        estimates = routers.report_for(3, rate=2 * RATE)
+    assert estimates[-1] == pytest.approx(2 * OFFERED_STREAMS)
+
+
 def test_ttft_quantiles_lie_in_their_bucket(routers):
     assert routers.estimator.traffic.ttft_p50_s == pytest.approx(0.25)
     assert routers.estimator.traffic.ttft_p99_s == pytest.approx(0.299)

@@ -22,6 +22,12 @@ from spotmesh.protocol.status import TrafficStatus
 WINDOW_S = 10.0
 ROUTER_TIMEOUT_S = 3.0
 SILENT_ROUTER_RETENTION_S = 120.0
+MAX_REPORT_GAP_S = 2.0
+RECOVERY_S = WINDOW_S + 5.0
+"""After a gap in its reports, a router reads the requests that queued during the gap and reports them as
+current. It counts as silent for this long, until that burst has left its window."""
+MAX_RECOVERY_S = 60.0
+"""A router whose gaps continue for this long is counted again, so that demand cannot freeze."""
 ID_RETENTION_S = 60.0
 STEADY_DURATION_COUNT = 3.5
 """Little's law holds once the admitted rate has stayed within a factor of 2 for this many mean durations.
@@ -68,6 +74,13 @@ class _RouterWindow:
     """The estimate for the whole service at reported_at."""
 
 
+@dataclass(slots=True)
+class _Recovery:
+    started_at: float
+    ends_at: float
+    window_before_gap: _RouterWindow
+
+
 class DemandEstimator:
     def __init__(self, config: FleetConfig) -> None:
         self.demand: Demand | None = None
@@ -75,6 +88,7 @@ class DemandEstimator:
         self.traffic = TrafficStatus()
         self._config = config
         self._routers: dict[str, _RouterWindow] = {}
+        self._recoveries: dict[str, _Recovery] = {}
         self._recent_ids: set[int] = set()
         self._older_ids: set[int] = set()
         self._rotated_at = -math.inf
@@ -91,9 +105,7 @@ class DemandEstimator:
             self._older_ids, self._recent_ids, self._rotated_at = self._recent_ids, set(), now
         first_count = len(set(report.sampled_ids) - self._recent_ids - self._older_ids)
         self._recent_ids.update(report.sampled_ids)
-        window = self._routers.get(report.router_name)
-        if window is None or now - window.reported_at > WINDOW_S:
-            window = self._routers[report.router_name] = _RouterWindow()
+        window = self._select_window(report, now)
         window.reports.append((report, first_count))
         window.duration_s += report.interval_s
         window.reported_at, window.service_demand = now, self.demand
@@ -105,12 +117,43 @@ class DemandEstimator:
 
     def update(self, now: float) -> None:
         """Recompute demand and traffic. Call it about once a second."""
+        self._update_demand(now)
+        self._update_traffic(now)
+
+    def _select_window(self, report: DemandReport, now: float) -> _RouterWindow:
+        """Return the window that the report belongs to. A gap starts a new window and a recovery."""
+        name = report.router_name
+        window = self._routers.setdefault(name, _RouterWindow())
+        if window.reports and max(now - window.reported_at, report.interval_s) > MAX_REPORT_GAP_S:
+            recovery = self._recoveries.setdefault(name, _Recovery(now, now, window))
+            recovery.ends_at = now + RECOVERY_S
+            if now - recovery.started_at < MAX_RECOVERY_S:
+                window = self._routers[name] = _RouterWindow()
+        elif name in self._recoveries and now >= self._recoveries[name].ends_at:
+            del self._recoveries[name]
+        return window
+
+    def _update_demand(self, now: float) -> None:
+        live: list[_RouterWindow] = []
+        silent: list[_RouterWindow] = []
+        for name, window in self._routers.items():
+            recovery = self._recoveries.get(name)
+            if recovery and window.reported_at - recovery.started_at >= MAX_RECOVERY_S:
+                recovery = None
+            if recovery is None and now - window.reported_at <= ROUTER_TIMEOUT_S:
+                live.append(window)
+            elif now - window.reported_at <= SILENT_ROUTER_RETENTION_S:
+                silent.append(recovery.window_before_gap if recovery else window)
+        if not live:
+            return
+        totals = self._sum_windows(live)
+        self._sample_duration(totals)
+        if self._is_warm(now):
+            self.demand = self._account_for_silent_routers(self._compute_demand(totals), live, silent)
+
+    def _update_traffic(self, now: float) -> None:
         live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
         totals = self._sum_windows(live)
-        if live:
-            self._sample_duration(totals)
-        if live and self._is_warm(now):
-            self.demand = self._account_for_silent_routers(self._compute_demand(totals), now)
         ttft_counts: Counter[int] = Counter()
         for window in live:
             for report, _ in window.reports:
@@ -143,24 +186,19 @@ class DemandEstimator:
             )
         return now - self._first_report_at >= max(MIN_IDLE_DURATION_S, 2 * self._config.replica.load_time_s)
 
-    def _account_for_silent_routers(self, live_demand: Demand, now: float) -> Demand:
+    def _account_for_silent_routers(
+        self, live_demand: Demand, live: list[_RouterWindow], silent: list[_RouterWindow]
+    ) -> Demand:
         """Keep the estimate from falling, but never raise it.
 
         A silent router's clients either stay with it or move to the others. Adding its last window would
         count those that moved twice.
         """
-        retained = [
-            item for item in self._routers.values() if now - item.reported_at <= SILENT_ROUTER_RETENTION_S
-        ]
-        earlier_demands = [
-            item.service_demand
-            for item in retained
-            if item.service_demand and now - item.reported_at > ROUTER_TIMEOUT_S
-        ]
+        earlier_demands = [window.service_demand for window in silent if window.service_demand]
         if not earlier_demands:
             return live_demand
         get_streams = operator.attrgetter("stream_count")
-        upper_bound = self._compute_demand(self._sum_windows(retained))
+        upper_bound = self._compute_demand(self._sum_windows(live + silent))
         held_demand = min(max(earlier_demands, key=get_streams), upper_bound, key=get_streams)
         return max(live_demand, held_demand, key=get_streams)
 
