@@ -111,6 +111,8 @@ BAD_REQUESTS = [
     (format_request({"prompt": 5}), 400, "invalid_body"),
     (format_request({}), 400, "missing_field"),
     (format_request({"messages": []}, path="/v1/chat/completions"), 400, "missing_field"),
+    (format_request({"prompt": "a", "n": 17}), 400, "invalid_value"),
+    (format_request({"prompt": ["a"] * 9, "best_of": 2}), 400, "invalid_value"),
     (format_request({"prompt": "a", "max_tokens": 0}), 400, "invalid_value"),
     (format_request({"prompt": "a", "max_tokens": 10**9}), 400, "invalid_value"),
     (format_request({"prompt": "a"}, headers=f"X-Request-Id: {'x' * 256}\r\n"), 400, "invalid_request_id"),
@@ -173,13 +175,16 @@ async def test_client_tls_carries_large_requests_and_streams(tmp_path):
     certificate = authority.issue_server_certificate("router", ["127.0.0.1"])
     tls = {"certificate_file": certificate.certificate_file, "key_file": certificate.key_file}
     prompt = "x" * 500_000
-    async with start_data_plane(tmp_path, router={"tls": tls}) as plane, aiohttp.request(
-        "POST",
-        f"https://{plane.address}/v1/completions",
-        json={"model": MODEL, "prompt": prompt, "max_tokens": 10, "stream": True},
-        headers={"Authorization": f"Bearer {API_KEY}"},
-        ssl=ssl.create_default_context(cafile=authority.ca_file),
-    ) as response:
+    async with (
+        start_data_plane(tmp_path, router={"tls": tls}) as plane,
+        aiohttp.request(
+            "POST",
+            f"https://{plane.address}/v1/completions",
+            json={"model": MODEL, "prompt": prompt, "max_tokens": 10, "stream": True},
+            headers={"Authorization": f"Bearer {API_KEY}"},
+            ssl=ssl.create_default_context(cafile=authority.ca_file),
+        ) as response,
+    ):
         *events, done = (await response.text()).removesuffix("\n\n").split("\n\n")
     assert done == "data: [DONE]"
     assert "".join(json.loads(event[6:])["choices"][0]["text"] for event in events) == get_expected_text(
@@ -195,3 +200,28 @@ async def test_stopping_worker_finishes_its_streams_and_accepts_no_connection(tm
         with pytest.raises(ConnectionRefusedError):
             await plane.connect()
         await asyncio.wait_for(plane.worker_task, 30)
+
+
+@pytest.mark.parametrize(
+    ("headers", "expected_header"),
+    [("", b"Connection: close"), ("Sec-Fetch-Mode: cors\r\n", b"Keep-Alive: timeout=1")],
+)
+async def test_draining_worker_announces_a_close_in_a_way_that_hides_no_cut(
+    tmp_path, headers, expected_header
+):
+    async with start_data_plane(tmp_path) as plane:
+        reader, writer = await plane.connect()
+        request = format_request(
+            {"prompt": "p", "max_tokens": 50, "stream": True}, headers=headers, closes=False
+        )
+        writer.write(request)
+        await reader.readuntil(b"data: ")
+        plane.worker_task.cancel()
+        await reader.readuntil(b"[DONE]\n\n\r\n0\r\n\r\n")
+        writer.write(request)
+        head, _, body = (await reader.read()).partition(b"\r\n\r\n")
+        writer.close()
+    assert [line for line in head.splitlines() if line.startswith((b"Connection", b"Keep"))] == [
+        expected_header
+    ]
+    assert b"[DONE]" in body

@@ -170,3 +170,18 @@ async def test_all_counters_return_to_zero_after_mixed_endings(tmp_path):
         await wait_until(lambda: [link.stream_count for link in dispatcher.links] == [0, 0])
         assert not dispatcher.streams and not any(link.streams for link in dispatcher.links)
         assert [handle.replica.stream_count for handle in plane.replicas] == [0, 0, 0]
+
+
+async def test_stream_survives_when_all_but_one_replica_die_together(tmp_path):
+    async with start_data_plane(tmp_path, 8) as plane:
+        stream = await plane.open_stream(max_tokens=100)
+        busy = plane.get_busy_replica()
+        survivor = next(handle for handle in plane.replicas if handle is not busy)
+        links = {link.entry.slot_id: link for link in plane.worker.dispatcher.links}
+        survivor_link = links.pop(survivor.machine.identity.slot_id)
+        survivor_link.cost = 100
+        for _ in range(7):
+            (link,) = [link for link in links.values() if link.streams]
+            link.close()
+        assert survivor_link.streams
+        assert await read_text(stream) == get_expected_text("hello", 100)

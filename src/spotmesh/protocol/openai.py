@@ -7,6 +7,8 @@ import msgspec
 from spotmesh.protocol.frames import Endpoint
 
 BYTES_PER_TOKEN = 4
+MAX_CHOICES = 16
+"""Admission counts a request as one stream, however many sequences the engine generates for it."""
 MEDIA_PART_BYTES = 4096
 """An image or audio part costs the engine about as much as this much text, whatever its encoded size."""
 
@@ -59,6 +61,7 @@ class _Body(msgspec.Struct, gc=False):
     stop: str | list[str] | None = None
     logprobs: bool | int | None = None
     echo: bool | None = None
+    best_of: int | None = None
     presence_penalty: float | None = None
     frequency_penalty: float | None = None
 
@@ -120,8 +123,7 @@ def parse_request(endpoint: Endpoint, body: bytes, model: str, max_tokens_limit:
                 message = f"{name} must be between 1 and {max_tokens_limit}, not {value}."
                 raise ApiError(400, "invalid_value", message, name)
             max_tokens = value
-    if fields.n is not None and fields.n < 1:
-        raise ApiError(400, "invalid_value", f"n must be at least 1, not {fields.n}.", "n")
+    _check_choice_count(fields)
     prompt_bytes = _measure_messages(fields) if endpoint == "chat" else _measure_prompt(fields.prompt)
     return CompletionRequest(
         endpoint=endpoint,
@@ -135,10 +137,24 @@ def parse_request(endpoint: Endpoint, body: bytes, model: str, max_tokens_limit:
     )
 
 
+def _check_choice_count(fields: _Body) -> None:
+    if fields.n is not None and fields.n < 1:
+        raise ApiError(400, "invalid_value", f"n must be at least 1, not {fields.n}.", "n")
+    choice_count = max(fields.n or 1, fields.best_of or 1)
+    if isinstance(fields.prompt, list):
+        choice_count *= max(1, sum(not isinstance(item, int) for item in fields.prompt))
+    if choice_count > MAX_CHOICES:
+        message = (
+            f"n or best_of times the number of prompts must be at most {MAX_CHOICES}, not {choice_count}."
+        )
+        raise ApiError(400, "invalid_value", message, "n")
+
+
 def _is_plain_text(fields: _Body) -> bool:
     return (
         isinstance(fields, _KnownBody)
         and fields.n in (None, 1)
+        and fields.best_of in (None, 1)
         and not isinstance(fields.prompt, list)
         and len(fields.tools) <= len(b"null")
         and fields.response_format in (None, {"type": "text"})

@@ -17,6 +17,7 @@ from spotmesh.router.responses import CONTINUE, format_error_headers, format_res
 
 MAX_PIPELINED_REQUESTS = 16
 CLOSE_TIMEOUT_S = 10.0
+CONNECTION_CLOSE = b"Connection: close\r\n"
 NO_DEADLINE = float("inf")
 
 
@@ -51,6 +52,7 @@ class HttpConnection(ClientSocket):
         "_body_size",
         "_header_size",
         "_headers",
+        "_is_fetch_client",
         "_is_reading",
         "_keeps_alive",
         "_parser",
@@ -74,6 +76,7 @@ class HttpConnection(ClientSocket):
         self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
         self._queue: list[HttpRequest | ApiError] = []
         self._keeps_alive = True
+        self._is_fetch_client = False
         self._reset_request()
         application.connections.add(self)
 
@@ -86,13 +89,27 @@ class HttpConnection(ClientSocket):
         self._received_size = -1
         self._is_reading = False
 
-    @property
-    def is_idle(self) -> bool:
-        return not (self.is_responding or self._is_reading or self._queue or self.unsent)
+    def get_idle_s(self) -> float:
+        if self.is_responding or self._is_reading or self._queue or self.unsent:
+            return 0.0
+        return time.monotonic() - self.deadline + self._application.limits.idle_timeout_s
+
+    def announce_last_stream(self) -> bytes:
+        """Return the header that keeps the client from reusing a draining router's connection.
+
+        An unannounced close would race with the client's next request.
+        """
+        if not self._application.is_draining:
+            return b""
+        self._keeps_alive = False
+        # After "Connection: close", Node's fetch takes a cut stream for a whole one. It also drops a
+        # connection whose keep-alive timeout is this short.
+        return b"Keep-Alive: timeout=1\r\n" if self._is_fetch_client else CONNECTION_CLOSE
 
     def respond(self, status: int, body: bytes, headers: bytes = b"") -> None:
         if not self._keeps_alive or self._application.is_draining:
-            headers += b"Connection: close\r\n"
+            self._keeps_alive = False
+            headers += CONNECTION_CLOSE
         self.end_response(format_response(status, body, headers))
 
     def respond_error(self, error: ApiError, headers: bytes = b"") -> None:
@@ -100,7 +117,7 @@ class HttpConnection(ClientSocket):
         self.respond(error.status, error.encode(), headers + format_error_headers(error))
 
     def end_response(self, data: bytes) -> None:
-        if not self._keeps_alive or self._application.is_draining:
+        if not self._keeps_alive:
             self.abort_response(data)
             return
         self.write(data)
@@ -249,4 +266,5 @@ class HttpConnection(ClientSocket):
             self.respond_error(request)
         else:
             self._keeps_alive = request.keeps_alive and request.version == "1.1"
+            self._is_fetch_client = b"sec-fetch-mode" in request.headers
             self._application.handle_request(self, request)

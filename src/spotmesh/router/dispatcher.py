@@ -18,6 +18,8 @@ from spotmesh.router.stream import Stream
 
 MAX_FAILURES_PER_STREAM = 3
 """A request that crashes engines stops after this many replicas."""
+UNSERVED_RESUME_WEIGHT = 0.125
+"""Replicas die together, so a resume may choose one whose death is not known yet. That counts for less."""
 RESUME_BUDGET_PER_ADMISSION = 0.5
 RESUME_BUDGET_PER_S = 20.0
 MIN_RESUME_BUDGET_LIMIT = 100
@@ -84,7 +86,9 @@ class Dispatcher:
         self._update_balancer()
         for stream in list(link.streams.values()):
             link.cancel_stream(stream)
-            self._resume_stream(stream, link, is_failure=True)
+            is_unserved = stream.is_resume and len(stream.text) == stream.started_size
+            stream.failure_count += UNSERVED_RESUME_WEIGHT * is_unserved
+            self._resume_stream(stream, link, is_failure=not is_unserved)
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cause: str) -> None:
         if cause == "not_resumable":

@@ -29,5 +29,7 @@ VERDICT_ERRORS = {
         "request_id_expired",
         "The time in this UUIDv7 is before the retention period or over 60 s ahead.",
     ),
-    Verdict.UNAVAILABLE: LEDGER_UNAVAILABLE,
+    Verdict.UNAVAILABLE: ApiError(
+        504, "commit_timeout", "The ledger did not confirm the completion in time."
+    ),
 }

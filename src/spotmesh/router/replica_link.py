@@ -85,6 +85,7 @@ class ReplicaLink(Link[AgentFrame]):
     def start_stream(self, stream: Stream) -> None:
         request, token_count = stream.request, estimate_prompt_tokens(stream)
         stream.link, stream.stream_id, stream.revision = self, next(self._stream_ids), self.revision
+        stream.started_size = len(stream.text)
         self.streams[stream.stream_id] = stream
         self._unqueued_ids.add(stream.stream_id)
         self.send(

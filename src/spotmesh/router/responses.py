@@ -9,10 +9,9 @@ from spotmesh.protocol.openai import ApiError
 LAST_CHUNK = b"0\r\n\r\n"
 CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 
-# Never "Connection: close" on a stream: with it, Node's client takes a cut body for a whole one.
 STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-cache\r\n"
-    b"X-Accel-Buffering: no\r\nTransfer-Encoding: chunked\r\nx-request-id: %b\r\n\r\n"
+    b"X-Accel-Buffering: no\r\nTransfer-Encoding: chunked\r\nx-request-id: %b\r\n%b\r\n"
 )
 RETRY_DELAY_RANGE_MS = (1000, 3000)
 """The SDKs add no jitter to a server's hint, so the hint carries it."""
@@ -35,7 +34,7 @@ def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
 
 
 def format_error_headers(error: ApiError) -> bytes:
-    if error.status in (429, 503) or error.code == "request_in_progress":
+    if error.status in (429, 503, 504) or error.code == "request_in_progress":
         delay_ms = random.randrange(*RETRY_DELAY_RANGE_MS)
         delay_s = math.ceil(delay_ms / 1000)
         return b"Retry-After: %d\r\nretry-after-ms: %d\r\nx-should-retry: true\r\n" % (delay_s, delay_ms)

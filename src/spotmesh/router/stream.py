@@ -61,6 +61,7 @@ class Stream(TokenWriter):
         "request_id",
         "revision",
         "silent_s",
+        "started_size",
         "stream_id",
         "tenant",
         "token_surplus",
@@ -91,7 +92,9 @@ class Stream(TokenWriter):
         self.stream_id = 0
         self.revision = ""
         self.is_resume = False
-        self.failure_count = 0
+        self.failure_count = 0.0
+        self.started_size = 0
+        """The size of `text` when the current replica took the stream."""
         self.checked_size = 0
         self.silent_s = 0.0
         self._owner = owner
@@ -180,7 +183,8 @@ class Stream(TokenWriter):
             events = first_prefix + texts + suffix + events
         self.has_begun = True
         self._owner.counters.record_ttft(time.monotonic() - self.admitted_at)
-        self._connection.write(STREAM_HEAD % self.request_id + format_chunk(events))
+        head = STREAM_HEAD % (self.request_id, self._connection.announce_last_stream())
+        self._connection.write(head + format_chunk(events))
         self.send = self._write if self._connection.unsent else self._connection.send
 
     def _write(self, data: bytes) -> int:

@@ -28,6 +28,8 @@ TICKS_PER_SWEEP = 5
 START_TIMEOUT_S = 3.0
 """A worker listens once it is ready, so that a restart refuses nothing, or this long after it got
 the slot records."""
+DRAIN_IDLE_S = 6.0
+"""OpenAI's SDKs stop reusing a connection after 4 to 5 s, so a close after this races with no request."""
 
 
 class _SupervisorLink(Link[SupervisorMessage]):
@@ -94,9 +96,8 @@ class Worker:
         self._api.is_draining = True
         deadline = time.monotonic() + self._router.drain_timeout_s
         while self._api.connections and time.monotonic() < deadline:
-            # A connection that was just accepted looks idle until its first request arrives.
             await asyncio.sleep(0.5)
-            for connection in [connection for connection in self._api.connections if connection.is_idle]:
+            for connection in [each for each in self._api.connections if each.get_idle_s() > DRAIN_IDLE_S]:
                 connection.close()
 
     async def _run_ticks(self) -> None:
