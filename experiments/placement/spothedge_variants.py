@@ -57,16 +57,16 @@ def compare_variant(executor, scenarios, name, risk_reports):
             simulate_runs(executor, scenarios, variant, extra_replicas)
         )
         cheaper = [count for count in points if points[count][0] <= risk_cost]
-        dearer = [count for count in points if points[count][0] > risk_cost]
-        if cheaper and dearer and min(dearer) - max(cheaper) <= EXTRA_REPLICAS_STEP:
-            (low_cost, low_unserved), (high_cost, high_unserved) = points[max(cheaper)], points[min(dearer)]
+        costlier = [count for count in points if points[count][0] > risk_cost]
+        if cheaper and costlier and min(costlier) - max(cheaper) <= EXTRA_REPLICAS_STEP:
+            (low_cost, low_unserved), (high_cost, high_unserved) = points[max(cheaper)], points[min(costlier)]
             weight = (risk_cost - low_cost) / (high_cost - low_cost)
             unserved = low_unserved ** (1 - weight) * high_unserved**weight
             ratio = unserved / risk_unserved
-            return f"extra {max(cheaper)}-{min(dearer)}: unserved {unserved:7.0f}, {ratio:5.1f} x"
+            return f"extra {max(cheaper)}-{min(costlier)}: unserved {unserved:7.0f}, {ratio:5.1f} x"
         # One more replica costs about 0.4 on-demand replicas, with its share of reloads and fallback.
         step_count = math.ceil(abs(risk_cost - cost) * mean_needed / 0.4 / EXTRA_REPLICAS_STEP)
-        if cheaper and dearer:
+        if cheaper and costlier:
             extra_replicas = max(cheaper) + EXTRA_REPLICAS_STEP
         else:
             extra_replicas = max(

@@ -10,7 +10,7 @@ from spotmesh.policy.hazard import Ratio
 from spotmesh.policy.headroom import compute_expected_shortfalls, compute_loss_distribution, find_headroom
 
 MODEL_PESSIMISM = 1.25
-"""Unserved demand that the model predicts over what occurs on traces (journal/risk-policy.md)."""
+"""Predicted over actual unserved demand, on average over traces (journal/risk-policy.md)."""
 MAX_HEADROOM_SHARE = 0.7
 """With very few zones no amount of spot reaches the target, so headroom stops at this share of demand."""
 SHORTFALL_MEMORY_S = 86400.0
