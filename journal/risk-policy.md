@@ -19,7 +19,7 @@ at most 100 at 0.42 and 0.43, with 5 and 2.5 times less unserved demand than the
 `experiments/placement/worlds.py` cuts each trace at 60%. Constants were tuned on weeks generated from the first part. Two things leak:
 the priors were read from the whole of the available traces, and **`MODEL_PESSIMISM` was chosen by looking at the two target
 scenarios**. With 1.0, 16 tuning weeks averaged 81 unserved per million and ample cost 0.423; with 1.3 they averaged 109. So 1.25
-centers the average on the target and leaves no margin: validation weeks average 109 (ample) and 92 (tight), and 9 of 20 exceed 100.
+centers the average on the target and leaves no margin: validation weeks average 109 (ample) and 92 (tight), and 8 of 20 exceed 100.
 An operator who needs the target in most weeks should ask for 0.99995.
 
 A week has only a handful of shortfalls, and generated weeks reuse the same recordings. Differences below about 0.002 are noise.

@@ -22,7 +22,7 @@ The risk policy had 71 and 97 in those runs.
 | 2 hours | 582, **285** | 917, 306 |
 | until fewer than two zones remain | 1,045, 313 | 1,161, 305 |
 
-The default is the emptiest zone with 2 hours: the best on tight and on both validation sets, and within 8% of the best on ample.
+The default is the emptiest zone with 2 hours: the best on tight, better than 3 minutes on both validation sets, and within 8% of the best on ample.
 Reported ratios use the best variant for each scenario. No variant looks at prices.
 
 ## The paper's setting
