@@ -1,0 +1,71 @@
+# The independent check
+
+The product's own checker shares its authors' assumptions. So someone who wrote none of the product listed its
+promises, wrote a second client and checker (`tests/audit/`, which imports nothing from `spotmesh`), and read the
+router, agent, ledger, controller and store supervisor for ways to break them.
+
+```sh
+python -m tests.audit    # Six cases, two clusters at a time, about 7 minutes.
+```
+
+## Promises, and how each is checked
+
+| Promise | Check in `tests/audit/checker.py` |
+| --- | --- |
+| An ID completes at most once, through any failover or old disk | `one_completion`. Every completed ID is sent again after the faults. |
+| A complete answer is byte-exact with right usage; a cut one is a prefix | `exact_text` |
+| The marker arrives whole, or an error event and no last chunk | `explicit_error` |
+| The ID is echoed, and refusals carry both retry headers | `headers` |
+| `request_completed` is not invented | `no_false_conflict` |
+| Refusals within 200 ms, no queueing past the TTFT target, gaps under 250 ms | `fast_refusal`, `no_delayed_refusal`, `no_queueing`, `smooth_streams` |
+| The heaviest tenant is shed first | `fair_shedding` |
+| A replica's failure is unseen while there is spare capacity | `resumption` |
+| Status is `degraded` within 5 s of a missed floor, even without controllers | `degraded_status` |
+| No slot has two machines; records match machines after the faults | `no_double_launch`, `no_untracked` |
+| Service returns without an operator | `recovery` |
+| The SDK is exact or raises; routers need no control plane; restarts and key rotation fail no request | `tests/end_to_end/` |
+
+## Method
+
+A raw-socket client sends open-loop load to 3 routers of 2 workers and 10 to 20 replicas: both endpoints, streaming
+or not, one ID to every router at once, blind retries, hang-ups and slow readers. The cases (`cases.py`) use the
+scenario's events and the audit's own signals, on etcd and on SQLite.
+
+What it cannot show:
+
+- It sees slot records only as counts in `status`, so it checks convergence after the faults, not the 60 s bound at
+  every moment. It checks that a missed floor is reported, not how long it may be missed.
+- A client cannot see its replica, so any replica's fault or any partition exempts an attempt from timing.
+- Timing violations fail a case only while the load average is below the core count. In the first run it was 2.1 to
+  2.9 times that.
+
+## Findings
+
+The first run recorded 58,283 attempts, with no double completion, wrong text, clean truncation or double launch.
+Two more runs rolled back, or emptied, every disk of the ledger's store: the ledger refused all further IDs, as documented.
+
+| Finding | Found by | Resolution |
+| --- | --- | --- |
+| Replicas that die together fail streams although one is idle. A resume chose links whose close was not yet handled, and used up its 3 attempts. | `test_openai_sdk.py`, killing 5 of 6. Killing one region's 3 or 4 did not show it. | Fixed: such a resume counts as an eighth of an attempt. |
+| A draining router closed connections unannounced, and the SDK's next request failed. | `test_router_operations.py`, at the first restart | Fixed: it announces the close, and waits 6 s before closing an idle connection. Five restarts fail no request of the Python SDK; Node's was not tried. |
+| A non-streaming request whose commit timed out got a 503 after 8 to 10 s, which is a late refusal. | `ledger-disks`, 6 attempts | Fixed: 504 `commit_timeout`. |
+| `n: 100000`, or a list of 50,000 prompts, counted as one stream against the agent's bounds. | Reading; confirmed with `parse_request` | Fixed: at most 16 sequences. Open: llama.cpp's `n_predict` is not held to `limits.max_tokens`. |
+| Status said `healthy` while every ledger was down and all requests with IDs were refused. | `ledger-disks` | Fixed: `degraded` while routers refuse over 1% of attempts. |
+| A router started during a control store outage took connections that it could not serve: 5 of 12. | A manual probe | A worker listens only once it has the slot records. Read, not probed again. |
+| A client over `max_unread_bytes` that then reads nothing for 10 s gets no error event. | A manual probe | Stated in `docs/guarantees.md`. |
+| After 2 of 12 replicas were killed, the policy held 19 for about 30 s against a target of 10. | Both `signals` cases | Open. It costs money and breaks no promise. |
+
+After the fixes (`98b098f`), `ledger-disks` passed with its timing checks in force, as did the two tests that had
+failed. The other five cases were not repeated at that commit.
+
+One wrong guess: both `signals` cases had gaps of 0.5 to 0.8 s during the router's replacement. They hit all
+routers at once, because the audit read `/proc` in its clients' event loop. That now runs in a thread.
+
+## Review of a change to the product's checker
+
+Commit `3a34375` subtracts a new connection's handshakes, at the scenario's round trip, from the time of a refusal.
+It applies only on real networks and only across geographies; runs with emulated delays and the scoring of bad
+requests are unchanged. The rule counts from "that attempt's send". If that is the moment the request is written,
+the change is as strict, since only the nominal handshake is subtracted and any further delay in connecting still
+counts. If it is the start of the attempt, the change is looser by one round trip, or two with TLS. No router could
+meet that reading at 230 ms, and the emulated network never charged for the handshake, so the change is accepted.
