@@ -70,7 +70,7 @@ def summarize_run(directories):
     return {
         **{field: report[field] for field in REPORT_FIELDS},
         "violations": {violation["clause"]: violation["count"] for violation in report["violations"]},
-        "offered_over_rated": round(offered_streams / max(1, rated_streams), 4),
+        "offered_over_rated": round(offered_streams / rated_streams, 4) if rated_streams else None,
         "erlang_b_per_million": round(1e6 * compute_erlang_b(offered_streams, rated_streams), 1),
         "refused_per_million": round(1e6 * refusals["refused_requests"] / refusals["requests"], 1),
         "late_refusals": refusals["late_refusals"],

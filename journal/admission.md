@@ -1,0 +1,126 @@
+# Admission: credit, load reports, or both
+
+## Problem
+
+A refusal must arrive within 200 ms, and a replica can be 230 ms away, so a worker cannot ask. Many workers share each
+replica, and what they know of it is a round trip old. The fleet should also be used fully: under 100 refusals per
+million with 3% spare capacity and uneven origins.
+
+| Variant in `experiments/admission/` | Rule |
+| --- | --- |
+| `credit_only` | A worker admits only against credit. A replica grants no more than its rated streams. |
+| `reports_only` | A worker admits wherever the last load report is under 1.06 x rated. Nothing is reserved. |
+| `product` | Both: reports steer up to 1.06, and credit up to 1.25 keeps room for Starts in flight. A near replica may be tried without credit. |
+| `unbounded` | Negative control: no admission, and no bound in the agent. |
+
+The first three share the agent's hard bounds, the fair shedder and the retry after a rejection.
+
+## Method
+
+Real processes on one shared 32-core machine: 12 replicas, 3 in each geography, and 8 workers, so that a replica has 8
+links as at full size. Origins are 45/25/20/10%, and the busiest geography changes mid-run. Runs last 40 to 60 s.
+Variants alternated, and cells list seeds 1, 2 and 3. A request counts as refused if any of its attempts was. Every run
+in a table was valid. Nothing here was measured at full size.
+
+```sh
+python -m experiments.admission product experiments/admission/reduced-overload.yaml --run-dir D --seed 1 \
+    --policy on-demand --set policy.extra_replicas=10000 --set 'routers.*.worker_count=2' --set harness.generators=2
+python -m experiments.admission.summary D
+```
+
+## 3% spare (`reduced-spare.yaml`: 4,800 rated streams, 35,000 requests a run)
+
+| | Refused per million | Late refusals | Agent rejections | TTFT p99, s |
+| --- | --- | --- | --- | --- |
+| One ideal pool of the rated streams (Erlang B) | 803, 1,489, 1,046 | | | |
+| `credit_only` | 30,247, 34,013, 14,226 | 0 | 0 | 2.09, 2.39, 0.46 |
+| `reports_only` | 0, 0, 0 | 0 | 0 | 0.45, 0.46, 0.45 |
+| `product` | 0, 0, 0 | 0 | 0 | 0.45, 0.46, 0.45 |
+
+No refusal in 104,000 requests bounds the rate at about 30 per million (95%, if refusals were independent; they come in
+bursts). Two designs beat Erlang B because the rated figure is not a hard limit: 6% more streams only slow each by 6%.
+Strict credit pays for stopping at the rated figure, and also refuses 14 to 38 times as much as an ideal pool, because
+free streams sit in the grants of workers that do not need them. Part of that is an effect of size: a pool of 200,000
+streams with 3% spare refuses nothing.
+
+The product first **missed** the target, with 537 per million. All were `over_fair_share` for the busiest tenant, since
+the shedder started at a mean utilization of 0.995. Starting at 1.015 gave 0 on the same seed.
+
+## 130% of the rated streams (`reduced-overload.yaml`: 1,200 rated streams, 80% blind retries)
+
+| | Bad requests, % | Busiest tenant / others, % | Late refusals | Agent rejections | TTFT p99, s |
+| --- | --- | --- | --- | --- | --- |
+| `credit_only` | 25.8, 29.0, 28.1 | 25-29 / 26-29 | 0 | 0 | 6.7, 6.8, 6.8 |
+| `reports_only` | 19.5, 21.1, 20.2 | 60-65 / 12-13 | 0 | 0 | 3.3, 4.4, 5.1 |
+| `product` | 19.7, 21.0, 20.0 | 61-64 / 12-13 | 0 | 0 | 3.8, 5.0, 3.9 |
+
+Erlang B gives 23.5% in the steady state; these runs start empty. TTFT counts from the first attempt, so its p99 here is
+the delay of retries. Strict credit never reaches the shedder's range, and so is not fair.
+
+I expected optimistic admission to be rejected in overload. It never was: streams last 8 s, so one round trip of stale
+reports cannot carry a replica from 1.06 to 1.5. **For streams, credit adds nothing.**
+
+## 130% of the prefill rate
+
+| Scenario | Variant | Bad requests, % | Prefill used | Agent rejections | Late refusals |
+| --- | --- | --- | --- | --- | --- |
+| `prefill.yaml`: the code trace, seed 1 | `credit_only` | 34.4 | 37% | 0 | 0 |
+| | `reports_only` | 23.5 | not computed | 3 | 0 |
+| | `product` | 23.5 | 101% | 9 | 0 |
+| `large-prompts.yaml`: prompts of up to 1.6 s, seed 2 | `reports_only` | 26.2 | not computed | 386 | **11** |
+| | `product` | 25.4 | not computed | 297 | 0 |
+| `large-prompts-far.yaml`: 40% of clients have no replica within 160 ms | `credit_only` (2 seeds) | 19.5, 19.4 | 8% | 0 | 0 |
+| | `reports_only` | 25.5, 28.7, 28.9 | 83-87% | 369, 438, 396 | **12, 18, 20** |
+| | `product` | 22.2, 23.6, 26.1 | 69-71% | 144, 245, 211 | 0, 0, 0 |
+
+One prompt can fill a prefill queue within a round trip, and here `reports_only` breaks `fast_refusal` in every run with
+large prompts. Strict credit has the fewest bad requests only because it served no prompt larger than one worker's share
+of a replica.
+
+The product broke the promise too. The steps, on the far scenario with seed 1 and the near one with seed 2:
+
+| Change, cumulative | Far: late refusals, late waits | Near: late waits |
+| --- | --- | --- |
+| Before: a worker with no near link tried any replica without credit | 48, 2 | 1 |
+| A request too old to refuse uses the resume slack; a huge prompt is announced to all workers; longest wait 1.3 to 1.2 s | 22, 4 | not run |
+| Far without credit only if 75% of links have room; the worker allows for others' reservations; a nearly idle queue takes any prompt | 0, 0 | 2 |
+| The longest wait allows for two round trips: 0.97 s | 0, 0 (seed 2: **1**, 0) | 0 |
+| 90% of links instead of 75% | 0, 0 on three seeds | 0 |
+
+This costs throughput for far clients with huge prompts: prefill use fell from 80% to 69%. In the near scenario it rose
+from 77% to 85%, while refused requests rose from 12% to 24%, as more huge prompts displace many small ones. For prompts
+beyond credit the promise is now **likely, not guaranteed**: several rejections in a row still end in a late refusal.
+Credit granted on request would close that gap, and was not built.
+
+## The cascade (`cascade.yaml`: 15 of 24 replicas remain for a demand of 22; default policy)
+
+| | Bad requests, % | Busiest tenant / others, % | Engine crashes | Work amplification | Good share of ready rated streams: whole shortage, from 40 s |
+| --- | --- | --- | --- | --- | --- |
+| `unbounded` | 79.6 | 80 / 80 | **15 of 15** | 1.48 | 0.231 |
+| `product`, all attempts alike | 30.5 | 76 / 22 | 0 | 1.000 | 0.926, 0.930 |
+| `product`, overdue attempts get 0.25 of the cap (two runs) | 27.9, 27.8 | 73 / 20 | 0 | 1.000 | 0.967, 0.977 and 0.968, 0.979 |
+| The same with 0.1 of the cap | 27.7 | 72 / 20 | 0 | 1.000 | 0.973, 0.984 |
+
+Without bounds, every request from 50 s on was bad. That run used 6 generators; two with 2 were invalid, because the
+generators fell behind (p99 lag 240 and 25 ms), and showed the same 15 crashes.
+
+The product's engines were full, yet it missed the target of 0.97. About 6% of the streams were retries that had honored
+Retry-After and were admitted after their TTFT target. A capped tenant's free stream went to whichever attempt came next.
+Now an attempt whose UUIDv7 is older than half the target gets only part of its tenant's cap (`OVERDUE_LIMIT_FACTOR`).
+This changes priority within a tenant, so a wrong client clock harms no other. The price is that a heavy tenant's client
+that waits as asked is less likely to be served than a new one. Shorter hints were not tried, since they would make every
+client a blind one.
+
+The rest of the loss is hang-ups (1%), remaining overdue attempts, and the wave itself, in which replicas under notice
+count as ready but take no request that cannot finish. I guessed that workers with more streams would do better. They did
+not: with half as many workers, 0.966 at a factor of 0.25 and 0.974 at 0.1.
+
+Two early runs had late refusals with no agent rejection, while the machine was oversubscribed: 17 as workers shed for
+their own backlog, and 40 within one half second of the run in the table's second row. No admission rule answers in
+200 ms without a CPU.
+
+## Choice
+
+The hybrid. Strict credit misses the utilization target by a factor of 140 or more, and cannot serve large prompts. Load
+reports alone match the hybrid for ordinary traffic and are simpler, but break promise 2 with large prompts. Credit for
+streams showed no gain in any of these runs; credit for prompt tokens is what the hybrid is kept for.
