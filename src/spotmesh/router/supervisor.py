@@ -130,10 +130,20 @@ class Supervisor:
                 self._api_keys = api_keys
                 self._pool.broadcast(api_keys)
 
+    async def _wait_for_worker_reports(self) -> None:
+        """Wait for REPORT_INTERVAL_S, and longer while any worker has not reported since the call.
+
+        Controllers thus see a stalled worker as a gap in the reports, and discount its backlog of requests.
+        """
+        earlier_reports = dict(self._pool.reports)
+        await asyncio.sleep(REPORT_INTERVAL_S)
+        while any(earlier_reports.get(index) is report for index, report in self._pool.reports.items()):
+            await asyncio.sleep(REPORT_INTERVAL_S)
+
     async def _report_demand(self) -> None:
         while True:
             started_at = time.monotonic()
-            await asyncio.sleep(REPORT_INTERVAL_S)
+            await self._wait_for_worker_reports()
             counters, self._recent_counters = self._recent_counters, Counters()
             totals = counters.totals
             report = DemandReport(
