@@ -55,3 +55,16 @@ def test_a_surge_is_admitted_after_an_earlier_stall():
     run_updates(limit, 3000, backlog_s=0.4, duration_s=1)
     run_updates(limit, 3000, backlog_s=0.03, duration_s=5)
     assert limit.value > 6000
+
+
+def test_a_slow_second_just_after_the_load_has_risen_from_zero_refuses_nothing():
+    limit = StreamLimit()
+    for open_count in range(0, 3000, 30):
+        limit.update_value(open_count, backlog_s=0.01)
+    assert run_updates(limit, 3000, backlog_s=0.08, duration_s=1) > 3000
+
+
+def test_a_worker_that_stays_slightly_behind_sheds_part_of_its_usual_load():
+    limit = create_limit_after_steady_load(3000)
+    assert run_updates(limit, 3000, backlog_s=0.08, duration_s=5) > 3000
+    assert run_updates(limit, 3000, backlog_s=0.08, duration_s=10) < 3000
