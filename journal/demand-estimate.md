@@ -31,3 +31,34 @@ Keeping a silent router's last window counts its clients twice if they move to o
 during a partition. So the last window only keeps the total from falling. The first version held the previous
 estimate, which by then included the 3 s in which the dead router still counted and its clients had moved: with two
 routers it stayed 15% high for two minutes. It now holds the estimate from the time of the router's last report.
+
+## Routers that resume
+
+In a run with 12 routers and a flat demand of 492 replicas, one router was paused for 20 s. Within 15 s of its
+resumption the forecast was 751 replicas, and about 300 machines were launched. The router reads the requests that
+queued during the pause and reports them as current. The gap had also reset its window, so about 10 s of IDs that no
+other router had seen were divided by 1 s. A restarted router had a related error: its short window was added to
+windows that still held its clients.
+
+A gap of more than 2 s between reports, or a report that spans more than 2 s, now starts a recovery. The router counts
+as silent for 15 s, until the burst has left its window, and its IDs still mark retries elsewhere. A supervisor delays
+its report while a worker is stalled, so that this is a gap too. After 60 s of repeated gaps the router counts again,
+so that demand cannot freeze. The price is that growth at a recovering router is seen up to 15 s late. Dropping
+outlying reports was not tried, because it would also drop real periodic bursts.
+
+Peak forecast over true demand in `tests/controller/test_demand_faults.py` (1,250 requests/s, 12 routers), as the
+median of 4 seeds before and 8 after:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| None | 1.005 | 1.001 |
+| 1 router paused for 20 s | 1.465 | 1.001 |
+| 4 routers paused for 6 s | 1.372 | 1.001 |
+| 3 routers killed for 15 s | 1.158 | 1.002 |
+| 3 routers partitioned from the controller for 40 s | 1.005 | 1.001 |
+| Controller paused for 20 s | 1.004 | 1.001 |
+| Ledger outage of 15 s | 1.012 | 1.001 |
+| 70% of attempts refused for 60 s | 1.004 | 1.001 |
+
+The worst seed reached 1.059 with any of these faults and with none. The table was measured with a gap threshold of
+3 s, at which a 2 s pause of all routers still gave 1.28; that is why the threshold is 2 s.
