@@ -87,3 +87,15 @@ async def test_first_worker_tells_whether_the_floor_holds_from_stale_records(fle
     fleet.dead_addresses = {entry.address for entry in nearest_first[ready_count:]}
     link_subset = await fleet.settle_subset(("east", 0), 0)
     assert (link_subset.estimate_ready_replicas(len(fleet.links)) >= 80) == (ready_count >= 80)
+
+
+async def test_dials_that_hang_in_a_partition_are_bounded(fleet, monkeypatch):
+    addresses = []
+
+    async def hang(address, credentials, link):
+        addresses.append(address)
+        await asyncio.Future()
+
+    monkeypatch.setattr(subset, "open_link", hang)
+    await fleet.settle_subset(("east", 0), 6250)
+    assert len(addresses) == subset.MAX_PENDING_DIALS

@@ -10,6 +10,7 @@ import asyncio
 import random
 import time
 import zlib
+from collections import Counter
 from dataclasses import dataclass
 
 from spotmesh.config.base import ConfigError
@@ -27,8 +28,9 @@ SHORTAGE_UTILIZATION_RANGE = (0.91, 0.99)
 """More links spread load more evenly, which matters only as the fleet fills. Fewer have fuller frames."""
 SIZE_DECAY_PER_UPDATE = 0.998
 RETIREMENT_MARGIN = 1.25
-MAX_DIALS_PER_UPDATE = 12
-"""A TLS handshake takes a few milliseconds, during which no token is sent."""
+MAX_PENDING_DIALS = 12
+"""A TLS handshake stops the worker for a few milliseconds, and when a partition heals, all pending ones
+finish together. First dials and retries have this many each, so that dead replicas delay no new one."""
 HALF_WEIGHT_ROUND_TRIP_S = 0.1
 RETRY_DELAY_RANGE_S = (0.25, 4.0)
 
@@ -120,7 +122,10 @@ class LinkSubset:
         size = self._update_size()
         if self._verifies_floor and self._is_near_floor():
             size = max(size, self._floor * 9 / 8)
-        now, dial_count, promising_count = time.monotonic(), 0, 0
+        now, promising_count = time.monotonic(), 0
+        pending_counts = Counter(
+            each.failure_count > 0 for each in self._ranking if each.link and not each.link.revision
+        )
         sample: list[bool] = []
         regions: set[str] = set()
         for candidate in self._ranking:
@@ -138,8 +143,10 @@ class LinkSubset:
                     link.close()
             elif promising_count >= size and not is_first_in_region:
                 continue
-            elif now >= candidate.retry_at and dial_count < MAX_DIALS_PER_UPDATE:
-                dial_count += 1
+            elif (
+                now >= candidate.retry_at and pending_counts[candidate.failure_count > 0] < MAX_PENDING_DIALS
+            ):
+                pending_counts[candidate.failure_count > 0] += 1
                 self._dial_candidate(candidate)
             if is_promising:
                 promising_count += 1
