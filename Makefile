@@ -2,9 +2,11 @@ PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
-# Cluster tests keep several processes busy each, so there is one pytest worker per two cores.
-TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(12, max(2, os.cpu_count() // 2)))")
-SCENARIO_WORKERS ?= $(shell $(PYTHON) -c "import os; print(max(1, os.cpu_count() // 8))")
+# nproc respects CPU affinity. A test may keep several processes busy, so there is one pytest worker per two cores.
+# Scenario tests are scored on latency, so each gets eight.
+CORE_COUNT := $(shell nproc)
+TEST_WORKERS ?= $(shell $(PYTHON) -c "print(min(12, max(2, $(CORE_COUNT) // 2)))")
+SCENARIO_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 8))")
 
 .PHONY: demo test test-scenarios test-external lint lock etcd
 
