@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from spotmesh.cli.exits import FAILURE_EXIT_CODE
+
 
 def register_commands(app: typer.Typer) -> None:
     app.command("check")(check_directories)
@@ -22,4 +24,4 @@ def check_directories(
 
     report = check_run(directories)
     print_report(report)
-    raise typer.Exit(0 if report.passed else 1)
+    raise typer.Exit(0 if report.passed else FAILURE_EXIT_CODE)

@@ -7,7 +7,9 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from spotmesh.cli.simulate import FleetScaleOption, ScenarioArgument, SeedOption, StreamScaleOption
+from spotmesh.cli.check import check_directories
+from spotmesh.cli.exits import INTERRUPTED_EXIT_CODE, exit_with_error
+from spotmesh.cli.options import FleetScaleOption, ScenarioArgument, SeedOption, StreamScaleOption
 from spotmesh.config.base import ConfigError
 from spotmesh.config.policy import PolicyName
 
@@ -15,9 +17,6 @@ if TYPE_CHECKING:
     from spotmesh.sim.cluster.plan import HostOptions, RunOptions
     from spotmesh.sim.cluster.run import Observer
     from spotmesh.sim.scenario import Scenario
-
-FAILURE_EXIT_CODE = 1
-INTERRUPTED_EXIT_CODE = 130
 
 logger = logging.getLogger("spotmesh.sim.cluster")
 
@@ -83,7 +82,7 @@ def run_cluster_command(
     if options.hosts:
         logger.info("gather the run directories of all hosts, then run: spotmesh check D1 D2 ...")
     else:
-        check_and_exit(run_directory)
+        check_directories([run_directory])
 
 
 def create_secrets(directory: Annotated[Path, typer.Argument(metavar="DIRECTORY")]) -> None:
@@ -102,18 +101,7 @@ def run_or_exit(scenario: "Scenario", options: "RunOptions", observe: "Observer"
     try:
         return run_scenario(scenario, options, observe)
     except ClusterError as error:
-        typer.echo(f"error: {error}", err=True)
-        raise typer.Exit(FAILURE_EXIT_CODE) from None
-
-
-def check_and_exit(run_directory: Path) -> None:
-    from rich.console import Console
-
-    from spotmesh.sim.check import check_run, print_report
-
-    report = check_run([run_directory])
-    print_report(report, Console())
-    raise typer.Exit(0 if report.passed else FAILURE_EXIT_CODE)
+        exit_with_error(str(error))
 
 
 def _create_host_options(

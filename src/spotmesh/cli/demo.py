@@ -8,7 +8,9 @@ from typing import Annotated
 
 import typer
 
-from spotmesh.cli.cluster import INTERRUPTED_EXIT_CODE, check_and_exit, run_or_exit
+from spotmesh.cli.check import check_directories
+from spotmesh.cli.cluster import run_or_exit
+from spotmesh.cli.exits import INTERRUPTED_EXIT_CODE
 
 
 def run_demo(
@@ -39,7 +41,7 @@ def run_demo(
             )
     if not run_or_exit(scenario, RunOptions(run_directory), partial(show_progress, console=Console())):
         raise typer.Exit(INTERRUPTED_EXIT_CODE)
-    check_and_exit(run_directory)
+    check_directories([run_directory])
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from spotmesh.cli.exits import exit_with_error
 from spotmesh.cli.options import ConfigOption, read_config
 from spotmesh.config.base import ConfigError
 
@@ -27,8 +28,7 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
     except LogFormatError as error:
         raise ConfigError(f"the store of ledger shard {shard_index}: {error}") from None
     except StoreUnavailableError as error:
-        typer.echo(f"error: the store of ledger shard {shard_index} is unavailable: {error}", err=True)
-        raise typer.Exit(1) from None
+        exit_with_error(f"the store of ledger shard {shard_index} is unavailable: {error}")
     finally:
         await store.close()
     watermark = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(header.watermark_ms / 1000 + 1))

@@ -5,9 +5,9 @@ import sys
 import typer
 
 from spotmesh.cli import check, cluster, demo, keys, ledger, market, operate, roles, setup, simulate, store
+from spotmesh.cli.exits import USAGE_ERROR_EXIT_CODE, print_error
 from spotmesh.config.base import ConfigError
 
-USAGE_ERROR_EXIT_CODE = 2
 MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
     "Set up": (setup,),
@@ -41,5 +41,5 @@ def main() -> None:
     try:
         create_app()(prog_name="spotmesh")
     except ConfigError as error:
-        typer.echo(f"error: {error}", err=True)
+        print_error(str(error))
         sys.exit(USAGE_ERROR_EXIT_CODE)

@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from spotmesh.cli.options import read_config
+from spotmesh.cli.exits import FAILURE_EXIT_CODE, exit_with_error
+from spotmesh.cli.options import OptionalConfigOption, read_config
 from spotmesh.config.base import ConfigError
 
 if TYPE_CHECKING:
@@ -16,10 +17,6 @@ if TYPE_CHECKING:
 
 POLL_INTERVAL_S = 1.0
 
-OptionalConfigOption = Annotated[
-    Path | None,
-    typer.Option("--config", envvar="SPOTMESH_CONFIG", metavar="FILE", help="The service configuration."),
-]
 RunDirectoryOption = Annotated[
     Path | None,
     typer.Option(
@@ -53,8 +50,7 @@ def _change_settings(config: "ServiceConfig", **fields: Any) -> "OperatorSetting
     except AdminError as error:
         if error.status == 400:
             raise ConfigError(str(error)) from None
-        typer.echo(f"error: {error}", err=True)
-        raise typer.Exit(1) from None
+        exit_with_error(str(error))
 
 
 def _wait_until_complete(
@@ -80,8 +76,7 @@ def _wait_until_complete(
         if progress.is_complete:
             return
         if time.monotonic() >= deadline:
-            typer.echo(f"error: not complete after {timeout_s:g} s; the change stays in force", err=True)
-            raise typer.Exit(1)
+            exit_with_error(f"not complete after {timeout_s:g} s; the change stays in force")
         time.sleep(POLL_INTERVAL_S)
 
 
@@ -105,7 +100,7 @@ def show_status(
 
         print_status(status)
     if status.source == "none":
-        raise typer.Exit(1)
+        raise typer.Exit(FAILURE_EXIT_CODE)
 
 
 def cordon_region(

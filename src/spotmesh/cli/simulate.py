@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from spotmesh.cli.options import FleetScaleOption, ScenarioArgument, SeedOption, StreamScaleOption
 from spotmesh.config.base import ConfigError
 from spotmesh.config.policy import PolicyConfig, PolicyName
 
@@ -13,11 +14,7 @@ if TYPE_CHECKING:
 
     from spotmesh.sim.scenario import Scenario
 
-ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario's YAML file.")]
 RunDirectoryOption = Annotated[Path, typer.Option("--run-dir", metavar="D", help="For the results.")]
-FleetScaleOption = Annotated[float, typer.Option(help="Multiplies the request rate and every capacity.")]
-StreamScaleOption = Annotated[float, typer.Option(help="Multiplies the load on each replica.")]
-SeedOption = Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")]
 
 
 def simulate_policy(

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from spotmesh.cli.exits import FAILURE_EXIT_CODE
 from spotmesh.cli.options import ConfigOption, read_config
 
 LOSS_WARNING = (
@@ -57,7 +58,7 @@ def run_recovery(
         asyncio.run(report_and_recover())
     except RecoveryError as error:
         typer.echo(f"Not recovered: {error}", err=True)
-        raise typer.Exit(1) from None
+        raise typer.Exit(FAILURE_EXIT_CODE) from None
 
 
 def register_commands(app: typer.Typer) -> None:
