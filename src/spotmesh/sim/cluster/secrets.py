@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from spotmesh.config.base import ConfigError
 from spotmesh.config.security import CertificateConfig, SecurityConfig
 from spotmesh.runtime.certificates import create_authority, create_file, load_authority
 from spotmesh.runtime.credentials import read_secrets
@@ -27,7 +28,10 @@ class RunSecrets:
 
 def create_shared_secrets(directory: Path) -> None:
     """Write what all hosts of a run must share: the tokens and the certificate authority."""
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise ConfigError(f"cannot create {directory}: {error.strerror}") from None
     for name in TOKEN_FILE_NAMES:
         create_file(directory / name, f"{secrets.token_hex(24)}\n".encode(), is_secret=True)
     create_authority(directory)
