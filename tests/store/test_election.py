@@ -1,14 +1,14 @@
 import asyncio
 
-from spotmesh.store.base import Delete, Put
-from spotmesh.store.election import Election, LeadershipLoss, read_leader_name
+from spotmesh.store.base import Delete, Put, read_value
+from spotmesh.store.election import Election, LeadershipLoss, parse_leader_name
 
 
 async def test_one_of_several_candidates_wins(open_client, prefix):
     elections = [Election(open_client(), prefix, f"candidate {index}", ttl_s=60) for index in range(5)]
     results = await asyncio.gather(*(election.try_acquire() for election in elections))
     (winner_index,) = [index for index, result in enumerate(results) if result]
-    assert await read_leader_name(open_client(), prefix) == f"candidate {winner_index}"
+    assert parse_leader_name(await read_value(open_client(), prefix)) == f"candidate {winner_index}"
 
 
 async def test_paused_leader_is_replaced_and_its_writes_are_fenced(store, prefix):

@@ -109,8 +109,3 @@ class Election:
 
 def parse_leader_name(value: bytes) -> str:
     return value.decode().rpartition(" ")[0]
-
-
-async def read_leader_name(store: Store, key: str) -> str | None:
-    value = await read_value(store, key)
-    return None if value is None else parse_leader_name(value)

@@ -73,10 +73,6 @@ class SimulatedFleet:
                 queue.append(self.replicas[slot_id])
         self._send_launch_calls(now)
 
-    @property
-    def has_queued_launches(self) -> bool:
-        return bool(self._launch_queues)
-
     def list_ready_intervals(self) -> list[tuple[float, float, MarketMachine]]:
         """Return (start, end, machine) for each time span in which a machine took requests."""
         intervals = []

@@ -19,7 +19,6 @@ from spotmesh.sim.records.files import (
     RecordError,
     RunDirectory,
     read_json,
-    read_json_lines,
     write_json,
 )
 from spotmesh.sim.records.types import (
@@ -48,6 +47,5 @@ __all__ = [
     "StoreSample",
     "StoreSampler",
     "read_json",
-    "read_json_lines",
     "write_json",
 ]

@@ -108,10 +108,3 @@ def read_json(path: Path, record_type: type[T]) -> T:
         return msgspec.json.decode(read_bytes(path), type=record_type)
     except msgspec.DecodeError as error:
         raise RecordError(f"{path}: {error}") from None
-
-
-def read_json_lines(path: Path, record_type: type[T]) -> list[T]:
-    try:
-        return msgspec.json.Decoder(record_type).decode_lines(read_bytes(path))
-    except msgspec.DecodeError as error:
-        raise RecordError(f"{path}: {error}") from None
