@@ -6,7 +6,8 @@ import contextlib
 import socket
 import ssl
 
-RECEIVE_BYTES = 128 << 10
+from spotmesh.runtime.buffers import RECEIVE_BUFFER
+
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
@@ -74,7 +75,7 @@ class ClientSocket:
 
     def _receive(self) -> None:
         try:
-            data = self._socket.recv(RECEIVE_BYTES)
+            data = RECEIVE_BUFFER[: self._socket.recv_into(RECEIVE_BUFFER)].tobytes()
         except WOULD_BLOCK:
             return
         except OSError:

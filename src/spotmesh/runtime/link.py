@@ -15,6 +15,7 @@ from typing import Any, Generic, TypeVar, cast
 import msgspec
 
 from spotmesh.config.base import ConfigError, is_loopback, split_address
+from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
 from spotmesh.runtime.sockets import disable_pacing
 
@@ -31,7 +32,7 @@ logger = logging.getLogger(__name__)
 Incoming = TypeVar("Incoming")
 
 
-class Link(asyncio.Protocol, Generic[Incoming]):
+class Link(SharedBufferProtocol, Generic[Incoming]):
     """Subclasses set `decoder` and override the handle_* methods."""
 
     decoder: msgspec.msgpack.Decoder[Incoming]
@@ -141,6 +142,20 @@ class Link(asyncio.Protocol, Generic[Incoming]):
             self._write_frame(b"")
         self._has_sent = False
         self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
+
+
+class TrackedLink(Link[Incoming]):
+    """Is a member of open_links while it is open, so that their owner can send to all of them."""
+
+    def __init__(self, open_links: set[Link[Incoming]]) -> None:
+        super().__init__()
+        self._open_links = open_links
+
+    def handle_open(self) -> None:
+        self._open_links.add(self)
+
+    def handle_close(self) -> None:
+        self._open_links.remove(self)
 
 
 def prepare_link(link: Link[Any], credentials: Credentials, *, is_dialer: bool) -> Link[Any]:

@@ -4,13 +4,14 @@ import asyncio
 from collections.abc import Callable
 from typing import Any, cast
 
+from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.sim.network.channel import Channel
 
 SEND_BUFFER_BYTES = 256 << 10
 """What a partition holds before the writer sees backpressure, as with a kernel's send buffer."""
 
 
-class EmulatedConnection(asyncio.Transport, asyncio.Protocol):
+class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
     """The transport of the application's protocol, and the protocol of the socket's transport."""
 
     def __init__(

@@ -1,0 +1,22 @@
+"""Receives into one buffer per process, which has one event loop.
+
+recv() and a TLS read otherwise allocate their maximum size for each call. Small, long-lived objects then
+split those holes, and a worker's heap grows by about 1 MB a minute (journal/full-scale.md).
+"""
+
+import asyncio
+
+RECEIVE_BUFFER = memoryview(bytearray(256 << 10))
+
+
+class SharedBufferProtocol(asyncio.BufferedProtocol):
+    """Like asyncio.Protocol, subclasses override data_received()."""
+
+    def data_received(self, data: bytes) -> None:
+        raise NotImplementedError
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return RECEIVE_BUFFER
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.data_received(RECEIVE_BUFFER[:nbytes].tobytes())
