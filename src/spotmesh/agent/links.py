@@ -7,7 +7,7 @@ import msgspec
 from spotmesh.agent.replica import Replica, WorkerSession
 from spotmesh.protocol.control import AgentReport, SlotDirective
 from spotmesh.protocol.frames import Cancel, RouterMessage, Start
-from spotmesh.runtime.link import Link
+from spotmesh.runtime.link import Link, TrackedLink
 
 
 class WorkerLink(Link[RouterMessage]):
@@ -32,26 +32,22 @@ class WorkerLink(Link[RouterMessage]):
         self._session.close()
 
 
-class ControllerLink(Link[SlotDirective]):
+class ControllerLink(TrackedLink[SlotDirective]):
     decoder = msgspec.msgpack.Decoder(SlotDirective)
 
     def __init__(
         self,
-        open_links: set["ControllerLink"],
+        open_links: set[Link[SlotDirective]],
         build_report: Callable[[], AgentReport],
         on_directive: Callable[[SlotDirective], None],
     ) -> None:
-        super().__init__()
-        self._open_links = open_links
+        super().__init__(open_links)
         self._build_report = build_report
         self._on_directive = on_directive
 
     def handle_open(self) -> None:
-        self._open_links.add(self)
+        super().handle_open()
         self.send(self._build_report())
 
     def handle_message(self, message: SlotDirective) -> None:
         self._on_directive(message)
-
-    def handle_close(self) -> None:
-        self._open_links.remove(self)

@@ -15,7 +15,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import AgentReport, SlotDirective
 from spotmesh.providers.base import LocalMachine
 from spotmesh.runtime.credentials import load_credentials
-from spotmesh.runtime.link import accept_links, maintain_link
+from spotmesh.runtime.link import Link, accept_links, maintain_link
 
 CONFIRMATION_TIMEOUT_S = 45.0
 """Leaves 15 s for the termination, so that no machine runs untracked for 60 s."""
@@ -33,7 +33,7 @@ class Agent:
         self._machine = machine
         self._replica = replica
         self._address = machine.address
-        self._controller_links: set[ControllerLink] = set()
+        self._controller_links: set[Link[SlotDirective]] = set()
         self._confirmed = asyncio.Event()
         self._notice_deadline: float | None = None
 

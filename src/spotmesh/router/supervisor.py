@@ -21,7 +21,7 @@ from spotmesh.router.metrics import collect_router_metrics
 from spotmesh.router.worker_pool import WorkerPool
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import create_tls_context, load_credentials, read_secrets
-from spotmesh.runtime.link import Link, maintain_link
+from spotmesh.runtime.link import Link, TrackedLink, maintain_link
 from spotmesh.runtime.process import LoopFactory
 from spotmesh.store.factory import open_store
 
@@ -30,18 +30,8 @@ REPORT_INTERVAL_S = 1.0
 logger = logging.getLogger(__name__)
 
 
-class _ControllerLink(Link[None]):
+class _ControllerLink(TrackedLink[None]):
     decoder = msgspec.msgpack.Decoder(None)
-
-    def __init__(self, open_links: set["_ControllerLink"]) -> None:
-        super().__init__()
-        self._open_links = open_links
-
-    def handle_open(self) -> None:
-        self._open_links.add(self)
-
-    def handle_close(self) -> None:
-        self._open_links.remove(self)
 
 
 class Supervisor:
@@ -56,7 +46,7 @@ class Supervisor:
         )
         self._store = open_store(config.control_store, config.security)
         self._directory = Directory(self._store, self._pool.broadcast)
-        self._controller_links: set[_ControllerLink] = set()
+        self._controller_links: set[Link[None]] = set()
         self._all_counters = Counters()
         self._recent_counters = Counters()
 
