@@ -148,6 +148,8 @@ def test_concurrent_reservations_are_disjoint_and_skip_ports_in_use():
     with socket.socket() as listener:
         with contextlib.closing(PortReservation()) as reservation:
             used_port = reservation.allocate_ports(10) + 5
+            # An earlier cluster may have left connections to used_port in TIME_WAIT.
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             listener.bind(("127.0.0.1", used_port))
             listener.listen()
         with contextlib.closing(PortReservation()) as first, contextlib.closing(PortReservation()) as second:
