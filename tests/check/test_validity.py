@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -137,7 +137,6 @@ def test_directory_without_a_run_is_rejected(tmp_path):
 POINTS = st.integers(0, 20)
 
 
-@settings(derandomize=True, deadline=None)
 @given(st.lists(st.tuples(POINTS, POINTS)), POINTS, POINTS)
 def test_gaps_are_exactly_the_uncovered_points(covered, start, end):
     gaps = find_gaps(covered, start, end)

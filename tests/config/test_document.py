@@ -62,13 +62,13 @@ VALUES = st.recursive(
 )
 
 
-@settings(derandomize=True, deadline=None, max_examples=100)
+@settings(max_examples=100)
 @given(VALUES)
 def test_formatted_yaml_reads_back_unchanged(value):
     assert parse_yaml(format_yaml({"value": value})) == {"value": value}
 
 
-@settings(derandomize=True, deadline=None, max_examples=300)
+@settings(max_examples=300)
 @given(st.text("a1 :-\n\t[]{},&*!<>|'\"\\#%?.e\x01é"))
 def test_any_text_gives_a_value_that_formats_or_a_value_error(text):
     with contextlib.suppress(ValueError):

@@ -1,7 +1,7 @@
 import json
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from spotmesh.agent.http_engine.errors import UpstreamError
@@ -145,7 +145,6 @@ async def test_status_that_blames_the_replica_is_a_cut_and_logs_no_body(status, 
     assert f"status {status}" in caplog.text and "secret" not in caplog.text
 
 
-@settings(derandomize=True)
 @given(
     payloads=st.lists(st.text(st.characters(codec="utf-8", exclude_characters="\r"))),
     line_end=st.sampled_from(["\n", "\r\n"]),

@@ -10,7 +10,7 @@ def generate_records(rng, count):
     return rng.integers(1, 2**64, (count, 4), np.uint64)
 
 
-@settings(derandomize=True, deadline=None, max_examples=150)
+@settings(max_examples=150)
 @given(
     seed=st.integers(0, 2**32),
     steps=st.lists(st.tuples(st.integers(0, 300), st.integers(0, 400), st.integers(0, 30)), max_size=25),

@@ -1,7 +1,7 @@
 """Trimming, rollback and recovery of the log."""
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from spotmesh.config.base import ConfigError
@@ -57,7 +57,6 @@ def test_uuid7_from_the_future_is_retained_from_its_own_time(shard):
     assert shard.commit(shard.start_log(), uuid7, 2) is Verdict.COMPLETED
 
 
-@settings(derandomize=True, deadline=None)
 @given(
     st.lists(st.tuples(st.integers(0, 1), st.integers(1, 40), st.sampled_from([0, -1e6, 1e6])), max_size=30)
 )

@@ -3,7 +3,7 @@ import sys
 
 import msgspec
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from spotmesh.protocol.ledger import Checkpoint, Request, make_request_key
@@ -25,7 +25,6 @@ def test_only_a_uuid7_carries_a_time(request_id, expected_time_ms):
     assert make_request_key(b"key", request_id).time_ms == expected_time_ms
 
 
-@settings(derandomize=True)
 @given(st.binary(max_size=20))
 def test_moving_bytes_between_api_key_and_id_changes_the_digest(data):
     digests = {make_request_key(data[:size], data[size:]).digest for size in range(len(data) + 1)}

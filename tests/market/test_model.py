@@ -158,7 +158,7 @@ CALLS = st.tuples(
 )
 
 
-@settings(derandomize=True, deadline=None, max_examples=60)
+@settings(max_examples=60)
 @given(calls=st.lists(CALLS, min_size=10, max_size=80))
 def test_any_calls_keep_one_machine_per_token_and_a_consistent_history(tmp_path_factory, calls):
     events = [RECLAIM | {"at_s": 50}, RECLAIM | {"at_s": 55, "notice_s": 0}]

@@ -158,7 +158,7 @@ EVENTS = st.builds(
 PROPERTY_SCENARIO = build_scenario(5, floor=6, min_regions=3)
 
 
-@settings(derandomize=True, max_examples=60, deadline=None)
+@settings(max_examples=60)
 @given(
     st.lists(REPLICA_GROUPS, max_size=20),
     st.lists(EVENTS, max_size=10),

@@ -11,7 +11,7 @@ from spotmesh.policy.headroom import compute_expected_shortfalls, compute_loss_d
 OUTCOMES = st.lists(st.tuples(st.floats(0, 0.5), st.integers(1, 9)), min_size=1, max_size=2)
 
 
-@settings(derandomize=True, max_examples=60, deadline=None)
+@settings(max_examples=60)
 @given(st.lists(OUTCOMES, max_size=4), st.integers(0, 30))
 def test_expected_shortfalls_match_enumeration(sources, max_loss):
     expected = np.zeros(max_loss + 1)

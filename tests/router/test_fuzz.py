@@ -14,7 +14,7 @@ from spotmesh.protocol.frames import Finish, decode_chunks, encode_chunk
 from spotmesh.protocol.openai import ApiError, parse_request
 from spotmesh.router.connection import HttpConnection
 
-seeded = settings(derandomize=True, deadline=None, max_examples=300)
+seeded = settings(max_examples=300)
 json_values = st.recursive(
     st.none() | st.booleans() | st.integers() | st.text(),
     lambda values: st.lists(values) | st.dictionaries(st.sampled_from(["role", "content", "text"]), values),

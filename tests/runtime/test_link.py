@@ -47,7 +47,6 @@ def feed_link(link, data, read_size):
 GREETING = format_frame(GREETING_PREFIX + CREDENTIALS.cluster_token)
 
 
-@settings(derandomize=True, deadline=None)
 @given(st.lists(st.binary()), st.integers(1, 64))
 def test_messages_survive_any_split_into_reads(messages, read_size):
     link = RecordingLink()
@@ -56,7 +55,7 @@ def test_messages_survive_any_split_into_reads(messages, read_size):
     assert link.messages == messages
 
 
-@settings(derandomize=True, deadline=None, max_examples=300)
+@settings(max_examples=300)
 @given(st.binary(min_size=1), st.sampled_from([AgentFrame, RouterMessage]))
 def test_arbitrary_frame_is_a_valid_message_or_closes_the_link(payload, message_type):
     link = RecordingLink(message_type)

@@ -149,7 +149,7 @@ VALUES = st.recursive(
 )
 
 
-@settings(derandomize=True, deadline=None, max_examples=400)
+@settings(max_examples=400)
 @given(path=st.sampled_from(PATHS), value=VALUES)
 def test_any_value_gives_a_usable_scenario_or_a_config_error(tmp_path_factory, path, value):
     directory = tmp_path_factory.getbasetemp()

@@ -49,7 +49,7 @@ async def test_position_matches_etcds_own_across_segments(tmp_path):
     assert log.member_id == int(status["header"]["member_id"])
 
 
-@settings(derandomize=True, deadline=None, max_examples=150)
+@settings(max_examples=150)
 @given(st.floats(0, 1, exclude_max=True), st.binary(max_size=12), st.booleans())
 def test_damage_leaves_a_valid_prefix_that_can_be_extended(tmp_path_factory, fraction, garbage, is_truncated):
     directory = tmp_path_factory.mktemp("wal")

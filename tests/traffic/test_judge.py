@@ -1,7 +1,7 @@
 import json
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from spotmesh.sim.records.history import Flag, Outcome
@@ -85,7 +85,6 @@ def test_non_streaming_answer_is_checked():
         )
 
 
-@settings(derandomize=True, deadline=None)
 @given(st.lists(st.sampled_from([*TOKENS, *MARKER, ERROR]) | st.binary(max_size=8), max_size=10))
 def test_good_judgement_needs_exactly_the_right_tokens(events):
     judgement = judge_stream(events)
