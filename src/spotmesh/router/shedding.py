@@ -15,7 +15,8 @@ OVERDUE_LIMIT_FACTOR = 0.25
 """A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
 
 
-def _scale(value: float, value_range: tuple[float, float]) -> float:
+def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
+    """Return 0 at or below the range, 1 at or above it, and a linear share within it."""
     low, high = value_range
     return min(1.0, max(0.0, (value - low) / (high - low)))
 
@@ -36,9 +37,9 @@ class LoadShedder:
     ) -> None:
         self._stream_limit.update_value(self._open_count, backlog_s)
         self.pressure = max(
-            _scale(self._open_count / self._stream_limit.value, WORKER_UTILIZATION_RANGE),
-            _scale(stream_utilization, STREAM_UTILIZATION_RANGE),
-            _scale(prefill_utilization, PREFILL_UTILIZATION_RANGE),
+            normalize_to_range(self._open_count / self._stream_limit.value, WORKER_UTILIZATION_RANGE),
+            normalize_to_range(stream_utilization, STREAM_UTILIZATION_RANGE),
+            normalize_to_range(prefill_utilization, PREFILL_UTILIZATION_RANGE),
         )
 
     def is_over_fair_share(self, tenant: int, is_overdue: bool = False) -> bool:

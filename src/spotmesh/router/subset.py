@@ -18,6 +18,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.replica_link import NO_NOTICE, ReplicaLink
+from spotmesh.router.shedding import normalize_to_range
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import open_link
 
@@ -178,8 +179,7 @@ class LinkSubset:
     def _update_size(self) -> float:
         dispatcher = self._dispatcher
         stream_utilization, prefill_utilization = dispatcher.balancer.get_utilization()
-        low, high = SHORTAGE_UTILIZATION_RANGE
-        shortage = min(1.0, max(0.0, (stream_utilization - low) / (high - low)))
+        shortage = normalize_to_range(stream_utilization, SHORTAGE_UTILIZATION_RANGE)
         links_per_replica = MIN_LINKS_PER_REPLICA + shortage * (MAX_LINKS_PER_REPLICA - MIN_LINKS_PER_REPLICA)
         load_in_replicas = len(dispatcher.streams) / dispatcher.bounds.rated_streams
         size = links_per_replica * max(load_in_replicas, MIN_LINK_COUNT / MIN_LINKS_PER_REPLICA)
