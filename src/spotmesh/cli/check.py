@@ -18,7 +18,7 @@ def check_directories(
     """Score a recorded run and check its promises.
 
     Writes report.json and timeline.png in the first directory.
-    Exits 0 only if the run is valid and every promise held.
+    An invalid run or a broken promise gives exit code 1.
     """
     from spotmesh.sim.check import check_run, print_report
 

@@ -1,7 +1,8 @@
 """The compare-and-set log of completed IDs: the state machine that enforces one completion per ID.
 
 1. An append is one transaction, conditional on the head being the last batch that this process applied.
-2. The index holds only committed batches. So a successful writer has checked the whole retained log.
+2. A batch enters the index only once it is committed, so an append succeeds only if its IDs were
+   looked up in the whole retained log.
 3. An attempt is granted only if the committed record carries its token.
 
 Any number of processes may append at once, and none of the three steps involves a lease or a clock. They

@@ -17,7 +17,7 @@ from spotmesh.router.shedding import LoadShedder
 from spotmesh.router.stream import Stream
 
 MAX_FAILURES_PER_STREAM = 3
-"""A request that crashes engines stops after this many replicas."""
+"""A request that crashes engines is resumed at most this many times."""
 UNSERVED_RESUME_WEIGHT = 0.125
 """Replicas die together, so a resume may choose one whose death is not known yet. That counts for less."""
 RESUME_BUDGET_PER_ADMISSION = 0.5

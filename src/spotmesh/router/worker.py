@@ -69,17 +69,19 @@ class Worker:
             asyncio.create_task(self.dispatcher.ledger.run()),
             asyncio.create_task(self._run_ticks()),
         ]
-        orphaned = asyncio.create_task(self._supervisor.closed.wait())
+        supervisor_closed = asyncio.create_task(self._supervisor.closed.wait())
         try:
             # Without the slot records, this worker would only take connections from a healthy predecessor.
-            while not self._supervisor.has_directory and not orphaned.done():
+            while not self._supervisor.has_directory and not supervisor_closed.done():
                 await asyncio.sleep(TICK_INTERVAL_S)
             deadline = time.monotonic() + START_TIMEOUT_S
             while self._api.get_unready_reason() and time.monotonic() < deadline:
                 await asyncio.sleep(TICK_INTERVAL_S)
             listener = Listener(self._router.address, self._tls_context, self._api)
             try:
-                done, _ = await asyncio.wait([*background, orphaned], return_when=asyncio.FIRST_COMPLETED)
+                done, _ = await asyncio.wait(
+                    [*background, supervisor_closed], return_when=asyncio.FIRST_COMPLETED
+                )
                 done.pop().result()
             except asyncio.CancelledError:
                 pass
@@ -88,7 +90,7 @@ class Worker:
         finally:
             for stream in list(self.dispatcher.streams):
                 stream.fail(errors.ROUTER_STOPPED)
-            for task in (*background, orphaned):
+            for task in (*background, supervisor_closed):
                 task.cancel()
             await self._subset.close()
 

@@ -1,4 +1,4 @@
-"""The simulated model: its answer is a function of all the text so far, so that clients can check it."""
+"""The simulated model: each token is a checksum of the preceding text, which lets clients verify it."""
 
 from zlib import crc32
 
