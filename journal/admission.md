@@ -122,5 +122,5 @@ their own backlog, and 40 within one half second of the run in the table's secon
 ## Choice
 
 The hybrid. Strict credit misses the utilization target by a factor of 140 or more, and cannot serve large prompts. Load
-reports alone match the hybrid for ordinary traffic and are simpler, but break promise 2 with large prompts. Credit for
+reports alone match the hybrid for ordinary traffic and are simpler, but break `fast_refusal` with large prompts. Credit for
 streams showed no gain in any of these runs; credit for prompt tokens is what the hybrid is kept for.

@@ -44,5 +44,5 @@ and one of all members, need no special case.
   runs invalid. A scenario test needs cores of its own. With etcd, the short scenarios first took 1.9
   cores and were invalid when pinned to 2 shared ones, so their world shrank from 6 regions to 4 and to half the traffic.
 - **The demo's first wave took 60% of a region with 8 s of notice and a 12 s load**, from a fleet of 15 with 3
-  spares, and 57 of 2,373 requests were refused. That is the correct outcome for such a loss, but not the brief's
-  wave. It now takes 40%, as in the brief, and the second wave, with a longer notice, 60%.
+  spares, and 57 of 2,373 requests were refused. That is the correct outcome for such a loss, but larger than the
+  wave that spotmesh is designed to hide. It now takes 40%, and the second wave, with a longer notice, 60%.

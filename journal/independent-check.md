@@ -1,6 +1,6 @@
 # The independent check
 
-The product's own checker shares its authors' assumptions. So someone who wrote none of the product listed its
+The product's own checker shares its authors' assumptions. So a model that had written none of the product listed its
 promises, wrote a second client and checker (`tests/audit/`, which imports nothing from `spotmesh`), and read the
 router, agent, ledger, controller and store supervisor for ways to break them.
 
@@ -49,7 +49,7 @@ Two more runs rolled back, or emptied, every disk of the ledger's store: the led
 | Replicas that die together fail streams although one is idle. A resume chose links whose close was not yet handled, and used up its 3 attempts. | `test_openai_sdk.py`, killing 5 of 6. Killing one region's 3 or 4 did not show it. | Fixed: such a resume counts as an eighth of an attempt. |
 | A draining router closed connections unannounced, and the SDK's next request failed. | `test_router_operations.py`, at the first restart | Fixed: it announces the close, and waits 6 s before closing an idle connection. Five restarts fail no request of the Python SDK; Node's was not tried. |
 | A non-streaming request whose commit timed out got a 503 after 8 to 10 s, which is a late refusal. | `ledger-disks`, 6 attempts | Fixed: 504 `commit_timeout`. |
-| `n: 100000`, or a list of 50,000 prompts, counted as one stream against the agent's bounds. | Reading; confirmed with `parse_request` | Fixed: at most 16 sequences. Open: llama.cpp's `n_predict` is not held to `limits.max_tokens`. |
+| `n: 100000`, or a list of 50,000 prompts, counted as one stream against the agent's bounds. | Reading; confirmed with `parse_request` | Fixed: at most 16 sequences. llama.cpp's `n_predict` is not held to `limits.max_tokens`, which `docs/api.md` states. |
 | Status said `healthy` while every ledger was down and all requests with IDs were refused. | `ledger-disks` | Fixed: `degraded` while routers refuse over 1% of attempts. |
 | A router started during a control store outage took connections that it could not serve: 5 of 12. | A manual probe | A worker listens only once it has the slot records. Read, not probed again. |
 | A client over `max_unread_bytes` that then reads nothing for 10 s gets no error event. | A manual probe | Stated in `docs/guarantees.md`. |
