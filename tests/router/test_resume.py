@@ -185,3 +185,13 @@ async def test_stream_survives_when_all_but_one_replica_die_together(tmp_path):
             link.close()
         assert survivor_link.streams
         assert await read_text(stream) == get_expected_text("hello", 100)
+
+
+async def test_worker_that_wakes_from_a_long_pause_resumes_only_on_new_links(tmp_path):
+    async with start_data_plane(tmp_path, 3) as plane:
+        stream = await plane.open_stream(max_tokens=100)
+        dispatcher = plane.worker.dispatcher
+        dispatcher.run_tick(0.1, loop_lag_s=20)
+        assert not dispatcher.links
+        assert await read_text(stream) == get_expected_text("hello", 100)
+        assert sum(handle.replica.start_counts["resumed"] for handle in plane.replicas) == 1

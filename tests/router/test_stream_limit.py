@@ -23,7 +23,7 @@ def test_one_scheduling_delay_sheds_nothing_but_a_lasting_backlog_stops_a_surge(
     shedder = LoadShedder()
     for tenant in range(1000):
         shedder.add_stream(tenant)
-    for backlog_s in (0, 0, 0.5, 0, 0.5, 0.5):
+    for backlog_s in (0, 0, 0.5, 0, 0.5):
         shedder.update_pressure(0, 0, backlog_s)
         assert shedder.pressure == 0
         assert not shedder.is_worker_overloaded

@@ -105,6 +105,8 @@ class Dispatcher:
             self._resume_stream(stream, link, is_failure=cause == "engine_failure")
 
     def run_tick(self, interval_s: float, loop_lag_s: float) -> None:
+        if loop_lag_s > health.AGENT_LINK_TIMEOUT_S:
+            self._close_all_links()
         health.update_ejections(self.links, interval_s)
         self._update_balancer()
         self.backlog_s = max(loop_lag_s, self.send_queue.measure_backlog_s())
@@ -140,6 +142,13 @@ class Dispatcher:
     def _is_overdue(self, key: RequestKey | None) -> bool:
         """Return whether the time in a UUIDv7 request ID leaves less than half of the TTFT target."""
         return key is not None and 0 < key.time_ms / 1000 < time.time() - self._config.ttft_target_s / 2
+
+    def _close_all_links(self) -> None:
+        """After a long pause of this process, so that no stream is sent from one dead link to the next."""
+        for link in self.links:
+            link.is_ready = False
+        for link in list(self.links):
+            link.close()
 
     def _update_balancer(self) -> None:
         links = [link for link in self.links if link.is_ready and not link.is_ejected]

@@ -8,6 +8,8 @@ from spotmesh.router.replica_link import ReplicaLink
 SILENCE_TIMEOUT_S = 0.65
 """Two missed heartbeats. With the round trip, this is below the lifetime of credit."""
 SILENCE_EVACUATION_S = 1.1
+AGENT_LINK_TIMEOUT_S = ReplicaLink.heartbeat_interval_s * (ReplicaLink.max_silent_intervals + 1)
+"""By this time an agent has closed the link of a silent worker."""
 STALLED_SPEED = 0.1
 SLOW_RELATIVE_SPEED = 0.7
 """Relative to the median, so that a wrong rated figure or a fleet-wide slowdown ejects nothing."""

@@ -14,6 +14,8 @@ from spotmesh.router.responses import format_error_headers, format_response
 from spotmesh.runtime.sockets import disable_pacing
 
 ACCEPT_BATCH_SIZE = 64
+ACCEPT_QUEUE_LENGTH = 512
+"""About 100 ms of work. After a pause, a longer queue of stale requests would delay every new one."""
 ACCEPT_RETRY_S = 0.1
 KERNEL_UNSENT_BYTES = 64 << 10
 """Without this bound, the kernel would buffer megabytes for each client that does not read."""
@@ -47,7 +49,7 @@ class Listener:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
         disable_pacing(self._socket)
         self._socket.setblocking(False)
-        self._socket.listen(8192)
+        self._socket.listen(ACCEPT_QUEUE_LENGTH)
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
         self._resume_accepting()

@@ -11,7 +11,7 @@ from collections import deque
 TARGET_BACKLOG_S = 0.05
 MAX_BACKLOG_S = 0.14
 """A backlog adds to the gap between a stream's tokens, which must stay under 250 ms."""
-BACKLOG_SAMPLE_COUNT = 3
+BACKLOG_SAMPLE_COUNT = 2
 """Only a backlog that persists counts, so that one scheduling delay changes nothing."""
 CHRONIC_BACKLOG_SHARE = 0.4
 """A worker that is behind for this share of the last 10 s does not sustain its load."""
