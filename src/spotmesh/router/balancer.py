@@ -13,12 +13,12 @@ from spotmesh.router.stream import Stream
 
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
-REJECTION_DEADLINE_S = 0.145
+REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
 REFUSAL_DEADLINE_S = 0.18
 """After this, a refusal would not reach the client within the promised 200 ms."""
 MIN_FREE_LINK_SHARE = 0.9
-"""With room on this share of the links, a far replica is tried without credit: another can follow it."""
+"""With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
 
@@ -93,7 +93,8 @@ class Balancer:
         near_links = [link for link in links if elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S]
         if near_links or len(links) < MIN_FREE_LINK_SHARE * len(self.links):
             return near_links
-        return links
+        # A replica that has just become ready looks free to every worker at once. Only credit tells.
+        return [link for link in links if link.stream_credit > 0]
 
     def _has_room(self, link: ReplicaLink, duration_s: float) -> bool:
         return (
