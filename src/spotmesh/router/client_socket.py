@@ -75,7 +75,7 @@ class ClientSocket:
 
     def _receive(self) -> None:
         try:
-            data = RECEIVE_BUFFER[: self._socket.recv_into(RECEIVE_BUFFER)].tobytes()
+            data = RECEIVE_BUFFER.view[: self._socket.recv_into(RECEIVE_BUFFER.view)].tobytes()
         except WOULD_BLOCK:
             return
         except OSError:

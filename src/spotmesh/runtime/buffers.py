@@ -1,12 +1,19 @@
-"""Receives into one buffer per process, which has one event loop.
+"""Receives into one buffer per thread, and hence per event loop.
 
 recv() and a TLS read otherwise allocate their maximum size for each call. Small, long-lived objects then
 split those holes, and a worker's heap grows by about 1 MB a minute (journal/full-scale.md).
 """
 
 import asyncio
+import threading
 
-RECEIVE_BUFFER = memoryview(bytearray(256 << 10))
+
+class _ReceiveBuffer(threading.local):
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(256 << 10))
+
+
+RECEIVE_BUFFER = _ReceiveBuffer()
 
 
 class SharedBufferProtocol(asyncio.BufferedProtocol):
@@ -16,7 +23,7 @@ class SharedBufferProtocol(asyncio.BufferedProtocol):
         raise NotImplementedError
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return RECEIVE_BUFFER
+        return RECEIVE_BUFFER.view
 
     def buffer_updated(self, nbytes: int) -> None:
-        self.data_received(RECEIVE_BUFFER[:nbytes].tobytes())
+        self.data_received(RECEIVE_BUFFER.view[:nbytes].tobytes())
