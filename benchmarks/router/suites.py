@@ -4,14 +4,17 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import fields, replace
 
 from benchmarks.router.model import Case
+from spotmesh.config.router import RouterConfig
 
 REFERENCE_STREAM_COUNT = 1000
 """CPU time per token falls as load rises, so proxies are compared at one load as well as at their limits."""
 MERGED_FLUSH_INTERVAL_S = 0.1
-DEFAULT_FLUSH_INTERVAL_S = 0.135
+DEFAULT_FLUSH_INTERVAL_S = next(
+    field.default for field in fields(RouterConfig) if field.name == "max_flush_interval_s"
+)
 UNLIMITED_EVENTS_PER_READ = 1000.0
 SEARCH_STEP = 1.1
 SEARCH_RESOLUTION = 1.05
