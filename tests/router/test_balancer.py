@@ -70,7 +70,9 @@ def test_start_without_credit_needs_time_for_a_rejection_while_most_replicas_are
 
 @pytest.mark.parametrize(("busy_link_count", "is_admitted"), [(0, True), (1, True), (2, False)])
 def test_large_prompt_goes_to_a_far_replica_only_while_most_have_room(config, busy_link_count, is_admitted):
-    links = [create_link(0.23, prefill_wait_s=0.3 * (index < busy_link_count)) for index in range(10)]
+    links = [
+        create_link(0.23, credit=1, prefill_wait_s=0.3 * (index < busy_link_count)) for index in range(10)
+    ]
     link = create_balancer(config, *links).choose_for_request(create_request(2000))
     assert (link is not None) == is_admitted
 
@@ -85,3 +87,8 @@ def test_rejected_request_uses_the_slack_only_once_a_refusal_would_be_late(confi
 def test_longest_prefill_wait_leaves_time_for_one_far_rejection(config):
     wait_s = derive_replica_bounds(config).max_prefill_wait_s
     assert wait_s + 2 * LONGEST_ROUND_TRIP_S < config.ttft_target_s
+
+
+def test_far_replica_that_looks_free_gets_no_stream_without_credit(config):
+    balancer = create_balancer(config, create_link(0.14))
+    assert balancer.choose_for_request(create_request()) is None
