@@ -52,6 +52,8 @@ def create_tls_context(config: CertificateConfig, *, is_server: bool) -> ssl.SSL
             context.load_verify_locations(config.ca_file)
             context.verify_mode = ssl.CERT_REQUIRED
             context.minimum_version = ssl.TLSVersion.TLSv1_3
+            # Some systems prefer P-384, whose handshake takes five times as long.
+            context.set_ecdh_curve("prime256v1")
     except OSError as error:
         raise ConfigError(f"cannot load {config}: {error}") from None
     return context

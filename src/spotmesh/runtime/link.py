@@ -24,6 +24,9 @@ MAX_GREETING_BYTES = 1024
 MAX_FRAME_BYTES = 64 << 20
 MAX_WRITE_BUFFER_BYTES = 128 << 20
 CONNECT_TIMEOUT_S = 3.0
+MAX_BACKOFF_FACTOR = 4
+ACCEPT_QUEUE_LENGTH = 256
+"""Handshakes must start well within CONNECT_TIMEOUT_S, or all the work goes to peers that have given up."""
 
 _LENGTH = struct.Struct("<I")
 _encode_message = msgspec.msgpack.Encoder().encode
@@ -179,7 +182,7 @@ async def accept_links(
         host,
         port,
         ssl=credentials.server_context,
-        backlog=4096,
+        backlog=ACCEPT_QUEUE_LENGTH,
     )
 
 
@@ -212,15 +215,23 @@ async def maintain_link(
     create_link: Callable[[], Link[Any]],
     retry_interval_s: float = 1.0,
 ) -> None:
-    """Keep one link open to address, until cancelled."""
+    """Keep one link open to address, until cancelled.
+
+    A timeout may mean that the peer is busy with thousands of handshakes, so it lengthens the next delay.
+    """
+    backoff_factor = 1
     while True:
         link = create_link()
         try:
             await open_link(address, credentials, link)
+            backoff_factor = 1
             await link.closed.wait()
         except OSError as error:
             logger.debug("cannot connect to %s: %r", address, error)
+            backoff_factor = (
+                min(2 * backoff_factor, MAX_BACKOFF_FACTOR) if isinstance(error, TimeoutError) else 1
+            )
         finally:
             if link.is_open:
                 link.close()
-        await asyncio.sleep(retry_interval_s * random.uniform(0.5, 1.5))
+        await asyncio.sleep(retry_interval_s * backoff_factor * random.uniform(0.5, 1.5))
