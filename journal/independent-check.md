@@ -56,7 +56,22 @@ Two more runs rolled back, or emptied, every disk of the ledger's store: the led
 | After 2 of 12 replicas were killed, the policy held 19 for about 30 s against a target of 10. | Both `signals` cases | Open. It costs money and breaks no promise. |
 
 After the fixes (`98b098f`), `ledger-disks` passed with its timing checks in force, as did the two tests that had
-failed. The other five cases were not repeated at that commit.
+failed.
+
+All six cases were repeated at `9139718`, with at most 0.3 load per core, so the timing checks were in force. In
+60,754 attempts, none of the four promises was violated. Five cases passed. **`overload` fails `fair_shedding`, and
+that is open:** light tenants were refused 49% of the time and the heavy one 88%, where the check allows half.
+
+| Ready replicas, of 10 streams each, behind 6 workers | Light tenants refused | Heavy tenant refused |
+| --- | --- | --- |
+| 10 (0 to 30 s) | 8% | 76% |
+| 3 (40 to 70 s) | 75% | 96% |
+
+The light tenants' refusals are `over_capacity`. The likely cause, from reading `shedding.py`: with 30 streams in all,
+one stream that ends can take the pressure to 0 until the next tick, and the heavy tenant's 440 attempts a second use
+the free capacity first. The first run had the same weakness, 63% from 40 to 60 s. It passed because its launches
+began at 60 s, when the stockout ended; here they began one backoff later, at 80 s. A second run at `9139718` gave the
+same 49% and 88%. `docs/api.md` states the limit. Of the six cases, the test suite runs only `signals-etcd`.
 
 One wrong guess: both `signals` cases had gaps of 0.5 to 0.8 s during the router's replacement. They hit all
 routers at once, because the audit read `/proc` in its clients' event loop. That now runs in a thread.
