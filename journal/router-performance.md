@@ -47,7 +47,7 @@ The first design refused everything while the backlog had been high for three ti
 the limit, each period of admission added hundreds of streams, and every open stream saw the resulting gap. It also
 refused the usual load whenever a virtual machine was slow for a second.
 
-| Design | p99 of the longest gap, ms |
+| Design, at a flush interval of 0.135 s | p99 of the longest gap, ms |
 |---|---|
 | All or nothing | 572, 785 |
 | A limit on admissions per tick; three settings | 318, 343; 248, 274; 260, 365 |
@@ -56,13 +56,29 @@ refused the usual load whenever a virtual machine was slow for a second.
 | Growing up to 0.4%, from 50 ms | 255, 306, 363 |
 | **That, with a floor that follows a rising load quickly (kept)** | 179, 188, 191, 254, 297, 320 |
 | The kept design, from a 35 ms backlog | 174, 194, 235 |
-| The kept design, after two ticks instead of three | 184, 185, 189 |
+| The kept design, after two ticks instead of three (adopted) | 184, 185, 189 |
 | The kept design without garbage collection | 191, 220, 264 |
 
 A limit on the rate fails because the backlog stays near zero until the core is saturated, so the open streams creep
-past the capacity. Reacting sooner holds 250 ms in this test, but the last two thresholds have not been tried against
-the stalls of a full-scale run, where an early refusal is a bad request. The cost of the kept design is that an
-overloaded worker uses only about 75% of its core.
+past the capacity.
+
+The router now reacts after two ticks, and its default interval is 0.17 s. Every run of that code (commit 980b1ed):
+
+| `max_flush_interval_s` | p99 of the longest gap, ms |
+|---|---|
+| 0 | 75, 79, 80, 82, 87, 100 |
+| 0.1 | 138, 159, 177, 182, 203, 250 |
+| 0.135 | 171, 175, 182, 227, 267, 276 |
+| 0.17, on the machine that ran 0 | 148, 178, 314, 365, 436, 535 |
+| 0.17, on the machine that ran 0.1 and 0.135 | 209, 231, 252, 255, 286, 314 |
+
+The default misses 250 ms in 8 of 12 runs. The three runs that favored two ticks were too few: at the same 0.135 s,
+two of six further runs missed, against three of six with three ticks. With merging, an overloaded worker uses only
+60 to 86% of its core. The limit also engages below capacity: in 4 of 24 reference runs, a 5 s ramp to 4,000 streams
+had 10 to 24% of its requests refused at 56 to 73% of the core. The cause has not been isolated.
+
+The same commit shows no regression at equal delivery. At 1,000 streams, in 12 alternating runs each, it took
+15.0 (12.6-18.1) µs per token and `baseline` took 16.6 (14.5-18.1).
 
 ## Mistakes in the benchmark
 
