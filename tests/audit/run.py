@@ -1,6 +1,7 @@
 """Runs one case and returns its Record."""
 
 import asyncio
+import gc
 import json
 import os
 import time
@@ -74,9 +75,12 @@ def run_case(case, directory, seed):
     options = "--store", case.store, "--set", "routers.*.worker_count=2"
     with start_cluster(directory, scenario, *options) as cluster:
         injector = SignalInjector(cluster)
+        # A full collection of pytest's heap would pause every client, and be measured as a token gap.
+        gc.disable()
         try:
             record = asyncio.run(play_case(case, cluster, injector, seed))
         finally:
+            gc.enable()
             injector.close()
         replica_pids = [machine["pid"] for machine in cluster.list_running_machines()]
     record.leaked_pids = [pid for pid in replica_pids if read_command_line(pid)]

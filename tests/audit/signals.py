@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -130,9 +131,11 @@ class SignalInjector:
 
 
 def has_listening_worker(supervisor_pid):
-    """Reading /proc/net/tcp may take hundreds of milliseconds, which must not delay the clients."""
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    listening_sockets = {f"socket:[{row[9]}]" for row in rows if row[3] == "0A"}
+    """/proc/net/tcp lists listening sockets first. Parsing all its rows would hold the clients' GIL."""
+    with open("/proc/net/tcp") as table:
+        rows = map(str.split, itertools.islice(table, 1, None))
+        listening_rows = itertools.takewhile(lambda row: row[3] == "0A", rows)
+        listening_sockets = {f"socket:[{row[9]}]" for row in listening_rows}
     for pid in list_children(supervisor_pid, b"spawn_main"):
         with contextlib.suppress(FileNotFoundError):
             if any(os.readlink(path) in listening_sockets for path in Path(f"/proc/{pid}/fd").iterdir()):
