@@ -23,7 +23,7 @@ remarks below it give gains by themselves. Runs on such machines also differ by 
 | 4 | Every worker and generator pinned to a core | 8,539 | 3.1% |
 | Peak 1 | 170 ms flush, bounded first gap, floor links only near the floor | 1,985 | 2.4% |
 | Peak 2 | 170 ms only at saturation, a limit on open streams, home workers | 936 | 1.2% |
-| Peak 3 | The limit follows a rise from zero; workers at a higher priority |  |  |
+| Peak 3 | The limit follows a rise from zero; workers at a higher priority | 0, but one router machine was lost with its records, so the run is not valid | under 1% |
 
 - **Merging is the only large lever.** Half of a worker's time was `send()`. Going from 3 to 5 tokens per send removes
   40% of the sends.
@@ -33,7 +33,7 @@ remarks below it give gains by themselves. Runs on such machines also differ by 
   because any 80 ms stall now counted. Hence the last step only above 80% CPU.
 - **Refusing on backlog made a slow second into bad requests** that would all have been good. A limit on open streams,
   with a floor at the recently sustained load, removed those. It then refused during the first minute, when its memory
-  of the sustained load was still rising from zero: 95% of the bad requests of peak 2 came before 110 s.
+  of the sustained load was still rising from zero: all of the refusals of peak 2 came before 110 s.
 - **Network softirq steering (RPS) and huge pages did nothing.** RPS left workers at the same CPU and added 50% to the
   generators. Huge pages saved 3 to 8% in a cache-miss loop and nothing in the router.
 - **Reno** was chosen because the hosts defaulted to BBR, whose periodic four-segment window looked like the cause of
@@ -65,4 +65,5 @@ wake-up, and links per replica fell from up to 12 to up to 5.
 The first 31-minute soak held every promise, but each worker grew by 1.4 MB a minute. `tracemalloc` and the garbage
 collector showed nothing, and the first guess, cycles through closed TLS links, was wrong. `mallinfo2` showed the arena
 growing while the bytes in use stayed flat. Every TLS read allocated 256 KiB and every `recv()` 128 KiB, and small
-long-lived objects split those holes. All reads now go into one buffer.
+long-lived objects split those holes. All reads now go into one buffer. In a second soak, workers grew by 0.3 MB a minute.
+The cause of that remainder is unknown.
