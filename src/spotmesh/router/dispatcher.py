@@ -167,7 +167,7 @@ class Dispatcher:
 
     def _evacuate_link(self, link: ReplicaLink) -> None:
         moves_all = health.requires_evacuation(link)
-        is_stalled = link.silent_s > health.SILENCE_TIMEOUT_S or link.speed < health.STALLED_SPEED
+        is_stalled = health.is_stalled(link)
         for stream in list(link.streams.values()):
             # Moving a stream that has no token yet loses no work, and its TTFT target leaves no time to wait.
             awaits_first_token = stream.request.is_streaming and not (stream.text or stream.event_count)

@@ -27,6 +27,10 @@ def record_failure(link: ReplicaLink) -> None:
         link.penalty_s = FAILURE_PENALTY_S
 
 
+def is_stalled(link: ReplicaLink) -> bool:
+    return link.silent_s > SILENCE_TIMEOUT_S or link.speed < STALLED_SPEED
+
+
 def update_ejections(links: Collection[ReplicaLink], interval_s: float) -> None:
     """Set is_ejected and lost_s. A silent or stalled replica is always ejected, others only up to a bound."""
     median_speed = statistics.median_high([link.speed for link in links] or [1.0])
@@ -34,7 +38,7 @@ def update_ejections(links: Collection[ReplicaLink], interval_s: float) -> None:
     suspects = []
     for link in links:
         link.silent_s += interval_s
-        link.is_ejected = link.silent_s > SILENCE_TIMEOUT_S or link.speed < STALLED_SPEED
+        link.is_ejected = is_stalled(link)
         if link.penalty_s > 0:
             link.penalty_s -= interval_s
         if link.is_ejected:
