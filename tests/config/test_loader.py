@@ -43,6 +43,7 @@ def test_missing_file_is_named(tmp_path):
         ({"ttft_target_s": 0.1}, "first_token_s (0.2) must be below"),
         ({"controllers": {}}, "controllers is empty"),
         ({"routers.one.region": "west"}, "routers.one.region is 'west'"),
+        ({"routers.one.worker_cpus": [0, 1]}, "worker_cpus has 2 entries; expected worker_count (1)"),
         ({"control_store.database_file": "./ledger.db"}, "ledger.db' appears twice"),
         ({"controllers.one.address": "127.0.0.1:7001"}, "are both 127.0.0.1:7001"),
         ({"controllers.one.address": "127.0.0.1:70000"}, "has port 70000"),

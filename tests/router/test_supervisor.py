@@ -5,7 +5,9 @@ import os
 import signal
 
 import msgspec
+import pytest
 
+from spotmesh.config.base import ConfigError
 from spotmesh.protocol.control import ControllerInput
 from spotmesh.router.supervisor import REPORT_INTERVAL_S, serve_router
 from spotmesh.runtime.admin import call_admin
@@ -59,3 +61,9 @@ async def test_paused_worker_causes_a_gap_in_the_demand_reports(tmp_path):
             router.cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await router
+
+
+async def test_unavailable_worker_cpu_is_a_configuration_error(tmp_path):
+    config = create_config(tmp_path, router={"worker_count": 1, "worker_cpus": [8191]})
+    with pytest.raises(ConfigError, match="worker_cpus: CPU 8191 is not available"):
+        await serve_router(config, "router")

@@ -14,6 +14,8 @@ class RouterConfig(Section, frozen=True):
     """Clients connect here."""
     admin_address: Address
     worker_count: PositiveInt = 1
+    worker_cpus: tuple[Annotated[int, msgspec.Meta(ge=0, lt=8192)], ...] = ()
+    """One CPU number per worker, to which it is pinned. If empty, the kernel places the workers."""
     tls: CertificateConfig | None = None
     """The certificate shown to clients. Required outside loopback, unless allow_plaintext is set."""
     allow_plaintext: bool = False

@@ -62,6 +62,11 @@ def validate_service(config: ServiceConfig) -> None:
             raise ConfigError(
                 f"routers.{name}.region is {router.region!r}; expected one of {sorted(config.regions)}"
             )
+        if router.worker_cpus and len(router.worker_cpus) != router.worker_count:
+            raise ConfigError(
+                f"routers.{name}.worker_cpus has {len(router.worker_cpus)} entries; "
+                f"expected worker_count ({router.worker_count}) or none"
+            )
     _require_unique("ledger server name", (name for shard in shards for name in shard.servers))
     _validate_stores([config.control_store, *(shard.store for shard in shards)])
     _validate_addresses(config)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Iterator
 
@@ -53,6 +54,7 @@ class Supervisor:
     async def run(self) -> None:
         """Serve until cancelled, then wait for the workers to finish their streams."""
         self._check_listener()
+        self._check_worker_cpus()
         async with asyncio.TaskGroup() as tasks:
             background = [tasks.create_task(self._directory.follow_store())]
             background.append(tasks.create_task(self._report_demand()))
@@ -89,6 +91,16 @@ class Supervisor:
             bind_socket(self._router.address).close()
         except OSError as error:
             raise ConfigError(f"router {self._name} cannot bind {self._router.address}: {error}") from None
+
+    def _check_worker_cpus(self) -> None:
+        """Try each CPU, because a worker may use one outside this process's own affinity."""
+        for cpu in self._router.worker_cpus:
+            own_cpus = os.sched_getaffinity(0)
+            try:
+                os.sched_setaffinity(0, {cpu})
+            except OSError:
+                raise ConfigError(f"routers.{self._name}.worker_cpus: CPU {cpu} is not available") from None
+            os.sched_setaffinity(0, own_cpus)
 
     def _read_api_keys(self) -> ApiKeys:
         return ApiKeys(frozenset(key.encode() for key in read_secrets(self._config.security.api_keys_file)))

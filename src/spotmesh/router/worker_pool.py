@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import multiprocessing
+import os
 import socket
 from collections.abc import Callable, Iterable
 from multiprocessing.process import BaseProcess
@@ -93,6 +94,9 @@ class WorkerPool:
             link = _WorkerLink(self, index)
             self._workers[index] = (process, link)
             try:
+                if cpus := self._config.routers[self._name].worker_cpus:
+                    assert process.pid is not None
+                    os.sched_setaffinity(process.pid, {cpus[index]})
                 await attach_link(own_socket, self._credentials, link, is_dialer=False)
                 await link.closed.wait()
             finally:

@@ -118,6 +118,8 @@ class Report(msgspec.Struct, kw_only=True):
     """Of refusals that no fault touched, less the round trip."""
     token_gap_s: Distribution
     """The longest gap of each stream that no fault touched."""
+    long_gap_share: float
+    """The share of those streams with a gap over 250 ms."""
     resume_gap_s: dict[str, Distribution]
     """The longest gap of each resumed stream, by what happened to its replica."""
     fault_touched_attempts: int

@@ -44,6 +44,7 @@ class StreamPromises:
         return {
             "refusal_s": summarize_values(np.concatenate(self._samples["refusal"])),
             "token_gap_s": summarize_values(gaps_s),
+            "long_gap_share": rough_count / max(1, len(gaps_s)),
             "resume_gap_s": {
                 kind: summarize_values(np.concatenate(self._samples[kind])) for kind in FAULT_KINDS
             },

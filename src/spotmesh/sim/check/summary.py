@@ -75,6 +75,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         "schedule lag": report.schedule_lag_s,
     }
     figures += [(name, _format_distribution(value)) for name, value in distributions.items() if value.count]
+    figures.append(("gaps over 250 ms", f"{report.long_gap_share:.2%} of the streams"))
     if report.shortage_s:
         utilization = _format(report.shortage_good_utilization, ".1%")
         figures.append(

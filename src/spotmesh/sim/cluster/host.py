@@ -49,11 +49,12 @@ class HostProcesses:
         for instance in plan.local_instances:
             if instance.endpoint.role != "controller":
                 self._start_role(instance.endpoint)
-        for index, host_name in enumerate(plan.generator_hosts):
-            if host_name == plan.host_name:
-                self.roles[f"generator-{index}"] = "generator"
-                command = [sys.executable, "-m", "spotmesh.sim.traffic", str(plan.directory.path), str(index)]
-                self.table.start_process(f"generator-{index}", command)
+        indexes = [index for index, name in enumerate(plan.generator_hosts) if name == plan.host_name]
+        for local_index, index in enumerate(indexes):
+            self.roles[f"generator-{index}"] = "generator"
+            command = [sys.executable, "-m", "spotmesh.sim.traffic", str(plan.directory.path), str(index)]
+            cpus = [plan.cpus.select_generator_cpu(local_index)] if plan.cpus else []
+            self.table.start_process(f"generator-{index}", command, cpus)
 
     def start_controllers(self) -> None:
         for instance in self.plan.local_instances:
@@ -97,10 +98,11 @@ class HostProcesses:
 
     def _start_role(self, endpoint: Endpoint, routes: tuple[Route, ...] = ()) -> None:
         plan = self.plan
+        cpus = plan.cpus.shared_cpus if plan.cpus else ()
         market = None
         if endpoint.role == "market":
             market = MarketArguments(
-                plan.layout.replica_listeners[endpoint.region], plan.secrets.replica_security
+                plan.layout.replica_listeners[endpoint.region], plan.secrets.replica_security, cpus
             )
         spec = ProcessSpec(
             endpoint=endpoint,
@@ -114,7 +116,7 @@ class HostProcesses:
         spec_file = plan.state_directory.path / "specs" / f"{endpoint.name}.json"
         write_json(spec_file, spec)
         self.roles[endpoint.name] = endpoint.role
-        self.table.start_process(
-            endpoint.name, [sys.executable, "-m", "spotmesh.sim.cluster", str(spec_file)]
-        )
+        command = [sys.executable, "-m", "spotmesh.sim.cluster", str(spec_file)]
+        niceness = plan.settings.router_niceness if endpoint.role == "router" else 0
+        self.table.start_process(endpoint.name, command, cpus, niceness)
         self.update_state()

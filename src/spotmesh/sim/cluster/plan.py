@@ -14,6 +14,7 @@ from spotmesh.config.loader import write_config
 from spotmesh.config.policy import PolicyName
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.validation import validate_service
+from spotmesh.sim.cluster.affinity import CpuAssignment, assign_cpus
 from spotmesh.sim.cluster.hosts import LOCAL_HOST_NAME, create_local_host, load_hosts
 from spotmesh.sim.cluster.layout import Instance, Layout, assign_generators, create_layout
 from spotmesh.sim.cluster.ports import LOOPBACK_HOST, PortReservation, PortSequence
@@ -74,6 +75,7 @@ class RunPlan:
     secrets: RunSecrets
     config: ServiceConfig
     generator_hosts: list[str]
+    cpus: CpuAssignment | None
 
     @property
     def state_directory(self) -> StateDirectory:
@@ -127,6 +129,11 @@ def prepare_run(scenario: Scenario, options: RunOptions) -> Iterator[RunPlan]:
             has_client_tls=settings.client_tls,
         )
         config = override_service_config(config, options.settings)
+        cpus = None
+        if settings.pin_cpus:
+            names = [each.name for each in layout.list_instances("router") if each.host_name == host_name]
+            cpus = assign_cpus({name: config.routers[name].worker_count for name in names})
+            config = cpus.pin_workers(config)
         validate_service(config)
         generator_count = (settings.generators or count_generators(scenario)) if options.has_traffic else 0
         plan = RunPlan(
@@ -141,6 +148,7 @@ def prepare_run(scenario: Scenario, options: RunOptions) -> Iterator[RunPlan]:
             secrets=secrets,
             config=config,
             generator_hosts=assign_generators(scenario, layout, generator_count),
+            cpus=cpus,
         )
         write_scenario(scenario, directory.scenario_file)
         write_config(config, plan.config_file)

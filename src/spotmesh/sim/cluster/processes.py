@@ -27,7 +27,7 @@ class ProcessTable:
         logs_directory.mkdir(exist_ok=True)
         self._logs_directory = logs_directory
         self._environment = environment
-        self._commands: dict[str, Sequence[str]] = {}
+        self._commands: dict[str, tuple[Sequence[str], Sequence[int], int]] = {}
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         self._killed: list[subprocess.Popen[bytes]] = []
         self._reaper = subprocess.Popen(
@@ -42,8 +42,11 @@ class ProcessTable:
     def get_pids(self) -> dict[str, int]:
         return {name: process.pid for name, process in self._running.items()}
 
-    def start_process(self, name: str, command: Sequence[str]) -> None:
-        self._commands[name] = command
+    def start_process(
+        self, name: str, command: Sequence[str], cpus: Sequence[int] = (), niceness: int = 0
+    ) -> None:
+        """The process's children inherit cpus and niceness. The defaults leave those of this process."""
+        self._commands[name] = (command, cpus, niceness)
         with self._get_log_file(name).open("ab") as log_file:
             self._running[name] = subprocess.Popen(
                 command,
@@ -54,9 +57,13 @@ class ProcessTable:
                 process_group=0,
             )
         self._update_reaper()
+        if cpus:
+            os.sched_setaffinity(self._running[name].pid, cpus)
+        if niceness:
+            os.setpriority(os.PRIO_PROCESS, self._running[name].pid, niceness)
 
     def restart_process(self, name: str) -> None:
-        self.start_process(name, self._commands[name])
+        self.start_process(name, *self._commands[name])
 
     def send_signal(self, name: str, signal_number: int) -> None:
         """Signal the instance and its children, if it is running."""

@@ -1,7 +1,8 @@
 """The values of `--set KEY=VALUE`: the harness's own settings, and overrides of the service configuration."""
 
+import os
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import yaml
@@ -24,6 +25,12 @@ class HarnessSettings(Section, frozen=True):
     ledger_store_members: PositiveInt = 3
     generators: PositiveInt | None = None
     """Traffic generator processes in the whole run."""
+    pin_cpus: bool = False
+    """Gives each router worker a CPU of its own, and each generator and replica one of the others. This
+    shortens token gaps at full scale (journal/full-scale.md). It is off because a small host has fewer CPUs
+    than workers."""
+    router_niceness: Annotated[int, msgspec.Meta(ge=-20, le=19)] = 0
+    """Below 0, routers go before the host's other programs, which requires root."""
     start_timeout_s: PositiveFloat = 300.0
 
 
@@ -48,9 +55,12 @@ def extract_harness_settings(settings: Mapping[str, Any]) -> HarnessSettings:
         if key.startswith(HARNESS_PREFIX)
     }
     try:
-        return msgspec.convert(values, HarnessSettings)
+        harness_settings = msgspec.convert(values, HarnessSettings)
     except msgspec.ValidationError as error:
         raise ConfigError(f"--set {HARNESS_PREFIX}*: {error}") from None
+    if harness_settings.router_niceness < 0 and os.geteuid() != 0:
+        raise ConfigError(f"--set {HARNESS_PREFIX}router_niceness: a value below 0 requires root")
+    return harness_settings
 
 
 def override_service_config(config: ServiceConfig, settings: Mapping[str, Any]) -> ServiceConfig:
