@@ -69,6 +69,15 @@ async def test_resume_reduces_the_token_limits():
     assert (completion["prompt"], completion["max_tokens"]) == ("#\ndef", 15)
 
 
+@pytest.mark.parametrize(("prefix", "prefix_token_count"), [("", 0), ("def", 1)])
+async def test_n_predict_overrides_the_other_limits_of_the_whole_answer(prefix, prefix_token_count):
+    body = CHAT_BODY | {"n_predict": 3, "max_tokens": 50, "max_completion_tokens": 50}
+    async with open_engine() as (server, engine):
+        generation, _ = await run_generation(engine, body, prefix, prefix_token_count)
+    assert generation.token_count == server.requests[0]["max_tokens"] == 3 - prefix_token_count
+    assert not server.requests[0].keys() & {"n_predict", "max_completion_tokens"}
+
+
 @pytest.mark.parametrize(
     ("continuation", "body", "prefix"),
     [

@@ -53,6 +53,8 @@ class _Body(msgspec.Struct, gc=False):
     stream_options: _StreamOptions | None = None
     max_tokens: int | None = None
     max_completion_tokens: int | None = None
+    n_predict: int | None = None
+    """llama.cpp's name for the token limit. It overrides the other two."""
     user: str | None = None
     n: int | None = None
     # Text alone does not restore the engine's state for these options, so setting one rules out a resume.
@@ -117,6 +119,7 @@ def parse_request(endpoint: Endpoint, body: bytes, model: str, max_tokens_limit:
     for name, value in (
         ("max_tokens", fields.max_tokens),
         ("max_completion_tokens", fields.max_completion_tokens),
+        ("n_predict", fields.n_predict),
     ):
         if value is not None:
             if not 1 <= value <= max_tokens_limit:

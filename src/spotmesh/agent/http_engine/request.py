@@ -10,7 +10,7 @@ from spotmesh.protocol.frames import Endpoint, Start
 
 ENDPOINT_PATHS: dict[Endpoint, str] = {"chat": "/v1/chat/completions", "completions": "/v1/completions"}
 CONTINUATION_FIELDS = {"continue_final_message": True, "add_generation_prompt": False, "echo": False}
-TOKEN_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens", "n_predict")
+TOKEN_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens")
 
 DEFAULT_COMPLETIONS_MAX_TOKENS = 16
 """OpenAI's, vLLM's and SGLang's default. It is made explicit so that a resume can subtract from it."""
@@ -51,6 +51,10 @@ def build_request(start: Start, traits: ServerTraits) -> UpstreamRequest:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         raise create_status_error(400, b"The request body is not a valid JSON object.") from None
     request = UpstreamRequest(fields, is_streaming=fields.get("stream") is True)
+    if (limit := fields.pop("n_predict", None)) is not None:
+        # Only llama.cpp knows this name, and a resume needs a limit that the first server also applied.
+        fields.pop("max_completion_tokens", None)
+        fields["max_tokens"] = limit
     if start.endpoint == "completions" and not fields.keys() & set(TOKEN_LIMIT_FIELDS):
         fields["max_tokens"] = DEFAULT_COMPLETIONS_MAX_TOKENS
     if request.is_streaming:
