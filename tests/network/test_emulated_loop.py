@@ -3,21 +3,25 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import os
 import random
 import time
+import weakref
 
 import aiohttp
 import pytest
 from aiohttp import web
 
 from spotmesh.runtime.certificates import create_authority
-from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials, create_tls_context
+from spotmesh.runtime.link import Link, accept_links, open_link
 from spotmesh.sim.cluster.ports import PortReservation
 from spotmesh.sim.network.loop import EmulatedLoop
 from spotmesh.sim.network.proxy import serve_proxies
 from spotmesh.sim.network.socket_owner import find_socket_inode, has_socket
 from spotmesh.sim.network.topology import Endpoint, Listener, Partition, Route, Topology
+from tests.support.data_plane import wait_until
 
 HOST = "127.0.0.1"
 ROUND_TRIP_S = 0.1
@@ -199,3 +203,30 @@ async def test_aiohttp_requests_cross_the_emulated_network(port):
             await session.get("/", timeout=aiohttp.ClientTimeout(total=SILENCE_S))
     set_partitions()
     await runner.cleanup()
+
+
+@run_on_emulated_loop
+async def test_closed_tls_links_are_freed_without_a_garbage_collection(port, tmp_path):
+    tls = create_authority(tmp_path).issue_node_certificate("node", [])
+    credentials = Credentials(
+        b"token",
+        server_context=create_tls_context(tls, is_server=True),
+        client_context=create_tls_context(tls, is_server=False),
+    )
+    links = weakref.WeakSet()
+
+    def create_link():
+        link = Link()
+        links.add(link)
+        return link
+
+    gc.disable()
+    try:
+        async with await accept_links(f"{HOST}:{port}", credentials, create_link):
+            await open_link(f"{HOST}:{port}", credentials, create_link())
+            await wait_until(lambda: sum(link.is_open for link in links) == 2)
+            references = [weakref.ref(link._transport.get_extra_info("ssl_object")) for link in links]
+            next(iter(links)).close()
+            await wait_until(lambda: not links and not any(reference() for reference in references))
+    finally:
+        gc.enable()

@@ -73,6 +73,8 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
             self._timer.cancel()
             # uvloop's TLS transport must not be aborted during its own call of data_received().
             asyncio.get_running_loop().call_soon(self._transport.abort)
+            # A closed TLS transport still refers to this link; the cycle would retain its 256 KiB buffer.
+            del self._transport
             if self.is_open:
                 self.is_open = False
                 self.handle_close()

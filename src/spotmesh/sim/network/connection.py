@@ -63,6 +63,7 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._is_socket_lost = True
         self._incoming.send(self._deliver_loss, exc)
+        self._release_socket()
 
     def pause_writing(self) -> None:
         self._is_socket_full = True
@@ -156,6 +157,12 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
             self._is_closing = True
             self._outgoing.send(self._close_socket, is_abort)
             self._loop.call_soon(self._protocol.connection_lost, error)
+            self._release_socket()
+
+    def _release_socket(self) -> None:
+        """Break the reference cycle through a closed TLS transport, which still refers to its protocol."""
+        if self._is_closing and self._is_socket_lost:
+            self._socket = asyncio.Transport()
 
     def _is_socket_closed(self) -> bool:
         return self._is_socket_lost or self._socket.is_closing()
