@@ -235,6 +235,8 @@ class EtcdStore:
         finally:
             response.cancel()
             failover.cancel()
+            # A failed call refers to this frame through its traceback; the cycle would retain the request.
+            del call, response
 
     async def _call(
         self,
