@@ -91,7 +91,10 @@ def run_agent(config_file: ConfigOption, region: RegionOption = None) -> None:
     from spotmesh.runtime.process import run_process
 
     config = read_config(config_file)
-    run_process(partial(serve_replica, config, select_name(region, config.regions, "region", "--region")))
+    run_process(
+        partial(serve_replica, config, select_name(region, config.regions, "region", "--region")),
+        reads_https_streams=config.engine.url.startswith("https:"),
+    )
 
 
 def register_commands(app: typer.Typer) -> None:
