@@ -112,6 +112,16 @@ def test_each_notice_is_matched_to_its_own_launch(run):
     assert (report.reclaims, report.launches, report.survivor_terminations) == (2, 2, 0)
 
 
+def test_launch_ahead_of_a_notice_counts_only_within_its_wave(run):
+    run.terminate_machine("east-0", 110, notice_s=100)
+    run.terminate_machine("east-1", 120, notice_s=110)
+    run.terminate_machine("west-0", 210, notice_s=200)
+    for index, launch_s in enumerate([100.5, 100.5, 100.5, 203], start=2):
+        run.add_machine(f"west-{index}", launch_s)
+    delays_s = run.check().replacement_launch_s
+    assert (delays_s.count, delays_s.p50, delays_s.max) == (3, 0.5, 3.0)
+
+
 def test_router_cpu_counts_from_time_0_and_across_restarts(run):
     run.add_process_sample(150, "router-east", cpu_s=11.0, memory_bytes=200)
     run.add_process_sample(350, "router-east", cpu_s=5.0, memory_bytes=300, pid=2)

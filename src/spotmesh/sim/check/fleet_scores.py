@@ -15,6 +15,8 @@ from spotmesh.sim.scenario.demand import OfferedLoad, compute_reference_bill
 MINUTE_S = 60.0
 MAX_REPLACEMENT_DELAY_S = 60.0
 """A later launch is not counted as the replacement: the controller chose to do without one."""
+MAX_NOTICE_GAP_S = 30.0
+"""Notices at most this far apart belong to one wave."""
 
 
 def score_cost(run: Run, machines: list[Machine], load: OfferedLoad) -> ReportFields:
@@ -54,10 +56,15 @@ def score_launches(run: Run, machines: list[Machine]) -> ReportFields:
     launch_times_s = sorted(machine.launch_s for machine in machines if 0 <= machine.launch_s <= run.end_s)
     delays_s = []
     next_index = 0
+    wave_start_s = previous_notice_s = -math.inf
     for notice_s in sorted(machine.notice_s for machine in machines if machine.notice_s <= run.end_s):
-        index = max(next_index, bisect.bisect_left(launch_times_s, notice_s))
+        if notice_s - previous_notice_s > MAX_NOTICE_GAP_S:
+            wave_start_s = notice_s
+        previous_notice_s = notice_s
+        # A policy may buy for a whole wave at its first notices.
+        index = max(next_index, bisect.bisect_left(launch_times_s, wave_start_s))
         if index < len(launch_times_s) and launch_times_s[index] - notice_s <= MAX_REPLACEMENT_DELAY_S:
-            delays_s.append(launch_times_s[index] - notice_s)
+            delays_s.append(max(0.0, launch_times_s[index] - notice_s))
             next_index = index + 1
     return {
         "launches": len(launch_times_s),

@@ -147,7 +147,7 @@ class Report(msgspec.Struct, kw_only=True):
     stockout_launch_calls_per_minute: int
     """The most for one offering in any minute, from a minute after its first refusal."""
     replacement_launch_s: Distribution
-    """From a notice to the next launch that no earlier notice accounts for."""
+    """From the nth notice of a wave to the nth launch since the wave began, or 0 if that came first."""
 
     router_cpu_s: float
     generator_cpu_s: float
