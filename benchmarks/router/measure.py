@@ -7,6 +7,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -14,7 +15,15 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from benchmarks.router.model import TOKEN_BYTES, TOKENS_PER_S, Case, Result, Tools, compute_quantile_ms
+from benchmarks.router.model import (
+    DISTURBANCE_INTERVAL_S,
+    TOKEN_BYTES,
+    TOKENS_PER_S,
+    Case,
+    Result,
+    Tools,
+    compute_quantile_ms,
+)
 from benchmarks.router.proxies import FIRST_REPLICA_PORT, Deployment, fetch_json
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
@@ -70,6 +79,22 @@ def start_generators(case, tools, deployment, window_start):
     return [deployment.start_process([core], *command, stdout=subprocess.PIPE) for core in cores]
 
 
+def disturb_proxy(case, deployment, proxy_processes, window_start):
+    for index in range(1, int(case.window_s / DISTURBANCE_INTERVAL_S)):
+        time.sleep(max(0.0, window_start + index * DISTURBANCE_INTERVAL_S - time.monotonic()))
+        if case.contention_s:
+            for core in deployment.proxy_cores:
+                deployment.start_process(
+                    [core], "timeout", case.contention_s, "sh", "-c", "while :; do :; done"
+                )
+        if case.stall_s:
+            for process in proxy_processes:
+                process.suspend()
+            time.sleep(case.stall_s)
+            for process in proxy_processes:
+                process.resume()
+
+
 def measure_case(case, tools, cores):
     lengths = case.list_lengths(tools)
     Path("lengths").write_text("".join(f"{size} {count}\n" for size, count in lengths))
@@ -85,6 +110,7 @@ def measure_case(case, tools, cores):
     for process in psutil.Process().children(recursive=True):
         if process not in proxy_processes and len(affinity := process.cpu_affinity()) == 1:
             support_processes[affinity[0]].append(process)
+    threading.Thread(target=disturb_proxy, args=(case, deployment, proxy_processes, window_start)).start()
     before = sample_usage(case, proxy_processes, support_processes, window_start)
     after = sample_usage(case, proxy_processes, support_processes, window_start + case.window_s)
     grown_kib = read_resident_kib(proxy_processes) - idle_kib

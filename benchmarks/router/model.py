@@ -12,6 +12,7 @@ CHAT_DURATION_S = CHAT_TOKEN_COUNT / TOKENS_PER_S
 STREAMS_PER_LINK = 50
 CORES_PER_WORKER = 4
 """One for the proxy, one for the ledger or the backend, and two for generators. Agents share the last 3."""
+DISTURBANCE_INTERVAL_S = 3.0
 MAX_ADDED_DELAY_MS = 50
 MAX_ADDED_TTFT_MS = 100
 
@@ -45,6 +46,10 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
     preload_s: float = 5.0
     warmup_s: float = 5.5
     window_s: float = 5.0
+    stall_s: float = 0.0
+    """The proxy is stopped for this long, once per DISTURBANCE_INTERVAL_S of the window."""
+    contention_s: float = 0.0
+    """A busy loop shares the proxy's cores for this long, once per DISTURBANCE_INTERVAL_S of the window."""
 
     def with_streams(self, stream_count):
         return msgspec.structs.replace(self, request_rate=stream_count / CHAT_DURATION_S)

@@ -21,6 +21,17 @@ SEARCH_RESOLUTION = 1.05
 MIN_STREAM_COUNT = 100
 OVERLOAD_FACTOR = 3
 SCALING_STREAMS_PER_WORKER = 1800
+OVERLOAD_REFERENCE_STREAM_COUNT = 4000
+USUAL_STREAM_COUNT = 3125
+USUAL_REPLICA_COUNT = 36
+"""One worker's load and links in docs/scaling.md."""
+
+DISTURBANCES = {
+    "undisturbed": {},
+    "stall-80ms": {"stall_s": 0.08},
+    "stall-300ms": {"stall_s": 0.3},
+    "contention-1s": {"contention_s": 1.0},
+}
 
 SHAPES = {
     "short": {"request_rate": 1500, "uses_lengths_file": True, "cancelled_share": 0.5, "preload_s": 0},
@@ -67,11 +78,14 @@ def search_capacity(case, measure, reference_count=REFERENCE_STREAM_COUNT):
 
 def measure_overload(case, measure):
     """Step from no load to OVERLOAD_FACTOR times the load that would use the whole core."""
-    reference = measure(case.with_streams(REFERENCE_STREAM_COUNT * (4 if case.flush_interval_s else 1.5)))
+    reference_count = (
+        OVERLOAD_REFERENCE_STREAM_COUNT if case.flush_interval_s else 1.5 * REFERENCE_STREAM_COUNT
+    )
+    reference = measure(case.with_streams(reference_count))
     stream_count = OVERLOAD_FACTOR * reference.stream_count / reference.utilization
     replica_count = case.with_streams(stream_count / OVERLOAD_FACTOR).count_replicas()
     step = replace(case, replica_count=replica_count, preload_s=0, warmup_s=0.2, window_s=25)
-    return {"": measure(step.with_streams(stream_count))}
+    return {"/reference": reference, "": measure(step.with_streams(stream_count))}
 
 
 def list_equal_jobs(routers, peers):
@@ -119,6 +133,12 @@ def list_overload_jobs(routers, _peers):
         yield Job(
             f"default/{proxy}", Case(proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S), measure_overload
         )
+        for name, options in DISTURBANCES.items():
+            case = Case(
+                proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S, replica_count=USUAL_REPLICA_COUNT
+            )
+            case = replace(case, preload_s=0, warmup_s=0.2, window_s=25, **options)
+            yield Job(f"{name}/{proxy}", case.with_streams(USUAL_STREAM_COUNT), measure_once)
 
 
 def list_scaling_jobs(routers, _peers):
