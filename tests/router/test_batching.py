@@ -24,3 +24,12 @@ def test_interval_settles_where_the_load_fits_and_returns_to_zero(load, tokens_p
 def test_single_stall_does_not_start_batching():
     controller = BatchingController(0.17)
     assert [controller.update_interval_s(0.1, backlog_s) for backlog_s in (0, 0.5, 0)] == [0, 0, 0]
+
+
+def test_last_step_waits_for_one_second_of_saturation_and_ends_at_a_moderate_load():
+    controller = BatchingController(0.17)
+    for _ in range(20):
+        controller.update_interval_s(0.7, 0)
+    intervals_s = [controller.update_interval_s(0.95, 0.1) for _ in range(5)]
+    assert intervals_s == pytest.approx([0.136] * 4 + [0.17])
+    assert [controller.update_interval_s(0.6, 0) for _ in range(20)][-1] == pytest.approx(0.136)

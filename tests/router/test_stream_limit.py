@@ -1,3 +1,5 @@
+import pytest
+
 from spotmesh.router.shedding import LoadShedder
 from spotmesh.router.stream_limit import MIN_STREAM_LIMIT, StreamLimit
 
@@ -19,15 +21,18 @@ def create_limit_after_steady_load(open_count):
     return limit
 
 
-def test_one_scheduling_delay_sheds_nothing_but_a_lasting_backlog_stops_a_surge():
+def test_one_pause_sheds_nothing_but_a_lasting_backlog_stops_a_surge():
     shedder = LoadShedder()
     for tenant in range(1000):
         shedder.add_stream(tenant)
-    for backlog_s in (0, 0, 0.5, 0, 0.5):
+    for backlog_s in (0, 0, 0.5, 0.5, 0, 0.5, 0.5, 0):
         shedder.update_pressure(0, 0, backlog_s)
         assert shedder.pressure == 0
         assert not shedder.is_worker_overloaded
-    shedder.update_pressure(0, 0, 0.5)
+    for tenant in range(1000, 3000):
+        shedder.add_stream(tenant)
+    for _ in range(3):
+        shedder.update_pressure(0, 0, 0.5)
     assert shedder.pressure == 1
     assert shedder.is_worker_overloaded
 
@@ -68,3 +73,42 @@ def test_a_worker_that_stays_slightly_behind_sheds_part_of_its_usual_load():
     limit = create_limit_after_steady_load(3000)
     assert run_updates(limit, 3000, backlog_s=0.08, duration_s=5) > 3000
     assert run_updates(limit, 3000, backlog_s=0.08, duration_s=10) < 3000
+
+
+def run_worker_model(limit, offered_count, flush_interval_s, duration_s):
+    """Return the final CPU share of a worker that 5,000 streams saturate."""
+    for update_index in range(round(duration_s * UPDATES_PER_S)):
+        open_count = int(min(offered_count, limit.value))
+        if update_index % 2 == 0:
+            limit.record_load(open_count / 5000, flush_interval_s, open_count, offered_count - open_count)
+        limit.update_value(open_count, backlog_s=0.005 if open_count < 5000 else 0.08)
+    return open_count / 5000
+
+
+def create_limit_after_backlog(open_count):
+    limit = StreamLimit()
+    run_updates(limit, open_count, backlog_s=0.1, duration_s=0.3)
+    assert limit.value < open_count
+    return limit
+
+
+def test_a_limit_below_the_capacity_rises_to_the_demand_within_2_s():
+    limit = create_limit_after_backlog(2000)
+    run_worker_model(limit, 3000, 0.136, duration_s=2)
+    assert limit.value > 3000
+
+
+@pytest.mark.parametrize(
+    ("offered_count", "flush_interval_s", "cpu_share"),
+    [(15_000, 0.136, 0.735), (15_000, 0, 1), (4700, 0.136, 0.94)],
+)
+def test_cpu_time_is_reserved_only_with_most_requests_refused_and_a_long_flush_interval(
+    offered_count, flush_interval_s, cpu_share
+):
+    limit = create_limit_after_backlog(2000)
+    assert run_worker_model(limit, offered_count, flush_interval_s, 30) == pytest.approx(cpu_share, rel=0.05)
+
+
+def test_a_surge_lowers_the_limit_below_a_sustained_load_that_leaves_no_reserve():
+    limit = create_limit_after_steady_load(4000)
+    assert run_worker_model(limit, 15_000, 0.136, duration_s=30) == pytest.approx(0.735, rel=0.05)

@@ -1,11 +1,19 @@
 """Chooses how long agents batch tokens for one worker. Fewer sends are the only large saving of CPU time."""
 
+from collections import deque
+
 STEP_COUNT = 5
 BUSY_CPU_SHARE = 0.6
 BUSY_BACKLOG_S = 0.02
-SATURATED_CPU_SHARE = 0.8
+BUSY_SAMPLE_COUNT = 2
+"""One sample alone may be a stall of the machine, which batching would not have prevented."""
+SATURATED_CPU_SHARE = 0.85
 SATURATED_BACKLOG_S = 0.05
-"""The last step leaves the least room for a stall within a 250 ms gap, so it waits for saturation."""
+SATURATED_SAMPLE_COUNT = 5
+"""The last step leaves the least room for a stall within a 250 ms gap, so it waits for lasting saturation.
+Until then the send queue merges tokens as far as necessary."""
+LAST_STEP_SEND_SHARE = 0.5
+"""Of the CPU time. The rest does not grow at a shorter interval."""
 HYSTERESIS = 0.85
 SAMPLES_BEFORE_STEP_DOWN = 15
 
@@ -15,21 +23,20 @@ class BatchingController:
         self._max_interval_s = max_interval_s
         self._step = 0
         self._idle_sample_count = 0
-        self._previous_sample = (0.0, 0.0)
+        self._samples = deque([(0.0, 0.0)], maxlen=SATURATED_SAMPLE_COUNT)
 
     def update_interval_s(self, cpu_share: float, backlog_s: float) -> float:
         """Take one sample. A worker that competes for its core has a backlog at a low cpu_share."""
-        # One sample alone may be a stall of the machine, which batching would not have prevented.
-        previous_cpu_share, previous_backlog_s = self._previous_sample
-        self._previous_sample = (cpu_share, backlog_s)
-        lasting_sample = min(cpu_share, previous_cpu_share), min(backlog_s, previous_backlog_s)
-        if self._step < STEP_COUNT and _is_busy(self._step, *lasting_sample):
+        self._samples.append((cpu_share, backlog_s))
+        if self._step < STEP_COUNT and self._is_busy(self._step):
             self._step += 1
             self._idle_sample_count = 0
         elif self._step:
             # The number of sends is inversely proportional to the interval.
-            growth = self._step / max(1, self._step - 1) / HYSTERESIS
-            if _is_busy(self._step - 1, *(value * growth for value in lasting_sample)):
+            growth = self._step / max(1, self._step - 1)
+            if self._step == STEP_COUNT:
+                growth = 1 + (growth - 1) * LAST_STEP_SEND_SHARE
+            if self._is_busy(self._step - 1, growth / HYSTERESIS):
                 self._idle_sample_count = 0
             else:
                 self._idle_sample_count += 1
@@ -38,9 +45,14 @@ class BatchingController:
                 self._idle_sample_count = 0
         return self._max_interval_s * self._step / STEP_COUNT
 
-
-def _is_busy(step: int, cpu_share: float, backlog_s: float) -> bool:
-    """Return whether this load at `step` calls for the next step."""
-    if step == STEP_COUNT - 1:
-        return cpu_share > SATURATED_CPU_SHARE or backlog_s > SATURATED_BACKLOG_S
-    return cpu_share > BUSY_CPU_SHARE or backlog_s > BUSY_BACKLOG_S
+    def _is_busy(self, step: int, load_factor: float = 1.0) -> bool:
+        """Return whether the recent load, multiplied by load_factor, calls for the step after `step`."""
+        sample_count, max_share, max_backlog_s = (
+            (SATURATED_SAMPLE_COUNT, SATURATED_CPU_SHARE, SATURATED_BACKLOG_S)
+            if step == STEP_COUNT - 1
+            else (BUSY_SAMPLE_COUNT, BUSY_CPU_SHARE, BUSY_BACKLOG_S)
+        )
+        return all(
+            cpu_share * load_factor > max_share or backlog_s * load_factor > max_backlog_s
+            for cpu_share, backlog_s in list(self._samples)[-sample_count:]
+        )

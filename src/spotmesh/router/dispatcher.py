@@ -9,6 +9,7 @@ from spotmesh.protocol.frames import SetFlushInterval
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors, health
+from spotmesh.router.admission_pacer import AdmissionPacer
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.counters import Counters
 from spotmesh.router.replica_link import ReplicaLink
@@ -39,6 +40,7 @@ class Dispatcher:
         self.flush_interval_s = 0.0
         self.backlog_s = 0.0
         self._config = config
+        self._pacer = AdmissionPacer()
         self._resume_queue: dict[Stream, bool] = {}
         """In order of arrival. The value says whether the resume is charged to the budget."""
         self._resume_budget = float(MIN_RESUME_BUDGET_LIMIT)
@@ -51,6 +53,8 @@ class Dispatcher:
             return errors.ROUTER_OVERLOADED
         if self.shedder.pressure and self.shedder.is_over_fair_share(tenant, self._is_overdue(key)):
             return errors.OVER_FAIR_SHARE
+        if not self._pacer.admit_request(now := time.monotonic(), self.send_queue.get_wait_s(now)):
+            return errors.ROUTER_OVERLOADED
         link = self.balancer.choose_for_request(request)
         return link or (errors.OVER_CAPACITY if self.balancer.links else errors.NO_REPLICAS)
 

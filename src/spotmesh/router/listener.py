@@ -13,7 +13,8 @@ from spotmesh.router.connection import Application, HttpConnection
 from spotmesh.router.responses import format_error_headers, format_response
 from spotmesh.runtime.sockets import disable_pacing
 
-ACCEPT_BATCH_SIZE = 64
+ACCEPT_BATCH_SIZE = 256
+"""Per iteration of the event loop, which can take 100 ms while sends are late."""
 ACCEPT_QUEUE_LENGTH = 512
 """About 100 ms of work. After a pause, a longer queue of stale requests would delay every new one."""
 ACCEPT_RETRY_S = 0.1

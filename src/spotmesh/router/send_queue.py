@@ -8,6 +8,10 @@ from typing import Protocol
 
 MIN_BATCH_SIZE = 64
 """The event loop polls after this many sends, so that requests and first tokens never wait for a round."""
+LATE_GAP_S = 0.19
+MAX_BATCH_DURATION_S = 0.06
+"""A poll handles every waiting request, which can leave the sends too little CPU time. So a batch continues
+for up to this long while the next sender was last served over LATE_GAP_S ago."""
 
 
 class Sender(Protocol):
@@ -34,15 +38,23 @@ class SendQueue:
             self._is_scheduled = True
             self._loop.call_soon(self._send_batch)
 
+    def get_wait_s(self, now: float) -> float:
+        """Return how long the next sender has waited."""
+        return now - self._heap[0][2] if self._heap else 0.0
+
     def measure_backlog_s(self) -> float:
         """Return the longest that a sender waited since the previous call."""
         backlog_s, self._longest_wait_s = self._longest_wait_s, 0.0
         return backlog_s
 
     def _send_batch(self) -> None:
-        heap, send_count, now = self._heap, 0, time.monotonic()
+        heap, send_count, started_at = self._heap, 0, time.monotonic()
         try:
-            while heap and send_count < MIN_BATCH_SIZE:
+            while heap:
+                now = time.monotonic()
+                is_late = now - heap[0][0] > LATE_GAP_S and now - started_at < MAX_BATCH_DURATION_S
+                if send_count >= MIN_BATCH_SIZE and not is_late:
+                    break
                 _, _, added_at, sender = heapq.heappop(heap)
                 self._longest_wait_s = max(self._longest_wait_s, now - added_at)
                 sender.sent_at = now

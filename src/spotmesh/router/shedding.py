@@ -26,18 +26,18 @@ class LoadShedder:
         self.pressure = 0.0
         self._stream_counts: dict[int, int] = {}
         self._open_count = 0
-        self._stream_limit = StreamLimit()
+        self.stream_limit = StreamLimit()
 
     @property
     def is_worker_overloaded(self) -> bool:
-        return self._open_count >= self._stream_limit.value
+        return self._open_count >= self.stream_limit.value
 
     def update_pressure(
         self, stream_utilization: float, prefill_utilization: float, backlog_s: float
     ) -> None:
-        self._stream_limit.update_value(self._open_count, backlog_s)
+        self.stream_limit.update_value(self._open_count, backlog_s)
         self.pressure = max(
-            normalize_to_range(self._open_count / self._stream_limit.value, WORKER_UTILIZATION_RANGE),
+            normalize_to_range(self._open_count / self.stream_limit.value, WORKER_UTILIZATION_RANGE),
             normalize_to_range(stream_utilization, STREAM_UTILIZATION_RANGE),
             normalize_to_range(prefill_utilization, PREFILL_UTILIZATION_RANGE),
         )

@@ -110,19 +110,23 @@ class Worker:
             self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=now - due_at)
             if tick_count % TICKS_PER_REPORT == 0:
                 self._subset.update_links()
-                self._adapt_flush_interval(now)
+                self._adapt_to_load(now)
                 self._send_report()
             if tick_count % TICKS_PER_SWEEP == 0:
                 self.dispatcher.check_stalls(TICKS_PER_SWEEP * TICK_INTERVAL_S)
                 for connection in [each for each in self._api.connections if each.deadline < now]:
                     connection.handle_deadline()
 
-    def _adapt_flush_interval(self, now: float) -> None:
+    def _adapt_to_load(self, now: float) -> None:
         sampled_at, sampled_cpu_s = self._cpu_sample
         self._cpu_sample = (now, time.process_time())
         cpu_share = (self._cpu_sample[1] - sampled_cpu_s) / (now - sampled_at)
         interval_s = self._batching.update_interval_s(cpu_share, self.dispatcher.backlog_s)
         self.dispatcher.set_flush_interval(interval_s)
+        totals = self.dispatcher.counters.totals
+        self.dispatcher.shedder.stream_limit.record_load(
+            cpu_share, interval_s, totals["admitted"], totals["refused"]
+        )
 
     def _send_report(self) -> None:
         dispatcher = self.dispatcher
@@ -155,6 +159,7 @@ def run_worker(
     async def serve_worker() -> None:
         await Worker(config, name, index).run(supervisor_socket)
 
-    # Streams and connections break their own reference cycles, so collections can be rare.
-    gc.set_threshold(50_000, 20, 100)
+    # A collection delays every stream, so the young generations stay small. Streams and connections break
+    # their own reference cycles, so full collections can be rare.
+    gc.set_threshold(5_000, 1, 1_000)
     run_process(serve_worker, loop_factory)
