@@ -46,6 +46,12 @@ class Balancer:
             sum([link.prefill_wait_s for link in links]) / len(links) / self._bounds.target_prefill_wait_s,
         )
 
+    def count_free_and_total_streams(self) -> tuple[int, int]:
+        """Count up to the target, as a new request does."""
+        target_count = self._bounds.target_streams
+        free_count = sum([max(0, target_count - link.stream_count) for link in self.links])
+        return free_count, target_count * len(self.links)
+
     def choose_for_request(self, request: CompletionRequest, elapsed_s: float = 0.0) -> ReplicaLink | None:
         """Return a link whose agent will accept the request, or whose rejection leaves time to refuse it."""
         if not self.links:

@@ -55,8 +55,10 @@ class Dispatcher:
             return errors.OVER_FAIR_SHARE
         if not self._pacer.admit_request(now := time.monotonic(), self.send_queue.get_wait_s(now)):
             return errors.ROUTER_OVERLOADED
-        link = self.balancer.choose_for_request(request)
-        return link or (errors.OVER_CAPACITY if self.balancer.links else errors.NO_REPLICAS)
+        if link := self.balancer.choose_for_request(request):
+            return link
+        self.shedder.record_capacity_refusal(tenant)
+        return errors.OVER_CAPACITY if self.balancer.links else errors.NO_REPLICAS
 
     def add_stream(self, stream: Stream, link: ReplicaLink) -> None:
         self.streams.add(stream)
@@ -114,6 +116,7 @@ class Dispatcher:
         health.update_ejections(self.links, interval_s)
         self._update_balancer()
         self.backlog_s = max(loop_lag_s, self.send_queue.measure_backlog_s())
+        self.shedder.update_reservation(*self.balancer.count_free_and_total_streams())
         self.shedder.update_pressure(*self.balancer.get_utilization(), self.backlog_s)
         self._resume_budget = min(
             self._resume_budget + RESUME_BUDGET_PER_S * interval_s,

@@ -3,6 +3,10 @@
 Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold open_streams ** (1 - pressure)
 streams, so load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no
 estimate of any tenant's rate, which retries would distort.
+
+On a small fleet the utilization range is narrower than one stream, so pressure would rise only once no stream
+is free. So after a light tenant has found none, pressure also applies to the last few free streams, which
+reserves them for light tenants (trunk reservation). See journal/admission.md.
 """
 
 from spotmesh.router.stream_limit import StreamLimit
@@ -13,6 +17,13 @@ WORKER_UTILIZATION_RANGE = (0.97, 1.0)
 """Open streams over the worker's limit."""
 OVERDUE_LIMIT_FACTOR = 0.25
 """A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
+MAX_RESERVED_STREAMS = 10
+"""A constant, so that the reservation costs a large fleet nothing."""
+MAX_RESERVED_SHARE = 1 / 3
+RESERVATION_INCREASE = 0.3
+"""Pressure per refusal of a light tenant."""
+RESERVATION_DECREASE = 0.003
+"""Pressure per update, of which there are 10 per second."""
 
 
 def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
@@ -27,6 +38,9 @@ class LoadShedder:
         self._stream_counts: dict[int, int] = {}
         self._open_count = 0
         self.stream_limit = StreamLimit()
+        self._refusal_pressure = 0.0
+        self._reservation_weight = 0.0
+        """How much of _refusal_pressure applies: 0 with the reserved streams free, 1 with half of them."""
 
     @property
     def is_worker_overloaded(self) -> bool:
@@ -40,7 +54,19 @@ class LoadShedder:
             normalize_to_range(self._open_count / self.stream_limit.value, WORKER_UTILIZATION_RANGE),
             normalize_to_range(stream_utilization, STREAM_UTILIZATION_RANGE),
             normalize_to_range(prefill_utilization, PREFILL_UTILIZATION_RANGE),
+            self._refusal_pressure * self._reservation_weight,
         )
+
+    def update_reservation(self, free_count: int, total_count: int) -> None:
+        """Call before update_pressure, with the free and the total streams of the worker's replicas."""
+        self._refusal_pressure = max(0.0, self._refusal_pressure - RESERVATION_DECREASE)
+        reserved_count = max(1.0, min(MAX_RESERVED_STREAMS, MAX_RESERVED_SHARE * total_count))
+        self._reservation_weight = 1 - normalize_to_range(free_count, (reserved_count / 2, reserved_count))
+
+    def record_capacity_refusal(self, tenant: int) -> None:
+        """Count only a tenant without a stream, beside one with streams: a sole tenant reserves nothing."""
+        if self._open_count and tenant not in self._stream_counts:
+            self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
 
     def is_over_fair_share(self, tenant: int, is_overdue: bool = False) -> bool:
         if not self.pressure or tenant not in self._stream_counts:
