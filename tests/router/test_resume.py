@@ -5,6 +5,7 @@ import openai
 import pytest
 
 from spotmesh.protocol.frames import encode_chunk
+from spotmesh.router.counters import Counters
 from tests.support.data_plane import (
     MODEL,
     format_request,
@@ -25,7 +26,9 @@ FAULTS = {
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-async def test_stream_moves_to_another_replica_unseen(tmp_path, fault):
+async def test_stream_moves_to_another_replica_unseen(tmp_path, monkeypatch, fault):
+    # Each report to the supervisor would reset the totals.
+    monkeypatch.setattr(Counters, "clear", lambda self: None)
     async with start_data_plane(tmp_path, 2) as plane:
         stream = await plane.open_stream(
             max_tokens=150, request_id="id", stream_options={"include_usage": True}
@@ -36,6 +39,8 @@ async def test_stream_moves_to_another_replica_unseen(tmp_path, fault):
         events += [event async for event in stream]
         (survivor,) = [handle for handle in plane.replicas if handle is not victim]
         assert survivor.replica.start_counts["resumed"] == 1
+        totals = plane.worker.dispatcher.counters.totals
+        assert (totals["resumes"], totals["handovers"]) == ((0, 1) if fault == "under_notice" else (1, 0))
     assert "".join(event.choices[0].delta.content for event in events[:-2]) == get_expected_text("hello", 150)
     assert events[-1].usage.completion_tokens == 150
     assert len({event.id for event in events}) == 1
@@ -184,6 +189,8 @@ async def test_stream_survives_when_all_but_one_replica_die_together(tmp_path):
             (link,) = [link for link in links.values() if link.streams]
             link.close()
         assert survivor_link.streams
+        totals = plane.worker.dispatcher.counters.totals
+        assert (totals["resumes"], totals["handovers"]) == (7, 0)
         assert await read_text(stream) == get_expected_text("hello", 100)
 
 
