@@ -112,3 +112,18 @@ def test_cpu_time_is_reserved_only_with_most_requests_refused_and_a_long_flush_i
 def test_a_surge_lowers_the_limit_below_a_sustained_load_that_leaves_no_reserve():
     limit = create_limit_after_steady_load(4000)
     assert run_worker_model(limit, 15_000, 0.136, duration_s=30) == pytest.approx(0.735, rel=0.05)
+
+
+def test_the_limit_stops_falling_until_the_open_streams_have_followed_it():
+    limit = create_limit_after_backlog(4000)
+    limit.record_load(0.8, 0.17, admitted_count=0, refused_count=200)
+    for _ in range(50):
+        limit.update_value(4000, backlog_s=0.005)
+    assert limit.value > 3700
+
+
+def test_a_rise_without_spare_cpu_time_does_not_count_as_sustained():
+    limit = create_limit_after_steady_load(3000)
+    limit.record_load(0.9, 0.17, admitted_count=200, refused_count=0)
+    run_updates(limit, 4500, backlog_s=0.01, duration_s=1)
+    assert run_updates(limit, 4500, backlog_s=0.08, duration_s=1) < 4000

@@ -73,7 +73,10 @@ class ReplicaLink(Link[AgentFrame]):
         self._queued_chunks: dict[int, bytes] = {}
         self._is_queued = False
         self._unqueued_ids: set[int] = set()
-        """Streams whose chunks skip the send queue: first tokens, and output that is not sent yet."""
+        """Streams whose chunks skip the send queue: first tokens, and output that is not sent yet.
+
+        So does a second token in a frame of its own. Queued, it would reset `sent_at` for all streams.
+        """
         self._owner = owner
         self._bounds = owner.bounds
         self._stream_ids = itertools.count(1)
@@ -141,11 +144,15 @@ class ReplicaLink(Link[AgentFrame]):
         self._owner.handle_link_closed(self)
 
     def _queue_chunks(self, chunks_by_id: dict[int, bytes]) -> None:
-        for stream_id in chunks_by_id.keys() & self._unqueued_ids:
+        unqueued_ids = chunks_by_id.keys() & self._unqueued_ids
+        is_batch = len(unqueued_ids) < len(chunks_by_id)
+        for stream_id in unqueued_ids:
             stream = self.streams[stream_id]
-            stream.add_chunks(chunks_by_id.pop(stream_id))
             if stream.has_begun:
                 self._unqueued_ids.discard(stream_id)
+                if is_batch:
+                    continue
+            stream.add_chunks(chunks_by_id.pop(stream_id))
         if self._is_queued:
             queued = self._queued_chunks
             for stream_id, chunks in chunks_by_id.items():

@@ -18,7 +18,7 @@ BACKLOG_SAMPLE_COUNT = 3
 """Only a backlog that persists counts. One pause shows in two samples: as loop lag, then as queued sends."""
 CHRONIC_BACKLOG_SHARE = 0.4
 """A worker that is behind for this share of the last 10 s does not sustain its load."""
-SUSTAINED_MARGIN = 1.1
+SUSTAINED_MARGIN = 1.15
 MIN_STREAM_LIMIT = 200
 PROBING_CPU_SHARE = 0.8
 """Below this, a limit that is reached rises in proportion to the unused CPU time."""
@@ -35,6 +35,8 @@ OVERLOAD_GAIN = 0.08
 RECOVERY_INCREASE = 0.02
 SUSTAINED_RISE_SMOOTHING = 0.3
 """Fast, or a worker whose load has just risen from zero would refuse at its first slow second."""
+SUSTAINED_CPU_S_PER_FLUSH = 0.11
+"""Above this, the sustained load follows a rise only slowly, so that it stays below the capacity."""
 SUSTAINED_SMOOTHING = 0.01
 SUSTAINED_DECAY = 0.003
 
@@ -46,7 +48,7 @@ class StreamLimit:
         self._backlog_share = 0.0
         self._backlogs_s = deque([0.0], maxlen=BACKLOG_SAMPLE_COUNT)
         self._cpu_share = 0.0
-        self._flush_interval_s = 0.0
+        self._cpu_s_per_flush = 0.0
         self._excess_refusal_count = 0.0
         """Recent refusals less recent admissions."""
 
@@ -54,7 +56,7 @@ class StreamLimit:
         self, cpu_share: float, flush_interval_s: float, admitted_count: int, refused_count: int
     ) -> None:
         """Take the CPU share and the request counts since the previous call."""
-        self._cpu_share, self._flush_interval_s = cpu_share, flush_interval_s
+        self._cpu_share, self._cpu_s_per_flush = cpu_share, cpu_share * flush_interval_s
         self._excess_refusal_count *= REQUEST_COUNT_DECAY
         self._excess_refusal_count += refused_count - admitted_count
 
@@ -69,11 +71,15 @@ class StreamLimit:
         elif is_behind and self._backlog_share > CHRONIC_BACKLOG_SHARE:
             self._sustained_count *= 1 - SUSTAINED_DECAY
         elif not is_reached:
-            is_rising = open_count > self._sustained_count and not is_behind
+            has_reserve = self._cpu_s_per_flush < SUSTAINED_CPU_S_PER_FLUSH
+            is_rising = open_count > self._sustained_count and has_reserve and not is_behind
             smoothing = SUSTAINED_RISE_SMOOTHING if is_rising else SUSTAINED_SMOOTHING
             self._sustained_count += smoothing * (open_count - self._sustained_count)
 
         increase = self._compute_increase(backlog_s)
+        if open_count > (1 + LIMIT_DECREASE) * self.value and not is_behind:
+            # The CPU share does not reflect the earlier decreases until more streams have ended.
+            increase = max(0.0, increase)
         if is_reached and increase < 0:
             self._sustained_count *= 1 + increase
 
@@ -91,5 +97,4 @@ class StreamLimit:
         increase *= max(0.0, 1 - backlog_s / TARGET_BACKLOG_S)
         if self._excess_refusal_count <= 0:
             return increase
-        cpu_s_per_flush = self._cpu_share * self._flush_interval_s
-        return min(increase, OVERLOAD_GAIN * (1 - cpu_s_per_flush / OVERLOAD_CPU_S_PER_FLUSH))
+        return min(increase, OVERLOAD_GAIN * (1 - self._cpu_s_per_flush / OVERLOAD_CPU_S_PER_FLUSH))

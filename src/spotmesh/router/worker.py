@@ -161,5 +161,5 @@ def run_worker(
 
     # A collection delays every stream, so the young generations stay small. Streams and connections break
     # their own reference cycles, so full collections can be rare.
-    gc.set_threshold(5_000, 1, 1_000)
+    gc.set_threshold(2_000, 1, 2_500)
     run_process(serve_worker, loop_factory)
