@@ -29,7 +29,7 @@ ACCEPT_QUEUE_LENGTH = 256
 """Handshakes must start well within CONNECT_TIMEOUT_S, or all the work goes to peers that have given up."""
 
 _LENGTH = struct.Struct("<I")
-_encode_message = msgspec.msgpack.Encoder().encode
+_encode_into = msgspec.msgpack.Encoder().encode_into
 logger = logging.getLogger(__name__)
 
 Incoming = TypeVar("Incoming")
@@ -64,7 +64,11 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
     def send(self, message: object) -> None:
         """Queue the message; do nothing if the link is not open."""
         if self.is_open:
-            self._write_frame(_encode_message(message))
+            # Encoding after the length prefix saves a copy of a prompt.
+            frame = bytearray(_LENGTH.size)
+            _encode_into(message, frame, _LENGTH.size)
+            _LENGTH.pack_into(frame, 0, len(frame) - _LENGTH.size)
+            self._write_frame(frame)
 
     def close(self) -> None:
         """Close at once, discarding what the kernel has not accepted. Calls handle_close()."""
@@ -86,7 +90,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
             disable_pacing(link_socket)
         self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
         if self._is_dialer:
-            self._write_frame(self._greeting)
+            self._write_frame(_LENGTH.pack(len(self._greeting)) + self._greeting)
             self.is_open = True
             self.handle_open()
 
@@ -130,10 +134,10 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         logger.warning("closing link to %s: %s", self._transport.get_extra_info("peername"), cause)
         self.close()
 
-    def _write_frame(self, payload: bytes) -> None:
+    def _write_frame(self, frame: bytes | bytearray) -> None:
         if not self._transport.is_closing():
             self._has_sent = True
-            self._transport.write(_LENGTH.pack(len(payload)) + payload)
+            self._transport.write(frame)
 
     def _check_silence(self) -> None:
         self.silent_interval_count += 1
@@ -144,7 +148,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
             self.close()
             return
         if self.is_open and not self._has_sent:
-            self._write_frame(b"")
+            self._write_frame(_LENGTH.pack(0))
         self._has_sent = False
         self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
 
