@@ -22,10 +22,12 @@ MIN_STREAM_COUNT = 100
 OVERLOAD_FACTOR = 3
 SCALING_STREAMS_PER_WORKER = 1800
 OVERLOAD_REFERENCE_STREAM_COUNT = 4000
+MODERATE_STREAM_COUNT = 8000
 USUAL_STREAM_COUNT = 3125
 USUAL_REPLICA_COUNT = 36
 """One worker's load and links in docs/scaling.md."""
 
+STEP_FROM_ZERO = {"preload_s": 0, "warmup_s": 0.2, "window_s": 25}
 DISTURBANCES = {
     "undisturbed": {},
     "stall-80ms": {"stall_s": 0.08},
@@ -84,7 +86,7 @@ def measure_overload(case, measure):
     reference = measure(case.with_streams(reference_count))
     stream_count = OVERLOAD_FACTOR * reference.stream_count / reference.utilization
     replica_count = case.with_streams(stream_count / OVERLOAD_FACTOR).count_replicas()
-    step = replace(case, replica_count=replica_count, preload_s=0, warmup_s=0.2, window_s=25)
+    step = replace(case, replica_count=replica_count, **STEP_FROM_ZERO)
     return {"/reference": reference, "": measure(step.with_streams(stream_count))}
 
 
@@ -129,16 +131,15 @@ def list_shape_jobs(routers, peers):
 
 def list_overload_jobs(routers, _peers):
     for proxy in routers:
+        case = Case(proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S)
         yield Job(f"equal/{proxy}", Case(proxy=proxy), measure_overload)
-        yield Job(
-            f"default/{proxy}", Case(proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S), measure_overload
-        )
+        yield Job(f"default/{proxy}", case, measure_overload)
+        step = replace(case, replica_count=USUAL_REPLICA_COUNT, **STEP_FROM_ZERO)
+        moderate = replace(step, replica_count=2 * USUAL_REPLICA_COUNT).with_streams(MODERATE_STREAM_COUNT)
+        yield Job(f"moderate/{proxy}", moderate, measure_once)
         for name, options in DISTURBANCES.items():
-            case = Case(
-                proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S, replica_count=USUAL_REPLICA_COUNT
-            )
-            case = replace(case, preload_s=0, warmup_s=0.2, window_s=25, **options)
-            yield Job(f"{name}/{proxy}", case.with_streams(USUAL_STREAM_COUNT), measure_once)
+            usual = replace(step, **options).with_streams(USUAL_STREAM_COUNT)
+            yield Job(f"{name}/{proxy}", usual, measure_once)
 
 
 def list_scaling_jobs(routers, _peers):
