@@ -155,6 +155,19 @@ async def test_writes_resume_unattended_after_the_quota_was_exceeded(tmp_path):
 
 
 @pytest.mark.scenario
+async def test_write_ahead_log_is_purged_to_three_segments(tmp_path):
+    async with SupervisedCluster(tmp_path, 1, history_retention_s=1) as cluster:
+        for _ in range(4000):
+            await commit_with_retries(cluster.store, Put("key", bytes(100_000)))
+
+        async def is_purged():
+            with contextlib.suppress(FileNotFoundError):
+                return sum(path.stat().st_size for path in tmp_path.rglob("wal/*")) < 3 * 65e6
+
+        await wait_until(is_purged)
+
+
+@pytest.mark.scenario
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize(("seed", "member_count"), [(1, 3), (2, 3), (3, 5)])
 async def test_random_faults_under_load_never_repeat_a_counter_value(tmp_path, seed, member_count):

@@ -1,18 +1,11 @@
-"""Writes a scenario with a random fault every 20 to 40 s, for finding leaks.
+"""A scenario with a random fault every 20 to 40 s."""
 
-python -m benchmarks.soak soak.yaml --seed 1
-spotmesh run soak.yaml --store etcd --run-dir D --set ledger.retention_s=30 --set harness.tls=true
-
-Compare `second_quarter` with `last_quarter` under `resources` in D/report.json.
-"""
-
-import argparse
 import random
 from pathlib import Path
 
 import yaml
 
-BASE_SCENARIO = Path(__file__).resolve().parents[1] / "examples" / "small.yaml"
+BASE_SCENARIO = Path(__file__).resolve().parents[2] / "examples" / "small.yaml"
 ROLES = ("controller", "router", "replica", "store", "ledger", "ledger_store")
 SETTLING_S = 90
 
@@ -58,12 +51,3 @@ def create_scenario(seed, duration_s):
         "traffic": {"requests_per_s": [[0, 200]], "duplicate_share": 0.05},
         "events": events,
     }
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("output_file", type=Path)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration-s", type=int, default=1860)
-    arguments = parser.parse_args()
-    arguments.output_file.write_text(yaml.safe_dump(create_scenario(arguments.seed, arguments.duration_s)))
