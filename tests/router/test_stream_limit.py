@@ -122,8 +122,9 @@ def test_the_limit_stops_falling_until_the_open_streams_have_followed_it():
     assert limit.value > 3700
 
 
-def test_a_rise_without_spare_cpu_time_does_not_count_as_sustained():
+@pytest.mark.parametrize(("cpu_share", "flush_interval_s"), [(0.8, 0.17), (0.95, 0)])
+def test_a_rise_without_spare_cpu_time_does_not_count_as_sustained(cpu_share, flush_interval_s):
     limit = create_limit_after_steady_load(3000)
-    limit.record_load(0.9, 0.17, admitted_count=200, refused_count=0)
+    limit.record_load(cpu_share, flush_interval_s, admitted_count=200, refused_count=0)
     run_updates(limit, 4500, backlog_s=0.01, duration_s=1)
     assert run_updates(limit, 4500, backlog_s=0.08, duration_s=1) < 4000

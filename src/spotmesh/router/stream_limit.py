@@ -35,8 +35,9 @@ OVERLOAD_GAIN = 0.08
 RECOVERY_INCREASE = 0.02
 SUSTAINED_RISE_SMOOTHING = 0.3
 """Fast, or a worker whose load has just risen from zero would refuse at its first slow second."""
+SUSTAINED_CPU_SHARE = 0.9
 SUSTAINED_CPU_S_PER_FLUSH = 0.11
-"""Above this, the sustained load follows a rise only slowly, so that it stays below the capacity."""
+"""Above either, the sustained load follows a rise only slowly, so that it stays below the capacity."""
 SUSTAINED_SMOOTHING = 0.01
 SUSTAINED_DECAY = 0.003
 
@@ -71,7 +72,9 @@ class StreamLimit:
         elif is_behind and self._backlog_share > CHRONIC_BACKLOG_SHARE:
             self._sustained_count *= 1 - SUSTAINED_DECAY
         elif not is_reached:
-            has_reserve = self._cpu_s_per_flush < SUSTAINED_CPU_S_PER_FLUSH
+            has_reserve = (
+                self._cpu_share < SUSTAINED_CPU_SHARE and self._cpu_s_per_flush < SUSTAINED_CPU_S_PER_FLUSH
+            )
             is_rising = open_count > self._sustained_count and has_reserve and not is_behind
             smoothing = SUSTAINED_RISE_SMOOTHING if is_rising else SUSTAINED_SMOOTHING
             self._sustained_count += smoothing * (open_count - self._sustained_count)
