@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import json
 import logging
@@ -13,9 +12,7 @@ from typing import Any
 
 import uvloop
 
-MMAP_THRESHOLD_BYTES = 256 << 10
-TRIM_THRESHOLD_BYTES = 2 << 20
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+from spotmesh.runtime.allocator import configure_allocator
 
 LoopFactory = Callable[[], asyncio.AbstractEventLoop]
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
@@ -38,17 +35,6 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(fields, default=str)
 
 
-def configure_allocator() -> None:
-    """Keep blocks of MMAP_THRESHOLD_BYTES or more out of glibc's heap, so that free() returns their pages.
-
-    By default the threshold rises to the largest block freed so far. The heap then receives the read buffer
-    of each TLS link, which is almost unused, and every page of it becomes resident in time (journal/soak.md).
-    """
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
-        mallopt(_M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)
-
-
 def run_process(
     serve: Callable[[], Coroutine[Any, Any, None]],
     loop_factory: LoopFactory = uvloop.new_event_loop,
@@ -58,7 +44,7 @@ def run_process(
     """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks.
 
     reads_https_streams keeps the default allocator settings: a TLS read for a plain asyncio.Protocol
-    allocates MMAP_THRESHOLD_BYTES, and an mmap() for each token would cost about 20 µs.
+    allocates 256 KiB, and an mmap() for each token would cost about 20 µs.
     """
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter())
