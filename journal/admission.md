@@ -124,3 +124,57 @@ their own backlog, and 40 within one half second of the run in the table's secon
 The hybrid. Strict credit misses the utilization target by a factor of 140 or more, and cannot serve large prompts. Load
 reports alone match the hybrid for ordinary traffic and are simpler, but break `fast_refusal` with large prompts. Credit for
 streams showed no gain in any of these runs; credit for prompt tokens is what the hybrid is kept for.
+
+## Fairness on a small fleet
+
+The [audit](independent-check.md) found light tenants refused nearly as often as a heavy one on 3 replicas of 10
+streams, behind 6 workers. The first guess was that pressure has no memory. The cause is simpler: 1.06 x 10 streams
+rounds down to 10, so a full fleet has a utilization of 1.0, and pressure starts at 1.015. It rose only after workers had
+overshot, when no stream was left for anyone. With so few streams, a light tenant is served only if some are kept free.
+
+The options ran in the simulation of `tests/router/test_small_fleet_fairness.py`: 6 real dispatchers, load reports
+every 70 ms, a heavy tenant that offers 180 streams and light ones that offer 14. Cells give the light tenants' refused
+attempts and the utilization, on seed 1. A *light refusal* is `over_capacity` for a tenant with no stream on the worker.
+
+| Option | 30 streams | 100 streams |
+| --- | --- | --- |
+| Before | 84%, 1.05 | 28%, 1.02 |
+| Each light refusal reserves one more stream, up to 10; full pressure once half of them are taken | 35%, 0.92 | 16%, 0.99 |
+| The same, with pressure that falls by at most 0.1 a tick | 22%, 0.89 | 12%, 0.86 |
+| Each light refusal adds 0.2 to the pressure, which decays over 33 s | 21%, 0.82 | 2%, 0.64 |
+| **Each adds 0.3, which applies only while under 10 streams (or a third) are free** | 28%, 0.90 | 9%, 0.96 |
+| The same on seeds 2 and 3 | 29%, 0.89 and 26%, 0.89 | 7%, 0.96 and 9%, 0.96 |
+
+A reservation that grows by single streams is too slow, since each worker sees few light refusals. Memory alone is fair
+but leaves a third of the fleet idle. The chosen option has the memory, and a cost of about 10 streams at most. A sole
+tenant never triggers it. Counting each tenant's offered attempts was not built.
+
+On real processes, the audit's `overload` case, with the share of attempts refused:
+
+| | Seed | Light, heavy: whole run | Light, heavy: 42 to 60 s, on 30 streams | Open streams, 42 to 60 s |
+| --- | --- | --- | --- | --- |
+| Before | 1 | 39%, 86% | 60%, 96% | 35.2 |
+| | 2 | 41%, 84% | 69%, 96% | 34.0 |
+| After | 1 | 10%, 88% | 10%, 98% | 28.7 |
+| | 2 | 14%, 86% | 18%, 97% | 29.5 |
+| | 1 | 13%, 85% | 5%, 97% | 28.1 |
+
+Both runs before the change passed the check narrowly, because replacements arrived before the end. The first two after
+it shared their cores with another cluster and had 1 and 146 refusals over 200 ms; the third ran alone and had none.
+
+Larger fleets did not change. The `overload` scenario was cut to 270 s and run with `--fleet-scale 0.2 --stream-scale
+0.05`, so that the wave is a larger part of the shortage than in the whole scenario:
+
+| | Before | After |
+| --- | --- | --- |
+| `overload`: good share of rated streams | 0.9695 | 0.9700, 0.9692 |
+| The same on seed 13, both invalid for lack of CPU | 0.9629 | 0.9656 |
+| `cascade.yaml`: good share of rated streams | 0.9658 | 0.9653 |
+| `reduced-spare.yaml`: refused of 34,717 | 0 (above) | 0, and 0 in an invalid run |
+
+All five `overload` runs, before and after, violated `smooth_streams` (14% to 77% of streams) and `fast_refusal` (78 to
+934 refusals). They had 4 or 8 cores of an oversubscribed machine, and were not repeated on an idle one.
+
+Two limits remain. Every worker allows each tenant one stream, so a fleet needs several times as many streams as
+workers. And with under 17 rated streams a replica, only the reservation protects light tenants: on 50 such replicas
+with 400 heavy and 150 light requests a second, the simulation refuses 18% of light attempts both before and after.

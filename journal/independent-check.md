@@ -59,8 +59,8 @@ After the fixes (`98b098f`), `ledger-disks` passed with its timing checks in for
 failed.
 
 All six cases were repeated at `9139718`, with at most 0.3 load per core, so the timing checks were in force. In
-60,754 attempts, none of the four promises was violated. Five cases passed. **`overload` fails `fair_shedding`, and
-that is open:** light tenants were refused 49% of the time and the heavy one 88%, where the check allows half.
+60,754 attempts, none of the four promises was violated. Five cases passed. **`overload` failed
+`fair_shedding`:** light tenants were refused 49% of the time and the heavy one 88%, where the check allows half.
 
 | Ready replicas, of 10 streams each, behind 6 workers | Light tenants refused | Heavy tenant refused |
 | --- | --- | --- |
@@ -71,7 +71,8 @@ The light tenants' refusals are `over_capacity`. The likely cause, from reading 
 one stream that ends can take the pressure to 0 until the next tick, and the heavy tenant's 440 attempts a second use
 the free capacity first. The first run had the same weakness, 63% from 40 to 60 s. It passed because its launches
 began at 60 s, when the stockout ended; here they began one backoff later, at 80 s. A second run at `9139718` gave the
-same 49% and 88%. `docs/api.md` states the limit. Of the six cases, the test suite runs only `signals-etcd`.
+same 49% and 88%. [admission.md](admission.md#fairness-on-a-small-fleet) has the actual cause and the fix. Of the
+six cases, the test suite runs only `signals-etcd`.
 
 One wrong guess: both `signals` cases had gaps of 0.5 to 0.8 s during the router's replacement. They hit all
 routers at once, because the audit read `/proc` in its clients' event loop. That now runs in a thread.
