@@ -109,9 +109,25 @@ def test_cpu_time_is_reserved_only_with_most_requests_refused_and_a_long_flush_i
     assert run_worker_model(limit, offered_count, flush_interval_s, 30) == pytest.approx(cpu_share, rel=0.05)
 
 
-def test_a_surge_lowers_the_limit_below_a_sustained_load_that_leaves_no_reserve():
-    limit = create_limit_after_steady_load(4000)
+def test_a_surge_lowers_the_limit_below_a_recent_load_that_leaves_no_reserve():
+    limit = StreamLimit()
+    run_updates(limit, 4000, backlog_s=0.005, duration_s=3)
+    run_updates(limit, 4000, backlog_s=0.1, duration_s=0.3)
     assert run_worker_model(limit, 15_000, 0.136, duration_s=30) == pytest.approx(0.735, rel=0.05)
+
+
+def test_retries_do_not_keep_the_limit_below_the_usual_load_after_a_slow_period():
+    limit = create_limit_after_steady_load(3000)
+    assert run_updates(limit, 3000, backlog_s=0.4, duration_s=10) < 2000
+    for _ in range(20 * UPDATES_PER_S):
+        open_count = int(min(3000, limit.value))
+        refused_count = 3 * (3000 - open_count)
+        # Three refusals cost half as much as one answer.
+        limit.record_load(
+            0.75 + (open_count + refused_count / 6 - 2500) / 5000, 0.17, open_count, refused_count
+        )
+        limit.update_value(open_count, backlog_s=0.01)
+    assert limit.value > 3000
 
 
 def test_the_limit_stops_falling_until_the_open_streams_have_followed_it():

@@ -5,7 +5,8 @@ suffers. If the machine is slow for a few seconds, the usual demand is still bes
 follows the backlog, but stays above the load that the worker has recently sustained.
 
 A worker that refuses most requests cannot meet the demand at any limit. It then keeps CPU time in reserve,
-because a saturated core turns every slowdown of the machine into a long gap.
+because a saturated core turns every slowdown of the machine into a long gap. The reserve never cuts into the
+usual load: retries make most attempts refusals there too, so the worker would never recover.
 """
 
 import math
@@ -40,12 +41,15 @@ SUSTAINED_CPU_S_PER_FLUSH = 0.11
 """Above either, the sustained load follows a rise only slowly, so that it stays below the capacity."""
 SUSTAINED_SMOOTHING = 0.01
 SUSTAINED_DECAY = 0.003
+USUAL_SMOOTHING = 0.005
 
 
 class StreamLimit:
     def __init__(self) -> None:
         self.value = math.inf
         self._sustained_count = 0.0
+        self._usual_count = 0.0
+        """The mean over about 20 s without refusals. A surge is over before it has moved this much."""
         self._backlog_share = 0.0
         self._backlogs_s = deque([0.0], maxlen=BACKLOG_SAMPLE_COUNT)
         self._cpu_share = 0.0
@@ -78,6 +82,7 @@ class StreamLimit:
             is_rising = open_count > self._sustained_count and has_reserve and not is_behind
             smoothing = SUSTAINED_RISE_SMOOTHING if is_rising else SUSTAINED_SMOOTHING
             self._sustained_count += smoothing * (open_count - self._sustained_count)
+            self._usual_count += USUAL_SMOOTHING * (open_count - self._usual_count)
 
         increase = self._compute_increase(backlog_s)
         if open_count > (1 + LIMIT_DECREASE) * self.value and not is_behind:
@@ -98,6 +103,6 @@ class StreamLimit:
         """Return the relative change of a limit that is reached."""
         increase = PROBING_INCREASE + PROBING_GAIN * max(0.0, PROBING_CPU_SHARE - self._cpu_share)
         increase *= max(0.0, 1 - backlog_s / TARGET_BACKLOG_S)
-        if self._excess_refusal_count <= 0:
+        if self._excess_refusal_count <= 0 or self.value < SUSTAINED_MARGIN * self._usual_count:
             return increase
         return min(increase, OVERLOAD_GAIN * (1 - self._cpu_s_per_flush / OVERLOAD_CPU_S_PER_FLUSH))
