@@ -6,6 +6,7 @@ import logging
 import resource
 import socket
 import ssl
+import struct
 
 from spotmesh.config.base import split_address
 from spotmesh.protocol.openai import ApiError
@@ -18,6 +19,11 @@ ACCEPT_BATCH_SIZE = 256
 ACCEPT_QUEUE_LENGTH = 512
 """About 100 ms of work. After a pause, a longer queue of stale requests would delay every new one."""
 ACCEPT_RETRY_S = 0.1
+MIN_ABANDONED_AGE_MS = 1000
+"""A client may close its side right after its request, as `nc` does, and still read the response."""
+_TCP_INFO = struct.Struct("B51xI")
+"""tcpi_state and tcpi_last_data_recv of Linux's struct tcp_info."""
+_TCP_ESTABLISHED = 1
 KERNEL_UNSENT_BYTES = 64 << 10
 """Without this bound, the kernel would buffer megabytes for each client that does not read."""
 
@@ -36,6 +42,12 @@ def bind_socket(address: str) -> socket.socket:
         bound.close()
         raise
     return bound
+
+
+def _is_abandoned(accepted: socket.socket) -> bool:
+    """Return whether the client closed the connection while it waited in the accept queue."""
+    state, age_ms = _TCP_INFO.unpack(accepted.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+    return bool(state != _TCP_ESTABLISHED and age_ms >= MIN_ABANDONED_AGE_MS)
 
 
 class Listener:
@@ -74,7 +86,10 @@ class Listener:
 
     def _accept_connection(self) -> bool:
         try:
-            accepted, _ = self._socket.accept()
+            # After a pause the queue is full, and a dropped SYN costs a new client a second. So abandoned
+            # connections do not count toward the batch.
+            while _is_abandoned(accepted := self._socket.accept()[0]):
+                accepted.close()
         except BlockingIOError:
             return False
         except OSError as error:

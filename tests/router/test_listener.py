@@ -1,0 +1,46 @@
+import contextlib
+import socket
+import time
+
+from spotmesh.config.base import split_address
+from spotmesh.config.router import LimitsConfig
+from spotmesh.router.listener import ACCEPT_BATCH_SIZE, MIN_ABANDONED_AGE_MS, Listener
+from tests.support.data_plane import wait_until
+from tests.support.etcd import reserve_address
+
+
+class RecordingApplication:
+    limits = LimitsConfig()
+    is_draining = False
+
+    def __init__(self):
+        self.connections = set()
+        self.paths = []
+
+    def check_head(self, request):
+        pass
+
+    def handle_request(self, connection, request):
+        self.paths.append(request.path)
+        connection.respond(200, b"{}", b"")
+
+
+async def test_only_connections_that_were_closed_long_before_their_accept_are_discarded():
+    address, application = reserve_address(), RecordingApplication()
+
+    with contextlib.closing(Listener(address, None, application)), contextlib.ExitStack() as clients:
+
+        def send_request(path):
+            client = clients.enter_context(socket.create_connection(split_address(address), timeout=5))
+            client.sendall(b"GET %b HTTP/1.1\r\nHost: test\r\n\r\n" % path)
+            return client
+
+        for _ in range(2 * ACCEPT_BATCH_SIZE):
+            send_request(b"/abandoned").shutdown(socket.SHUT_WR)
+        send_request(b"/waiting")
+        time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)  # Blocks the event loop, as a pause does.
+        send_request(b"/half-closed").shutdown(socket.SHUT_WR)
+        await wait_until(lambda: b"/half-closed" in application.paths)
+        clients.close()
+        await wait_until(lambda: not application.connections)
+    assert sorted(application.paths) == [b"/half-closed", b"/waiting"]
