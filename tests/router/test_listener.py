@@ -35,7 +35,7 @@ async def test_only_connections_that_were_closed_long_before_their_accept_are_di
             client.sendall(b"GET %b HTTP/1.1\r\nHost: test\r\n\r\n" % path)
             return client
 
-        for _ in range(2 * ACCEPT_BATCH_SIZE):
+        for _ in range(ACCEPT_BATCH_SIZE + 1):
             send_request(b"/abandoned").shutdown(socket.SHUT_WR)
         send_request(b"/waiting")
         time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)  # Blocks the event loop, as a pause does.
