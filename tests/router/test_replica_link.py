@@ -21,10 +21,12 @@ def test_second_token_skips_the_send_queue_only_in_a_frame_of_its_own(tmp_path):
     owner = SimpleNamespace(
         bounds=derive_replica_bounds(create_config(tmp_path)),
         send_queue=SimpleNamespace(add_sender=queued_links.append),
+        check_pause=lambda: None,
     )
     link = ReplicaLink(owner, entry=None, round_trip_s=0.0)
     link.streams = {1: RecordingStream(), 2: RecordingStream()}
     link._unqueued_ids = {1, 2}
+    link.is_open = True
 
     link.handle_message(AgentFrame([1, 2], [b"first", b"first"], [], None))
     link.handle_message(AgentFrame([1], [b"second"], [], None))

@@ -1,10 +1,12 @@
 import asyncio
 import json
+import time
+from unittest.mock import Mock, patch
 
 import openai
 import pytest
 
-from spotmesh.protocol.frames import encode_chunk
+from spotmesh.protocol.frames import AgentFrame, encode_chunk
 from spotmesh.router.counters import Counters
 from tests.support.data_plane import (
     MODEL,
@@ -194,11 +196,18 @@ async def test_stream_survives_when_all_but_one_replica_die_together(tmp_path):
         assert await read_text(stream) == get_expected_text("hello", 100)
 
 
-async def test_worker_that_wakes_from_a_long_pause_resumes_only_on_new_links(tmp_path):
+@pytest.mark.parametrize("first_event", ["tick", "frame"])
+async def test_worker_that_wakes_from_a_long_pause_resumes_only_on_new_links(tmp_path, first_event):
     async with start_data_plane(tmp_path, 3) as plane:
         stream = await plane.open_stream(max_tokens=100)
         dispatcher = plane.worker.dispatcher
-        dispatcher.run_tick(0.1, loop_lag_s=20)
+        dispatcher.on_pause = Mock(wraps=dispatcher.on_pause)
+        with patch("time.monotonic", return_value=time.monotonic() + 20):
+            if first_event == "tick":
+                dispatcher.run_tick(0.1, loop_lag_s=20)
+            else:
+                next(iter(dispatcher.links)).handle_message(AgentFrame([], [], [], None))
+        dispatcher.on_pause.assert_called_once()
         assert not dispatcher.links
         assert await read_text(stream) == get_expected_text("hello", 100)
         assert sum(handle.replica.start_counts["resumed"] for handle in plane.replicas) == 1

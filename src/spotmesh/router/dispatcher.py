@@ -1,6 +1,8 @@
 """Admits requests, and tracks links and open streams. A stream that loses its replica goes to the Resumer."""
 
+import math
 import time
+from collections.abc import Callable
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
@@ -33,6 +35,9 @@ class Dispatcher:
         self.streams: set[Stream] = set()
         self.flush_interval_s = 0.0
         self.backlog_s = 0.0
+        self.on_pause: Callable[[], None] = lambda: None
+        """Called first when this process continues after a long pause."""
+        self._pause_deadline = math.inf
         self._config = config
         self._pacer = AdmissionPacer()
 
@@ -98,9 +103,22 @@ class Dispatcher:
         else:
             self.resumer.resume_after_handover(stream, link)
 
+    def check_pause(self) -> None:
+        """Close all links if this process was paused for so long that the agents have closed them.
+
+        Their stale frames would delay new requests, and streams would move from one dead link to the next.
+        """
+        if time.monotonic() > self._pause_deadline:
+            self._pause_deadline = math.inf
+            self.on_pause()
+            for link in self.links:
+                link.is_ready = False
+            for link in list(self.links):
+                link.close()
+
     def run_tick(self, interval_s: float, loop_lag_s: float) -> None:
-        if loop_lag_s > health.AGENT_LINK_TIMEOUT_S:
-            self._close_all_links()
+        self.check_pause()
+        self._pause_deadline = time.monotonic() + interval_s + health.AGENT_LINK_TIMEOUT_S
         health.update_ejections(self.links, interval_s)
         self._update_balancer()
         self.backlog_s = max(loop_lag_s, self.send_queue.measure_backlog_s())
@@ -133,13 +151,6 @@ class Dispatcher:
     def _is_overdue(self, key: RequestKey | None) -> bool:
         """Return whether the time in a UUIDv7 request ID leaves less than half of the TTFT target."""
         return key is not None and 0 < key.time_ms / 1000 < time.time() - self._config.ttft_target_s / 2
-
-    def _close_all_links(self) -> None:
-        """After a long pause of this process, so that no stream is sent from one dead link to the next."""
-        for link in self.links:
-            link.is_ready = False
-        for link in list(self.links):
-            link.close()
 
     def _update_balancer(self) -> None:
         links = [link for link in self.links if link.is_ready and not link.is_ejected]

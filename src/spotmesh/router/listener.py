@@ -77,11 +77,11 @@ class Listener:
 
     def _resume_accepting(self) -> None:
         if not self._is_closed:
-            self._loop.add_reader(self._socket.fileno(), self._accept_batch)
+            self._loop.add_reader(self._socket.fileno(), self.accept_batch)
 
-    def _accept_batch(self) -> None:
+    def accept_batch(self) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):
-            if not self._accept_connection():
+            if self._is_closed or not self._accept_connection():
                 return
 
     def _accept_connection(self) -> bool:

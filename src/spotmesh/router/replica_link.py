@@ -31,6 +31,8 @@ class LinkOwner(Protocol):
     bounds: ReplicaBounds
     send_queue: SendQueue
 
+    def check_pause(self) -> None: ...
+
     def handle_link_ready(self, link: "ReplicaLink") -> None: ...
 
     def handle_link_closed(self, link: "ReplicaLink") -> None: ...
@@ -121,6 +123,10 @@ class ReplicaLink(Link[AgentFrame]):
         self.send(Cancel(stream.stream_id))
 
     def handle_message(self, message: AgentFrame) -> None:
+        # After a pause, the event loop may deliver all stale frames before it runs the next tick.
+        self._owner.check_pause()
+        if not self.is_open:
+            return
         self.silent_s = 0.0
         if message.status is not None:
             self._apply_status(message.status)

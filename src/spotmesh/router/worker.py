@@ -78,6 +78,7 @@ class Worker:
             while self._api.get_unready_reason() and time.monotonic() < deadline:
                 await asyncio.sleep(TICK_INTERVAL_S)
             listener = Listener(self._router.address, self._tls_context, self._api)
+            self.dispatcher.on_pause = listener.accept_batch
             try:
                 done, _ = await asyncio.wait(
                     [*background, supervisor_closed], return_when=asyncio.FIRST_COMPLETED
