@@ -91,10 +91,7 @@ def run_agent(config_file: ConfigOption, region: RegionOption = None) -> None:
     from spotmesh.runtime.process import run_process
 
     config = read_config(config_file)
-    run_process(
-        partial(serve_replica, config, select_name(region, config.regions, "region", "--region")),
-        reads_https_streams=config.engine.url.startswith("https:"),
-    )
+    run_process(partial(serve_replica, config, select_name(region, config.regions, "region", "--region")))
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -18,7 +18,6 @@ from spotmesh.router import errors
 from spotmesh.router.connection import HttpConnection, HttpRequest
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.stream import Stream
-from spotmesh.runtime.allocator import MMAP_THRESHOLD_BYTES, raise_mmap_threshold
 
 MINTED_ID_PREFIX = b"spotmesh-"
 MAX_REQUEST_ID_LENGTH = 255
@@ -94,8 +93,6 @@ class Api:
             if request.path not in ENDPOINTS:
                 connection.respond(200, self._get_resource(request.path), id_header)
                 return
-            if len(request.body) >= MMAP_THRESHOLD_BYTES:
-                raise_mmap_threshold()
             completion = parse_request(
                 ENDPOINTS[request.path], request.body, self._model, self.limits.max_tokens
             )

@@ -12,8 +12,6 @@ from typing import Any
 
 import uvloop
 
-from spotmesh.runtime.allocator import configure_allocator
-
 LoopFactory = Callable[[], asyncio.AbstractEventLoop]
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
@@ -36,23 +34,14 @@ class JsonFormatter(logging.Formatter):
 
 
 def run_process(
-    serve: Callable[[], Coroutine[Any, Any, None]],
-    loop_factory: LoopFactory = uvloop.new_event_loop,
-    *,
-    reads_https_streams: bool = False,
+    serve: Callable[[], Coroutine[Any, Any, None]], loop_factory: LoopFactory = uvloop.new_event_loop
 ) -> None:
-    """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks.
-
-    reads_https_streams keeps the default allocator settings: a TLS read for a plain asyncio.Protocol
-    allocates 256 KiB, and an mmap() for each token would cost about 20 µs.
-    """
+    """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks."""
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    if not reads_https_streams:
-        configure_allocator()
     gc.freeze()
 
     async def serve_until_signal() -> None:

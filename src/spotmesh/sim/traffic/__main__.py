@@ -15,8 +15,7 @@ def main() -> None:
     parser.add_argument("index", type=int, help="the index in run.json's generator_hosts")
     arguments = parser.parse_args()
     try:
-        directory = RunDirectory(arguments.run_directory)
-        run_process(lambda: run_generator(directory, arguments.index), reads_https_streams=True)
+        run_process(lambda: run_generator(RunDirectory(arguments.run_directory), arguments.index))
     except (ConfigError, RecordError) as error:
         parser.error(str(error))
 
