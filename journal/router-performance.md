@@ -75,10 +75,81 @@ The router now reacts after two ticks, and its default interval is 0.17 s. Every
 The default misses 250 ms in 8 of 12 runs. The three runs that favored two ticks were too few: at the same 0.135 s,
 two of six further runs missed, against three of six with three ticks. With merging, an overloaded worker uses only
 60 to 86% of its core. The limit also engages below capacity: in 4 of 24 reference runs, a 5 s ramp to 4,000 streams
-had 10 to 24% of its requests refused at 56 to 73% of the core. The cause has not been isolated.
+had 10 to 24% of its requests refused at 56 to 73% of the core. The next section has the causes.
 
 The same commit shows no regression at equal delivery. At 1,000 streams, in 12 alternating runs each, it took
 15.0 (12.6-18.1) µs per token and `baseline` took 16.6 (14.5-18.1).
+
+## Overload: why there was a backlog at 70% CPU
+
+The aim was a gap under 250 ms in every run at 3 times the limit. **That failed.** What did improve is that a disturbed
+worker no longer refuses its usual load. A trace of every tick (open streams, limit, send wait, loop lag, interval, CPU,
+collections, time in sends and in requests) showed these causes:
+
+- **The mean hid saturation.** Most ticks ran at 60% with a 1 ms backlog. Every long gap came from about 300 ms at 95%,
+  in which sends, requests and collections all took 2 to 3 times as long. Why they did is not established: a probe on
+  idle cores saw no such periods in 20 s, and one beside the benchmark saw a slowdown of up to 2 times.
+- **Requests had priority over tokens.** One loop iteration handled every waiting request, but only about 64 sends. In
+  one tick, sends got 6 ms and requests 45 ms. A round takes the sends' CPU time divided by the share that requests
+  leave, whatever the flush interval.
+- **Streams that began together ended together**, 8 s later, and the freed room was refilled at 2,400 admissions/s.
+- **One pause counted twice**, as loop lag and then as queued sends. A 36 ms collection engaged the limit at 2,400 of
+  4,000 streams and selected the 170 ms step. The limit then grew 4% per second at 55% CPU: 25% were refused.
+- **An urgent second token reset its link's turn** in the send queue, so the link's batch waited a whole round.
+
+Two suspects were not involved. Each agent already has its own flush phase, and no long gap in the traces came at a
+change of the interval.
+
+Each change by itself, on a busy machine, with the other changes of the time in place:
+
+| Change | Case | Gap without, ms | Gap with, ms |
+|---|---|---|---|
+| Late sends go before requests | 3 times, with a busy loop for 0.3 s of every 3 | 351, 367, 390 | 224, 246, 253 |
+| | 3,125 streams, with a busy loop for 1 s of every 3 | 305, 323, 323 | 242, 268, 274 |
+| A CPU reserve while most requests are refused (not alternated) | 3 times | 235, 239, 341 | 164, 201 |
+| Second tokens skip the queue, and the sustained load stops rising near saturation (only together) | 8,000 streams | 230, 265, 308 | 187, 194, 195, 204 |
+| Pacing admissions while sends wait (12 runs on a quiet machine, median and worst) | 3 times | 217 (295) | 221 (343) |
+
+The reserve costs throughput: 77,000 tokens/s against 81,000 to 128,000. **Pacing shows no gain**, and delivered 91,000
+tokens/s against 114,000. That result came after the code was final, so it is the first candidate for removal. Smaller
+collections (a threshold of 2,000, not 50,000), three backlog samples, the faster recovery of the limit and the later
+last step were not measured separately.
+
+| Rejected | Result |
+|---|---|
+| The sustained load keeps rising in the first second of a backlog | 250 and 266 ms at 8,000 streams, against 214; one of two runs at the usual load still refused |
+| Every second token skips the queue, also within a batch | 301 to 316 ms at the usual load with a busy loop, against 242 to 299; the kept form gave 266 to 316 |
+
+Old (2c2a080) and new (4cc3eb4) ran at the same time on a quiet machine, 12 runs each. Medians, with the worst run:
+
+| Case | Gap, old | Gap, new | Runs under 250 ms, old and new | Runs with refusals (worst share), old | New |
+|---|---|---|---|---|---|
+| 3 times, interval 0 | 78 (131) | 81 (89) | 12, 12 | | |
+| 3 times, default | 232 (431) | 221 (343) | 7, 8 | | |
+| 8,000 streams | 277 (761) | 218 (399) | 1, 9 | | |
+| Ramp to 4,000 streams | | | | 3 (11%) | 3 (4%) |
+| 3,125 streams | 153 (170) | 151 (179) | 12, 12 | 1 (0.04%) | 0 |
+| with 80 ms stalls | 231 (242) | 229 (266) | 12, 11 | 5 (6%) | 0 |
+| with 300 ms stalls | 465 (499) | 474 (495) | 0, 0 | 12 (37%) | 0 |
+| with a busy loop for 1 s of every 3 | 218 (278) | 230 (544) | 9, 9 | 12 (27%) | 1 (0.7%) |
+
+The gaps at 3 times the limit, where the difference is within the noise, and the old code was offered 10% more:
+
+| Code | p99 of the longest gap, ms |
+|---|---|
+| Old | 194, 206, 211, 214, 221, 223, 240, 258, 262, 292, 296, 431 |
+| New | 161, 174, 190, 193, 212, 219, 223, 232, 261, 270, 314, 343 |
+| New, without pacing | 193, 197, 197, 200, 211, 214, 219, 222, 234, 252, 254, 295 |
+
+The four new runs over 250 ms are also the four with a refusal slower than 120 ms, which suggests stalls of the machine;
+they were not traced. The costs: the slowest refusal at 8,000 streams rose from 12 (124) to 27 (317) ms, throughput
+there fell from 153,000 to 128,000 tokens/s, and the usual load takes 57% of the core instead of 54%. While the machine
+was at its busiest, the new code refused 1.5 to 10% of the usual load under the busy loop.
+
+**The reserve was metastable at full scale.** The benchmark's clients never retry. Real ones made 3 attempts per refused
+request, which kept "most requests are refused" true after a slow period, and two routers refused up to half of their
+usual load for 120 s (202,357 refusals). Since b71939b the reserve never cuts below 1.15 times a 20 s mean of the
+unrefused load. The tables above precede that commit.
 
 ## Mistakes in the benchmark
 
