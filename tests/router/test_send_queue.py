@@ -44,11 +44,3 @@ async def test_late_senders_go_before_other_work_for_at_most_the_batch_duration(
         queue.add_sender(RecordingSender(log, name, -2 * LATE_GAP_S, clock, 0.6 * MAX_BATCH_DURATION_S))
     await wait_until(lambda: len(log) == 6)
     assert log == ["first", "second", "other work", "other work", "third", "other work"]
-
-
-async def test_wait_is_that_of_the_next_sender_and_zero_without_one(clock):
-    queue, log = SendQueue(), []
-    queue.add_sender(RecordingSender(log, "only", 0.0, clock))
-    assert queue.get_wait_s(0.04) == 0.04
-    await wait_until(lambda: log)
-    assert queue.get_wait_s(0.04) == 0

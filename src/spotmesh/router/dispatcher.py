@@ -11,7 +11,6 @@ from spotmesh.protocol.frames import SetFlushInterval
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors, health
-from spotmesh.router.admission_pacer import AdmissionPacer
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.counters import Counters
 from spotmesh.router.replica_link import ReplicaLink
@@ -39,7 +38,6 @@ class Dispatcher:
         """Called first when this process continues after a long pause."""
         self._pause_deadline = math.inf
         self._config = config
-        self._pacer = AdmissionPacer()
 
     def choose_link(
         self, request: CompletionRequest, tenant: int, key: RequestKey | None
@@ -49,8 +47,6 @@ class Dispatcher:
             return errors.ROUTER_OVERLOADED
         if self.shedder.pressure and self.shedder.is_over_fair_share(tenant, self._is_overdue(key)):
             return errors.OVER_FAIR_SHARE
-        if not self._pacer.admit_request(now := time.monotonic(), self.send_queue.get_wait_s(now)):
-            return errors.ROUTER_OVERLOADED
         if link := self.balancer.choose_for_request(request):
             return link
         self.shedder.record_capacity_refusal(tenant)

@@ -38,10 +38,6 @@ class SendQueue:
             self._is_scheduled = True
             self._loop.call_soon(self._send_batch)
 
-    def get_wait_s(self, now: float) -> float:
-        """Return how long the next sender has waited."""
-        return now - self._heap[0][2] if self._heap else 0.0
-
     def measure_backlog_s(self) -> float:
         """Return the longest that a sender waited since the previous call."""
         backlog_s, self._longest_wait_s = self._longest_wait_s, 0.0
