@@ -37,6 +37,18 @@ def test_one_pause_sheds_nothing_but_a_lasting_backlog_stops_a_surge():
     assert shedder.is_worker_overloaded
 
 
+def test_streams_that_wait_for_the_ledger_do_not_count_toward_the_limit():
+    shedder = LoadShedder()
+    for tenant in range(4000):
+        shedder.add_stream(tenant)
+    shedder.stream_limit.value = 3650
+    assert shedder.is_worker_overloaded
+    shedder.committing_count = 1000
+    shedder.update_pressure(0, 0, 0.01)
+    assert not shedder.is_worker_overloaded
+    assert shedder.pressure == 0
+
+
 def test_three_slow_seconds_refuse_none_of_the_usual_load():
     limit = create_limit_after_steady_load(3000)
     assert run_updates(limit, 3000, backlog_s=0.4, duration_s=3) > 3000 * 1.05

@@ -118,6 +118,7 @@ class Dispatcher:
         health.update_ejections(self.links, interval_s)
         self._update_balancer()
         self.backlog_s = max(loop_lag_s, self.send_queue.measure_backlog_s())
+        self.shedder.committing_count = len(self.streams) - self.count_generating_streams()
         self.shedder.update_reservation(*self.balancer.count_free_and_total_streams())
         self.shedder.update_pressure(*self.balancer.get_utilization(), self.backlog_s)
         self.resumer.run_tick(interval_s, len(self.streams))

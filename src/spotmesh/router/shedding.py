@@ -37,6 +37,8 @@ class LoadShedder:
         self.pressure = 0.0
         self._stream_counts: dict[int, int] = {}
         self._open_count = 0
+        self.committing_count = 0
+        """These streams only wait for the ledger. They cost no CPU time, so the limit does not count them."""
         self.stream_limit = StreamLimit()
         self._refusal_pressure = 0.0
         self._reservation_weight = 0.0
@@ -44,14 +46,15 @@ class LoadShedder:
 
     @property
     def is_worker_overloaded(self) -> bool:
-        return self._open_count >= self.stream_limit.value
+        return self._open_count - self.committing_count >= self.stream_limit.value
 
     def update_pressure(
         self, stream_utilization: float, prefill_utilization: float, backlog_s: float
     ) -> None:
-        self.stream_limit.update_value(self._open_count, backlog_s)
+        generating_count = self._open_count - self.committing_count
+        self.stream_limit.update_value(generating_count, backlog_s)
         self.pressure = max(
-            normalize_to_range(self._open_count / self.stream_limit.value, WORKER_UTILIZATION_RANGE),
+            normalize_to_range(generating_count / self.stream_limit.value, WORKER_UTILIZATION_RANGE),
             normalize_to_range(stream_utilization, STREAM_UTILIZATION_RANGE),
             normalize_to_range(prefill_utilization, PREFILL_UTILIZATION_RANGE),
             self._refusal_pressure * self._reservation_weight,

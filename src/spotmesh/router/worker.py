@@ -139,7 +139,7 @@ class Worker:
                 counters=dispatcher.counters,
                 unready_reason=self._api.get_unready_reason(),
                 stream_count=len(dispatcher.streams),
-                committing_count=len(dispatcher.streams) - dispatcher.count_generating_streams(),
+                committing_count=dispatcher.shedder.committing_count,
                 connection_count=len(self._api.connections),
                 ready_link_count=len(ready_links),
                 ready_replica_count=self._subset.estimate_ready_replicas(len(ready_links)),
