@@ -111,7 +111,7 @@ Each change by itself, on a busy machine, with the other changes of the time in 
 | Pacing admissions while sends wait (12 runs on a quiet machine, median and worst) | 3 times | 217 (295) | 221 (343) |
 
 The reserve costs throughput: 77,000 tokens/s against 81,000 to 128,000. **Pacing shows no gain**, and delivered 91,000
-tokens/s against 114,000. That result came after the code was final, so it is the first candidate for removal. Smaller
+tokens/s against 114,000. It was removed in a43b767. Smaller
 collections (a threshold of 2,000, not 50,000), three backlog samples, the faster recovery of the limit and the later
 last step were not measured separately.
 
