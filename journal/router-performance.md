@@ -41,6 +41,55 @@ These ran on a busy machine, as alternating variants in one process or as the sh
 | Debian's profile-optimized CPython | 58% against 57% |
 | Transparent huge pages for the heap | 60% against 57%, but 16.1 against 16.1 µs on a quiet machine |
 
+## The cost of a request
+
+A one-token request cost 3 times what it costs HAProxy, so we looked for a large item. There is none. It takes three
+wake-ups, three reads and three writes, and ledger messages are already batched. The kernel is 36% of the time, the
+interpreter 49%, and C libraries the rest. The largest functions are the two sends to the client (18% of the time
+outside the event loop), parsing the body (8%) and the write to the link (7%); about 30 others take 1 to 7% each.
+A refusal and a non-streaming request are as flat.
+
+Alternating runs on a busy machine differed by 12%, which hides every gain below. So each variant ran *at the same
+time and on the same core* as the unchanged code, at a quarter to a half of the usual rate. The table gives the
+ratio of CPU time, as median (range). An unchanged copy measured 0.99 to 1.02, with single runs from 0.91 to 1.06, and
+0.95 with 500 KB prompts.
+
+| Attempt | Shape | Runs | Ratio |
+|---|---|---|---|
+| `__slots__` on links, which have over 30 attributes | one token | 6 | 0.99 (0.96-1.00) |
+| Parse HTTP directly from the receive buffer | one token | 6 | 0.98 (0.97-1.02) |
+| | 500 KB | 6 | 0.97 (0.92-1.07) |
+| Encode a link's message directly into its frame | one token | 6 | 0.99 (0.98-1.03) |
+| | 500 KB | 6 | 0.99 (0.93-1.03) |
+| **The same, with a fixed mmap threshold (kept)** | 500 KB | 4 | 0.94 (0.86-0.99) |
+| Encode each error's body once | refusal | 14 | 0.99 (0.94-1.03) |
+| Precomputed `Retry-After` headers | refusal | 14 | 0.98 (0.92-1.00) |
+| Extract the API key once | refusal | 6 | 1.00 (0.96-1.04) |
+| Those three, and three more calls removed | refusal | 6 | 0.97 (0.95-0.99) |
+| | one token | 6 | 1.00 (0.96-1.04) |
+| Choose from a shuffled ring of links, not `random.choices` | one token | 3 | 1.00 (0.98-1.00) |
+| Return early when every link is full | refusal | 14 | 0.93 (0.88-0.96) |
+| One call less per non-streaming chunk | non-streaming | 5 | 1.00 (0.96-1.05) |
+| No separate frame for a non-streaming answer's first chunk | non-streaming | 5 | 0.94 (0.93-0.97) |
+| Debian's profile-optimized CPython | non-streaming | 5 | 1.00 (0.99-1.04) |
+| `join` with a table of size lines | per token | 6 | 1.00 (0.97-1.05) |
+| `os.write` on descriptors | per token | 6 | 1.00 (0.93-1.02) |
+| Format a whole frame, then send | per token | 6 | 1.01 (0.97-1.04) |
+| Not appending to the stream's text (an upper bound) | per token | 6 | 0.97 (0.93-1.00) |
+
+The first guess was that wake-ups dominate. Sleeping 2 ms in every iteration of the loop, which batches about four
+requests, gained only 6% (253 against 270 µs, 4 alternating runs each) and added 8 ms to the p99 TTFT. The second guess
+was the number of calls, but neither fewer calls nor a faster interpreter changes a one-token request. That suggests
+cache misses again; the machine has no hardware counters to confirm it.
+
+Two attempts gain 6 to 7% and are not adopted. The early return adds a pass over all links to every admitted request,
+which was not measured. The first chunk's frame also carries the replica's prefill queue, so removing it needs the
+admission scenarios first.
+
+Fixing glibc's mmap threshold at 256 KiB ([soak.md](soak.md)) made a 500 KB prompt cost 1.60 (1.56-1.68) times as much,
+because each copy of the body became a new mapping. One copy less recovered 6 to 12%, and a threshold of 2 MiB 23%. A worker now
+raises the threshold at its first large body (`runtime/allocator.py`).
+
 ## Overload
 
 The first design refused everything while the backlog had been high for three ticks, and nothing otherwise. At 3 times
