@@ -1,7 +1,7 @@
 # Tuning the router
 
 [docs/performance.md](../docs/performance.md) has the method and the results. The aim was twice HAProxy's streams per
-core, at 1.5 times less CPU per token and within 1.4 times the `send()` floor. We reached about 1.7, 1.4 and 1.45,
+core, at 1.5 times less CPU per token and within 1.4 times the `send()` floor. We reached about 1.7, 1.4 and 1.45 to 1.6,
 and almost all of that was already in the `baseline` tag: it comes from reading one frame per 50 tokens.
 
 ## Where the time goes
@@ -86,9 +86,37 @@ Two attempts gain 6 to 7% and are not adopted. The early return adds a pass over
 which was not measured. The first chunk's frame also carries the replica's prefill queue, so removing it needs the
 admission scenarios first.
 
-Fixing glibc's mmap threshold at 256 KiB ([soak.md](soak.md)) made a 500 KB prompt cost 1.60 (1.56-1.68) times as much,
-because each copy of the body became a new mapping. One copy less recovered 6 to 12%, and a threshold of 2 MiB 23%. A worker now
-raises the threshold at its first large body (`runtime/allocator.py`).
+Fixing glibc's mmap threshold at 256 KiB made a 500 KB prompt cost 1.60 (1.56-1.68) times as much, because each copy
+of the body became a new mapping. One copy less recovered 6 to 12%, and a threshold of 2 MiB 23%. The threshold is now
+glibc's default again. Without the fixed threshold, that copy's gain is within the noise; the shape as a whole is 2 to
+11% cheaper than before (below).
+
+## Regression check
+
+CPU time relative to 2c2a080, which ran at the same time on other cores. No run had a wrong or incomplete answer.
+
+| Measure | 89b1994, each run | b118451, each run | b118451, 18 runs in both orders |
+|---|---|---|---|
+| Per token, 1,000 streams | 0.98, 1.02, 1.06 | 0.99, 1.02, 1.03 | |
+| Per token, at capacity | 0.97, 1.04, 0.94 | 1.09, 1.01, 0.95 | |
+| Per token, at capacity with TLS on links | 1.03, 1.34, 1.12 | 0.90, 0.97, 0.95 | |
+| Per token, 3,000 streams, merged | 0.99, 0.97, 0.96 | 0.96, 1.03, 1.17 | |
+| Short completions | 1.00, 0.99, 1.01 | 1.02, 1.00, 0.98 | 1.02 (0.96-1.07) |
+| 500 KB prompt | 0.98, 0.89, 0.92 | 0.93, 0.96, 0.98 | |
+| Non-streaming | 1.06, 1.16, 1.09 | 1.30, 1.12, 0.97 | 1.03 (0.98-1.07) |
+| One token, keep-alive | 1.04, 1.00, 0.97 | 0.92, 1.04, 1.06 | 1.03 (0.98-1.09) |
+| One token, new connection | 1.06, 1.09, 1.01 | 0.96, 1.01, 1.00 | |
+| One token, new TLS connection | 1.03, 1.09, 0.97 | 0.95, 1.00, 0.94 | |
+| Refusal | 0.96, 1.03, 1.07 | 1.10, 1.05, 1.05 | 1.05 (1.01-1.09) |
+
+Three runs cannot resolve a few percent: non-streaming read 1.12 at b118451, and 1.03 in 18 runs. Those 18 show that
+a request became 2 to 5% more expensive; the cause was not isolated. They were not repeated at 89b1994, so its 1.09
+for non-streaming is unconfirmed. So is its 1.12 at capacity with TLS on links, where 1,000 streams gave 0.97 to 1.01.
+On a busy host, b118451 refused 0.7% and 0.1% of short completions in two runs, and 6% of one worker's 1,800 streams in
+one. 89b1994 refused none.
+
+The `baseline` tag was not in these runs. Measured beside an earlier commit (2,309 streams, 16.2 µs per token at 1,000,
+297 µs per one-token request), it held 2,265 streams at 16.9 µs and 296 µs, and took 744 µs per non-streaming request.
 
 ## Overload
 
