@@ -62,8 +62,4 @@ wake-up, and links per replica fell from up to 12 to up to 5.
 
 ## Memory
 
-The first 31-minute soak held every promise, but each worker grew by 1.4 MB a minute. `tracemalloc` and the garbage
-collector showed nothing, and the first guess, cycles through closed TLS links, was wrong. `mallinfo2` showed the arena
-growing while the bytes in use stayed flat. Every TLS read allocated 256 KiB and every `recv()` 128 KiB, and small
-long-lived objects split those holes. All reads now go into one buffer. In a second soak, workers grew by 0.3 MB a minute.
-The cause of that remainder is unknown.
+See [soak.md](soak.md).

@@ -72,6 +72,22 @@ between appends it used 0.41 to 0.48, and etcd's busiest member went from about 
 varied too much to call the first of those a gain. The median claim went from about 30 to 42 ms. With 4 workers
 the server used 0.28. The rest of the profile is flat; the largest part is the soft claims' dictionaries, at 16%.
 
+## Reaching 100,000 IDs/s
+
+The benchmark reported 96,400 to 99,500 of 100,000 offered IDs/s in 12 s windows. It counts replies within the window,
+so a latency that is higher at the end than at the start lowers the figure. By second, the median commit took 75 ms,
+except for four seconds at 290 to 520 ms that began just before the window's end. At that ID count, all three servers
+touch the pages of the index's next table, which is eight times larger. A 30 s window includes the recovery.
+
+| Offered IDs/s, 30 s, six cores | Committed | Server cores | Commit p99, s |
+| --- | --- | --- | --- |
+| 100,000 | 99,929; 99,568; 99,648 | 0.59; 0.89; 0.86 | 0.12; 2.2; 2.0 |
+| 110,000 | 109,917; 110,001; 109,971 | 0.89; 0.92; 0.89 | 1.3; 1.5; 1.4 |
+| 125,000 | 124,976; 107,169; 115,072 | 0.84; 0.92; 0.95 | 1.1; 5.9; 4.1 |
+
+The machine's load average was 7 to 14 for the middle row, and 22 to 53 for the others. No verdict was wrong. At 125,000
+the server fell behind in two runs, so its capacity there was 107,000 to 115,000 IDs/s.
+
 ## Negative control
 
 In the seeded interleavings, removing the compare gives double grants. For a cluster, the variant in

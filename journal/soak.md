@@ -1,0 +1,98 @@
+# Flat memory in a soak
+
+## Problem
+
+A 31-minute soak with 59 random faults and a 30 s ID retention must show flat memory, descriptors and store size, and
+must trim no ID early. The promises held from the first run, but memory grew.
+
+## Read buffers
+
+In the first soak each worker grew by 1.4 MB a minute. `tracemalloc` and the garbage collector showed nothing, and the
+first guess, cycles through closed TLS links, was wrong then. `mallinfo2` showed the arena growing while the bytes in use
+stayed flat. Every TLS read allocated 256 KiB and every `recv()` 128 KiB, and small long-lived objects split those
+holes. All reads now go into one buffer.
+
+In a second soak, workers grew by 0.3 MB a minute. From the second quarter to the last, the largest ledger went from 98
+to 105 MB, controller from 90 to 93 MB, and replica from 39 to 42 MB.
+
+## Closed TLS links
+
+A fault every 8 s and no kills made that visible in three minutes. A thread in each process logged `mallinfo2`, the
+collector's counters and object counts by type. Every role accumulated `SSLProtocol` objects, and no worker ran a single
+collection: its threshold is 50,000 objects, and a closed link is a few dozen objects that hold about 300 KB.
+
+The shared buffer had caused it. For a `BufferedProtocol`, uvloop keeps two bound methods of the protocol after the
+connection is lost, which closes a cycle with the link's reference to its transport. A link now drops that reference,
+and so does the emulated network's connection.
+
+| Anonymous resident memory, MB | Workers, 140 s | Workers, 380 s | Ledgers, 140 s | Ledgers, 380 s |
+| --- | --- | --- | --- | --- |
+| Before | 23.9 to 27.1 | not run | 61.1 and 73.8 | not run |
+| Cycle removed | 22.3 to 23.1 | 22.8 to 24.1 | 60.2 and 61.2 | 59.5 and 60.3 |
+| Cycle removed, and a fixed mmap threshold | 23.0 to 23.7 | 23.4 to 24.1 | 58.8 and 59.4 | 58.6 and 59.2 |
+
+Each row is one run. A search for cycles among the collector's garbage then found none in workers. A failed etcd call
+retained its request, up to 1.5 MB, through its traceback; that is fixed, and was not measured by itself. The other
+cycles (aiohttp's handlers, an agent's sessions, a controller's ended term) are small and left to the collector. The
+controller's tables of former agents and machines grow for 600 s, which is their retention.
+
+### Rejected
+
+- **A fixed `M_MMAP_THRESHOLD` of 256 KiB**, to keep uvloop's read buffer of each TLS link out of the heap. I committed it
+  together with the real fix, on theory, and isolated it only afterwards: the table shows almost no gain. It raised the
+  router's CPU time for 500 KB prompts 1.5 to 1.6 times, and needed exceptions for that and for HTTPS engines. Removed.
+- **A periodic full collection**, not tried. It would pause a loaded worker, and workers have no cycles to collect.
+
+## The check
+
+`report.json` gives the largest process of a role, so a restart can hide a leak. `benchmarks/soak` follows each process
+that lived for 600 s, and compares the medians of the second and last quarters of its life. It counts anonymous memory,
+so its figures are below the resident sizes in the first sections. The limits were committed before the runs below.
+
+The generators' duplicates arrive within 10 s, which says little about a 30 s retention. So a probe completes one ID per
+second, and replays it every 2 s from an age of about 27 s until the ledger has trimmed it: a UUIDv7 is then expired,
+and any other ID completes again.
+
+## Results
+
+Both runs used seed 1 and six cores of a busy 32-core machine. Run A (b118451) had the mmap threshold; run B (a43b767)
+did not. **Both exit with 1**, because of the figures in bold.
+
+| Largest growth of any process | Limit | A | B |
+| --- | --- | --- | --- |
+| Router worker, MB | 2 | **2.5** | **2.4** |
+| Router supervisor, MB | 2 | 1.0 | 0.4 |
+| Replica, MB | 2 | 0.5 | 0.5 |
+| Controller, MB | 2 | 0.9 | 1.2 |
+| Ledger, MB | 2 | **2.1** | 1.7 |
+| Store supervisor, MB | 2 | -0.2 | 0.1 |
+| Control store's etcd, MB | 10 | **13.3** | 9.9 |
+| Ledger store's etcd, MB | 10 | **12.0** | **12.4** |
+| Descriptors, any role | 10 (100 with a worker's clients) | 3 | 2 |
+| Database, MB | 1 | 0.0 | 0.1 |
+| IDs in the index, of about 6,700 | 1,000 | 30 | 8 |
+| Log files of the ledger store, MB | a size of 257 | 73 to 85 | 73 to 85 |
+
+| | A | B |
+| --- | --- | --- |
+| Promises | all held | all held |
+| Bad requests, of 363,360 | 1,151 | 1,128 |
+| Probed IDs, all trimmed | 1,699 | 1,618 |
+| Of those, refused with 409 at 28 s or later | 1,697 | 1,617 |
+| Age when found trimmed | 30.7 to 43.8 s | 30.7 to 41.1 s |
+
+- **The worker** is the same in both runs. It stepped up by 1.9 MB in the minute of its 5 s pause, probably the
+  high-water mark of the backlog, and gained at most 0.2 MB in the next four. Workers that lived for the whole run gained
+  0.5 to 0.8 MB in 15 minutes, in small steps. Thirty-one minutes do not show whether that ends.
+- **A ledger** moves up and down by about 2 MB at faults.
+- **The ledger store's etcd** has a constant live heap. In run B, `go_memstats_next_gc_bytes`, which is twice the live
+  heap, was 52 to 57 MB from minute 4 on, apart from one sample per member. The member that failed the limit started 16 MB
+  below another member and ended level with it: Go had not yet touched all of that heap.
+- **The control store's etcd** does grow: that metric went from 44 to 49 MB. It matches twice the 2.4 MB of log entries,
+  of which etcd keeps the last 5,100 in memory. The store had committed 423 after 20 minutes, so the bound is about four
+  hours away. That bound is derived, not observed. etcd 3.4 has no flag for the 5,000 in it.
+- **The directory** grows with the write-ahead log, by 14 KB/s. etcd 3.4 has no flag for its 64 MB segment size, and
+  `--max-wals` is already 2, so the first purge comes after 2.5 hours. `test_write_ahead_log_is_purged_to_three_segments`
+  writes 400 MB and finds the bound. Preallocating the first segment would only have hidden the slope.
+
+I did not raise the limits after these runs. A soak of five hours would settle the workers and the control store.
