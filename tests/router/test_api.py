@@ -113,6 +113,7 @@ BAD_REQUESTS = [
     (format_request({"messages": []}, path="/v1/chat/completions"), 400, "missing_field"),
     (format_request({"prompt": "a", "n": 17}), 400, "invalid_value"),
     (format_request({"prompt": ["a"] * 9, "best_of": 2}), 400, "invalid_value"),
+    (format_request({"prompt": "a", "n_cmpl": 17}), 400, "invalid_value"),
     (format_request({"prompt": "a", "max_tokens": 0}), 400, "invalid_value"),
     (format_request({"prompt": "a", "max_tokens": 10**9}), 400, "invalid_value"),
     (format_request({"prompt": "a", "max_tokens": 1, "n_predict": 32_769}), 400, "invalid_value"),

@@ -64,6 +64,8 @@ class _Body(msgspec.Struct, gc=False):
     logprobs: bool | int | None = None
     echo: bool | None = None
     best_of: int | None = None
+    n_cmpl: int | None = None
+    """llama.cpp's name for n."""
     presence_penalty: float | None = None
     frequency_penalty: float | None = None
 
@@ -143,7 +145,7 @@ def parse_request(endpoint: Endpoint, body: bytes, model: str, max_tokens_limit:
 def _check_choice_count(fields: _Body) -> None:
     if fields.n is not None and fields.n < 1:
         raise ApiError(400, "invalid_value", f"n must be at least 1, not {fields.n}.", "n")
-    choice_count = max(fields.n or 1, fields.best_of or 1)
+    choice_count = max(fields.n or 1, fields.best_of or 1, fields.n_cmpl or 1)
     if isinstance(fields.prompt, list):
         choice_count *= max(1, sum(not isinstance(item, int) for item in fields.prompt))
     if choice_count > MAX_CHOICES:
@@ -158,6 +160,7 @@ def _is_plain_text(fields: _Body) -> bool:
         isinstance(fields, _KnownBody)
         and fields.n in (None, 1)
         and fields.best_of in (None, 1)
+        and fields.n_cmpl in (None, 1)
         and not isinstance(fields.prompt, list)
         and len(fields.tools) <= len(b"null")
         and fields.response_format in (None, {"type": "text"})
