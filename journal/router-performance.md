@@ -110,13 +110,33 @@ CPU time relative to 2c2a080, which ran at the same time on other cores. No run 
 | Refusal | 0.96, 1.03, 1.07 | 1.10, 1.05, 1.05 | 1.05 (1.01-1.09) |
 
 Three runs cannot resolve a few percent: non-streaming read 1.12 at b118451, and 1.03 in 18 runs. Those 18 show that
-a request became 2 to 5% more expensive; the cause was not isolated. They were not repeated at 89b1994, so its 1.09
-for non-streaming is unconfirmed. So is its 1.12 at capacity with TLS on links, where 1,000 streams gave 0.97 to 1.01.
+a request became 2 to 5% more expensive; the cause was not isolated. 89b1994 read 1.09 for non-streaming
+and 1.12 at capacity with TLS on links; the 12 runs below reproduce neither.
 On a busy host, b118451 refused 0.7% and 0.1% of short completions in two runs, and 6% of one worker's 1,800 streams in
 one. 89b1994 refused none.
 
-The `baseline` tag was not in these runs. Measured beside an earlier commit (2,309 streams, 16.2 µs per token at 1,000,
-297 µs per one-token request), it held 2,265 streams at 16.9 µs and 296 µs, and took 744 µs per non-streaming request.
+Commit 8809d77 then ran 12 times on an otherwise idle machine, at the same time as 2c2a080, the `baseline` commit
+(3694d5a) and a second copy of itself. A script called the benchmark's `run_case` for two cases at a time, and assigned
+the cores at random in each run. Ratios are within a run, as median (range). No run had an error, and none had a
+refusal outside the refusal case.
+
+| Measure | µs: 8809d77, 2c2a080, 3694d5a | To 2c2a080 | To 3694d5a | Second copy to the first | Second copy to 2c2a080 |
+|---|---|---|---|---|---|
+| Per token, 1,000 streams | 15.7, 15.4, 16.1 | 1.00 (0.95-1.06) | 0.96 (0.91-1.01) | 0.98 (0.94-1.10) | 0.99 (0.95-1.07) |
+| The same with TLS on links | 16.1, 16.1, 16.8 | 1.00 (0.97-1.05) | 0.95 (0.91-1.00) | 1.00 (0.96-1.01) | 1.00 (0.96-1.01) |
+| 1,700 streams with TLS on links | 15.5, 15.5, 16.7 | 0.98 (0.94-1.04) | 0.94 (0.87-0.96) | 1.04 (0.99-1.12) | 1.02 (0.97-1.11) |
+| Non-streaming | 471, 468, 706 | 1.02 (0.99-1.07) | 0.68 (0.66-0.75) | 1.00 (0.96-1.09) | 1.02 (0.97-1.10) |
+| One token, keep-alive | 289, 283, 271 | 1.02 (0.98-1.05) | 1.06 (1.03-1.12) | 1.00 (0.95-1.03) | 1.02 (0.96-1.05) |
+| Refusal | 146, 141, 135 | 1.03 (0.97-1.06) | 1.08 (1.00-1.12) | 1.02 (0.98-1.06) | 1.04 (1.02-1.07) |
+
+The fixed load of 1,700 streams is 92% of the capacity with TLS on links; the capacity search was not repeated.
+A token costs the same as in 2c2a080. Counting both copies, a refusal cost more than in 2c2a080 in 23 of 24 pairs, and
+each of the two other shapes in 17 of 24, so the 3% is real and the 2% is near the resolution. A one-token request and
+a refusal cost more than in 3694d5a in every pair. Most of that was already in 2c2a080 (1.05 and 1.06), and the cause
+was not isolated.
+
+The `baseline` commit's capacity was measured only beside an earlier commit (2,309 streams, 16.2 µs per token at 1,000,
+297 µs per one-token request): it held 2,265 streams at 16.9 µs and 296 µs, and took 744 µs per non-streaming request.
 
 ## Overload
 
@@ -227,6 +247,17 @@ was at its busiest, the new code refused 1.5 to 10% of the usual load under the 
 request, which kept "most requests are refused" true after a slow period, and two routers refused up to half of their
 usual load for 120 s (202,357 refusals). Since b71939b the reserve never cuts below 1.15 times a 20 s mean of the
 unrefused load. The tables above precede that commit.
+
+Commit 8809d77 has that floor and no pacing. It ran the default case at 3 times the limit beside 2c2a080, in three
+batches of four runs each. Every admitted answer was correct, and neither commit refused any of the ramp to 4,000 streams.
+
+| Code | Streams offered | Refused | CPU | p99 of the longest gap, ms | Slowest refusal, ms |
+|---|---|---|---|---|---|
+| 2c2a080 | 17,500 | 81% | 68% | 198, 202, 208, 214, 217, 221, 226, 237, 262, 291, 318, 348 | 17, 18, 18, 20, 21, 23, 30, 38, 44, 57, 58, 73 |
+| 8809d77 | 17,600 | 80% | 75% | 174, 180, 181, 190, 190, 211, 219, 219, 220, 246, 251, 274 | 19, 23, 31, 42, 47, 48, 48, 60, 79, 115, 128, 160 |
+
+The gap still exceeds 250 ms, in 2 of 12 runs against 4, which is within the noise. The slowest refusal is worse:
+48 (160) ms against 27 (73). Sending late tokens before reading requests is the likely cause; it was not isolated.
 
 ## Mistakes in the benchmark
 
