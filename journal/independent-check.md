@@ -23,6 +23,7 @@ python -m tests.audit    # Six cases, two clusters at a time, about 7 minutes.
 | Status is `degraded` within 5 s of a missed floor, even without controllers | `degraded_status` |
 | No slot has two machines; records match machines after the faults | `no_double_launch`, `no_untracked` |
 | Service returns without an operator | `recovery` |
+| No token limit exceeds `limits.max_tokens`, `n_predict` included | Not here: `tests/router/test_api.py` |
 | The SDK is exact or raises; routers need no control plane; restarts and key rotation fail no request | `tests/end_to_end/` |
 
 ## Method
@@ -49,7 +50,7 @@ Two more runs rolled back, or emptied, every disk of the ledger's store: the led
 | Replicas that die together fail streams although one is idle. A resume chose links whose close was not yet handled, and used up its 3 attempts. | `test_openai_sdk.py`, killing 5 of 6. Killing one region's 3 or 4 did not show it. | Fixed: such a resume counts as an eighth of an attempt. |
 | A draining router closed connections unannounced, and the SDK's next request failed. | `test_router_operations.py`, at the first restart | Fixed: it announces the close, and waits 6 s before closing an idle connection. Five restarts fail no request of the Python SDK; Node's was not tried. |
 | A non-streaming request whose commit timed out got a 503 after 8 to 10 s, which is a late refusal. | `ledger-disks`, 6 attempts | Fixed: 504 `commit_timeout`. |
-| `n: 100000`, or a list of 50,000 prompts, counted as one stream against the agent's bounds. | Reading; confirmed with `parse_request` | Fixed: at most 16 sequences. llama.cpp's `n_predict` is not held to `limits.max_tokens`, which `docs/api.md` states. |
+| `n: 100000`, or a list of 50,000 prompts, counted as one stream against the agent's bounds. | Reading; confirmed with `parse_request` | Fixed: at most 16 sequences. Since `f38219a`, llama.cpp's `n_predict` is held to `limits.max_tokens` too. |
 | Status said `healthy` while every ledger was down and all requests with IDs were refused. | `ledger-disks` | Fixed: `degraded` while routers refuse over 1% of attempts. |
 | A router started during a control store outage took connections that it could not serve: 5 of 12. | A manual probe | A worker listens only once it has the slot records. Read, not probed again. |
 | A client over `max_unread_bytes` that then reads nothing for 10 s gets no error event. | A manual probe | Stated in `docs/guarantees.md`. |
@@ -77,7 +78,68 @@ six cases, the test suite runs only `signals-etcd`.
 One wrong guess: both `signals` cases had gaps of 0.5 to 0.8 s during the router's replacement. They hit all
 routers at once, because the audit read `/proc` in its clients' event loop. That now runs in a thread.
 
-## Review of a change to the product's checker
+## The check of `89b1994`
+
+A second model that had written none of the product read every change to `src/` from `2c2a080` to `89b1994`, ran
+`tests/audit` unchanged, and ran scenarios with the product's harness on etcd. It recomputed each scenario from the raw
+records with a script that imports nothing from `spotmesh`: completions per ID, endings, refusal times, queue waits and
+token gaps (with no exemption for faults), ready replicas, machines per slot and untracked time, and for the three long
+runs the bill. Bad requests and those bills equal `report.json`'s.
+
+`tests/audit` passed all six cases, with no timing violation, at `b118451` (60,057 attempts) and at `89b1994` (59,703).
+In `overload`, light tenants were refused 12% of the time and the heavy one 85%, both times.
+
+These are all the scenario runs, on one 32-core virtual machine that other work shared. One more, `floor` with seed 2,
+was stopped after 30 s to free the machine.
+
+| Scenario | Commit | Bad per million | Cost | `long_gap_share` | Slowest refusal | Promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| `floor`, seed 15, streams 0.05, 8 cores | `b118451` | 295,965 | 1.102 | 2.73% | 142 ms | **`smooth_streams` violated** |
+| `peak`, streams 0.05, 26 cores | `21fd74d` | 1,959 | 0.412 | 13.54% | 780 ms | **`fast_refusal` and `smooth_streams` violated** |
+| `peak`, fleet 0.16, streams 0.05, `pin_cpus`, 26 cores | `89b1994` | 0 | 0.414 | 0 | none | Held |
+| Short `stream-faults` | `89b1994` | 89,457 | 0.545 | 0 | 14 ms | Held |
+| Short `controller-faults` | `89b1994` | 0 | 0.586 | 0 | none | Held |
+| Short `overload` | `89b1994` | 241,395 | 0.352 | 0 | 6 ms | Held |
+| Short `floor` | `89b1994` | 262,061 | 0.601 | 0 | 82 ms | Held |
+
+No run had a double completion, wrong text, a clean truncation or a double launch, and no machine lacked its record
+for more than 0.5 s, as sampled once a second.
+
+- **`floor`** met its header's target: 82 replicas stayed ready through the first loss, status was `degraded` from 580 to
+  967 s, and the fleet was all spot by 1,080 s. It used nearly all of its 8 cores. Of the long gaps, 99% are in the first
+  90 s and from 990 to 1,080 s, at up to 12 routers at once, while the hypervisor withheld 0.1 to 0.9 cores.
+- **`peak` at full fleet** used about 18 cores. Every bad request is in 510 to 540 s or 690 to 900 s, when the hypervisor
+  withheld up to 13 cores. Then 969 refusals took over 200 ms, and 1,554 admitted requests waited over 1.5 s. Some 30 s
+  windows with about 2 cores withheld also had over 1% long gaps, and others none.
+- Both diagnoses are correlations. Neither run was repeated on this machine, and the smaller `peak` run does not replace
+  the failed one.
+
+| Finding | Resolution |
+| --- | --- |
+| During that slowdown, the demand forecast rose to 617 replicas while the offered load needed about 495, and the fleet grew from 588 to 737 machines. The cause was not traced. | Open. It costs money and breaks no promise. |
+| In the smaller `peak` run, the first launch came 5 to 25 s after the first notice in four of six waves; at full fleet, 3 to 5 s in three. | Open. The smaller run had no bad request. |
+| By reading: a client that closes its sending side, and then waits 1 s in the accept queue, gets no response. | Intended: it cannot be told from one that has left. |
+
+What this check cannot show:
+
+- The generator compares the text and measures the gaps. The recomputation takes its flags and times as recorded; only
+  `tests/audit` reads the bytes independently.
+- It has no passing run at full fleet, and none with a worker at its CPU limit by design, so the stream limit was
+  reviewed by reading only.
+- `protocol/openai.py` changed once more after `89b1994`. That change was read, not run.
+
+## Reviews of changes to the product's checker
+
+From `2c2a080` to `89b1994`, no promise's check changed. `long_gap_share` is the ratio that `smooth_streams` already used.
+`replacement_launch_s` now credits a notice with any unused launch since its wave began. That is fair to a policy that
+buys ahead, and `docs/checker.md` describes it as computed. But it is not a reaction time, and the two definitions'
+figures cannot be compared. Quote it with its count and its maximum.
+
+| Run | Notices | Old: counted, p99 | New: counted, p99 | Of those, 0 s | Earliest credited launch |
+| --- | --- | --- | --- | --- | --- |
+| `floor` | 205 | 41, 1.5 s | 41, 1.5 s | 27 | 2 s before its notice |
+| `peak`, full fleet | 164 | 49, 54 s | 160, 3.6 s | 150 | 82 s before |
+| `peak`, fleet 0.16 | 28 | 25, 24 s | 28, 25 s | 13 | 67 s before |
 
 Commit `3a34375` subtracts a new connection's handshakes, at the scenario's round trip, from the time of a refusal.
 It applies only on real networks and only across geographies; runs with emulated delays and the scoring of bad
