@@ -2,6 +2,7 @@
 
 import pytest
 
+from spotmesh.sim.check.report import RouterFigures
 from spotmesh.sim.records.engine_log import EngineEvent
 from spotmesh.sim.records.history import Flag, Outcome
 from tests.support.recorded_run import assert_violated
@@ -204,6 +205,17 @@ def test_smooth_streams_allows_one_percent(run, rough_count, is_held):
         assert run.check().passed
     else:
         assert_violated(run.check(), "smooth_streams", "1.50% of the streams")
+
+
+def test_refusals_and_long_gaps_are_reported_for_each_router(run):
+    for gap_s in (0.3, 0.1, 0.1, 0.1):
+        run.add_attempt(router_index=1, max_gap_s=gap_s)
+    run.add_refusal(router_index=1)
+    assert run.check().routers == {
+        "router-east": RouterFigures(attempts=1, refusals=0, long_gap_share=0.0),
+        "router-west": RouterFigures(attempts=5, refusals=1, long_gap_share=0.25),
+        "router-north": RouterFigures(attempts=0, refusals=0, long_gap_share=None),
+    }
 
 
 def test_slow_reader_is_scored_without_gaps_or_end_deadline(run):

@@ -9,12 +9,15 @@ import pytest
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.loader import load_config
+from spotmesh.sim.check.run import load_run
+from spotmesh.sim.cluster.manifest import write_run_metadata
 from spotmesh.sim.cluster.plan import HostOptions, RunOptions, prepare_run
 from spotmesh.sim.cluster.ports import PortReservation
 from spotmesh.sim.cluster.secrets import create_shared_secrets
 from spotmesh.sim.cluster.service_config import route_through_proxies
 from spotmesh.sim.cluster.settings import parse_assignments
 from spotmesh.sim.scenario import load_scenario
+from spotmesh.sim.scenario.lengths import load_lengths
 from tests.support.cluster import write_scenario_file
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -49,6 +52,16 @@ def test_written_configuration_loads_and_reveals_no_capacity_or_event(tmp_path):
         assert load_config(plan.config_file) == plan.config
         assert "capacity" not in plan.config_file.read_text().replace(str(tmp_path), "")
         assert "stockout" not in plan.config_file.read_text()
+
+
+def test_run_is_checked_with_its_own_copy_of_the_lengths_file(tmp_path):
+    lengths_file = tmp_path / "lengths.csv"
+    lengths_file.write_text("ContextTokens,GeneratedTokens\n123,45\n")
+    with prepare_tiny_run(tmp_path, {"traffic": {"lengths": str(lengths_file)}}) as plan:
+        write_run_metadata(plan, time_zero=1000.0)
+    lengths_file.unlink()
+    run = load_run([plan.directory.path.rename(tmp_path / "moved")])
+    assert load_lengths(run.scenario).prompt_tokens == [123]
 
 
 def test_secrets_are_readable_only_by_their_owner(tmp_path):

@@ -75,6 +75,14 @@ class Window(msgspec.Struct):
     ttft_p99_s: float | None
 
 
+class RouterFigures(msgspec.Struct):
+    """Of the attempts that were sent to one router. An outlier points to that router's machine."""
+
+    attempts: int
+    refusals: int
+    long_gap_share: float | None
+
+
 class ResourceTrend(msgspec.Struct):
     """The largest value among a role's processes, in the run's second and last quarters, and overall."""
 
@@ -123,6 +131,7 @@ class Report(msgspec.Struct, kw_only=True):
     resume_gap_s: dict[str, Distribution]
     """The longest gap of each resumed stream, by what happened to its replica."""
     fault_touched_attempts: int
+    routers: dict[str, RouterFigures] = {}
     schedule_lag_s: Distribution
 
     bill: float

@@ -60,7 +60,7 @@ def load_run(paths: Sequence[Path]) -> Run:
         host_metadata = [read_json(directory.metadata_file, RunMetadata) for directory in directories]
     except RecordError as error:
         raise ConfigError(f"{error}; expected the directory of a run that reached time 0") from None
-    run = Run(directories, read_scenario(directories[0].scenario_file), host_metadata[0])
+    run = Run(directories, _read_recorded_scenario(directories[0]), host_metadata[0])
     for directory, metadata in zip(directories, host_metadata, strict=True):
         if metadata.start_time != run.metadata.start_time:
             raise ConfigError(
@@ -91,6 +91,14 @@ def parse_binary_records(data: bytes, fields: list[tuple[str, str]], offset: int
     record_type = np.dtype(fields)
     count = (len(data) - offset) // record_type.itemsize
     return np.frombuffer(data, record_type, count, offset).view(np.recarray)
+
+
+def _read_recorded_scenario(directory: RunDirectory) -> Scenario:
+    scenario = read_scenario(directory.scenario_file)
+    if not directory.lengths_file.exists():
+        return scenario
+    traffic = msgspec.structs.replace(scenario.traffic, lengths=str(directory.lengths_file))
+    return msgspec.structs.replace(scenario, traffic=traffic)
 
 
 def _read_records(run: Run, paths: list[Path], record_type: type[_Timed]) -> list[_Timed]:

@@ -7,7 +7,14 @@ from numpy.typing import NDArray
 
 from spotmesh.sim.check.exposure import FAULT_KINDS, Exposure, Mask
 from spotmesh.sim.check.histories import REFUSAL_STATUSES, History
-from spotmesh.sim.check.report import MAX_EXAMPLES, ReportFields, Violations, summarize_values
+from spotmesh.sim.check.report import (
+    MAX_EXAMPLES,
+    ReportFields,
+    RouterFigures,
+    Violations,
+    compute_ratio,
+    summarize_values,
+)
 from spotmesh.sim.check.run import Run
 from spotmesh.sim.records.history import AttemptRecord, Flag, Outcome
 
@@ -27,8 +34,12 @@ class StreamPromises:
         )
         self._rough_examples: list[str] = []
         self._touched_count = 0
+        self._router_counts: defaultdict[str, NDArray[np.intp]] = defaultdict(
+            lambda: np.zeros(len(run.metadata.routers), np.intp)
+        )
 
     def add_history(self, history: History, exposure: Exposure) -> None:
+        self._count_by_router("attempts", history, np.ones(len(history.attempts), bool))
         self._touched_count += int(np.count_nonzero(exposure.is_touched))
         self._check_one_completion(history)
         self._check_explicit_error(history, exposure)
@@ -49,6 +60,22 @@ class StreamPromises:
                 kind: summarize_values(np.concatenate(self._samples[kind])) for kind in FAULT_KINDS
             },
             "fault_touched_attempts": self._touched_count,
+            "routers": self._summarize_routers(),
+        }
+
+    def _count_by_router(self, name: str, history: History, mask: Mask) -> None:
+        counts = self._router_counts[name]
+        counts += np.bincount(history.attempts.router_index[mask], minlength=len(counts))
+
+    def _summarize_routers(self) -> dict[str, RouterFigures]:
+        counts = self._router_counts
+        return {
+            router.name: RouterFigures(
+                attempts=int(counts["attempts"][index]),
+                refusals=int(counts["refusals"][index]),
+                long_gap_share=compute_ratio(counts["long_gaps"][index], counts["gaps"][index]),
+            )
+            for index, router in enumerate(self._run.metadata.routers)
         }
 
     def _check_one_completion(self, history: History) -> None:
@@ -79,6 +106,7 @@ class StreamPromises:
         is_refusal = np.isin(attempts.status, REFUSAL_STATUSES)
         # An error event cannot carry Retry-After. Before any content, only a fault explains it.
         is_refusal |= history.has_outcome(Outcome.ERROR_EVENT) & ~has_content & ~exposure.is_touched
+        self._count_by_router("refusals", history, is_refusal)
         lacks_header = is_refusal & ~history.has_flag(Flag.HAS_RETRY_AFTER)
         self._add(history, lacks_header, "fast_refusal", "a refusal had no Retry-After")
 
@@ -105,7 +133,10 @@ class StreamPromises:
         is_measured = (history.attempts.received_tokens > 0) & ~history.has_flag(Flag.SLOW_READER)
         is_untouched = is_measured & ~exposure.is_touched
         self._samples["gap"].append(gaps_s[is_untouched])
-        self._rough_examples += self._describe_attempts(history, is_untouched & (gaps_s > MAX_TOKEN_GAP_S))
+        has_long_gap = is_untouched & (gaps_s > MAX_TOKEN_GAP_S)
+        self._count_by_router("gaps", history, is_untouched)
+        self._count_by_router("long_gaps", history, has_long_gap)
+        self._rough_examples += self._describe_attempts(history, has_long_gap)
         for kind, has_fault in exposure.by_replica_fault.items():
             self._samples[kind].append(gaps_s[is_measured & has_fault & exposure.is_resumed])
 

@@ -61,6 +61,11 @@ class RunDirectory:
     def clients_directory(self) -> Path:
         return self.path / "clients"
 
+    @property
+    def lengths_file(self) -> Path:
+        """A copy of the scenario's traffic.lengths, so that the run can be checked on another machine."""
+        return self.clients_directory / "lengths.csv"
+
     def get_audit_file(self, region: str) -> Path:
         return self.path / "markets" / f"{region}.jsonl"
 
