@@ -15,7 +15,8 @@ done
 if [ ! -e "$cache_directory/installed" ]; then
   micromamba create --quiet --yes --prefix "$cache_directory/llama" --channel conda-forge 'llama.cpp=*=cpu*'
   "$python" -m venv "$cache_directory/venv"
-  "$cache_directory/venv/bin/pip" install --quiet gguf huggingface_hub openai safetensors
+  "$cache_directory/venv/bin/pip" install --quiet --constraint "$example_directory/../../requirements.lock" \
+    gguf huggingface_hub openai safetensors
   "$cache_directory/venv/bin/python" "$example_directory/convert_model.py" "$cache_directory/model.gguf"
   npm install --silent --prefix "$cache_directory" openai
   touch "$cache_directory/installed"
