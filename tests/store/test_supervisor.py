@@ -168,6 +168,21 @@ async def test_write_ahead_log_is_purged_to_three_segments(tmp_path):
 
 
 @pytest.mark.scenario
+async def test_etcd_memory_stops_growing_once_its_retained_entries_are_full(tmp_path):
+    async with SupervisedCluster(tmp_path, 1, history_retention_s=1) as cluster:
+        await commit_with_retries(cluster.store, Put("key", b""))
+        (etcd,) = [child for child in psutil.Process().children(recursive=True) if child.name() == "etcd"]
+        sizes_mb = []
+        for _ in range(30):
+            for _ in range(1000):
+                await commit_with_retries(cluster.store, Put("key", bytes(6000)))
+            memory = etcd.memory_info()
+            sizes_mb.append((memory.rss - memory.shared) / 1e6)
+    # The last 20,000 entries hold 120 MB.
+    assert max(sizes_mb[10:]) - max(sizes_mb[:10]) < 40
+
+
+@pytest.mark.scenario
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize(("seed", "member_count"), [(1, 3), (2, 3), (3, 5)])
 async def test_random_faults_under_load_never_repeat_a_counter_value(tmp_path, seed, member_count):
