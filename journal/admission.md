@@ -20,7 +20,8 @@ The first three share the agent's hard bounds, the fair shedder and the retry af
 Real processes on one shared 32-core machine: 12 replicas, 3 in each geography, and 8 workers, so that a replica has 8
 links as at full size. Origins are 45/25/20/10%, and the busiest geography changes mid-run. Runs last 40 to 60 s.
 Variants alternated, and cells list seeds 1, 2 and 3. A request counts as refused if any of its attempts was. Every run
-in a table was valid. Nothing here was measured at full size.
+in a table was valid. Only the product ran at full size, where it
+[refused none of 4.1 million requests](../docs/scaling.md#failover-and-spare-capacity) with 3% spare.
 
 ```sh
 python -m experiments.admission product experiments/admission/reduced-overload.yaml --run-dir D --seed 1 \

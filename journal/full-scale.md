@@ -41,12 +41,71 @@ remarks below it give gains by themselves. Runs on such machines also differ by 
 - **Observing a run disturbed it.** Reading the histories on the router machines during peak 2 coincided with 2% long
   gaps on most of them, and with its 643 late first tokens. Peak 3 was left alone.
 
+## The second series
+
+Pinning became part of the product (`worker_cpus`) and of the harness (`harness.pin_cpus`). A real-time probe on every
+CPU recorded wake-ups that were over 40 ms late, and each machine logged its steal time.
+
+| Run | Commit | Machines | Result |
+| --- | --- | --- | --- |
+| Failover 1, 190 s | `b118451` | Not selected | 16,264 bad per million, all refused by three routers. 3.4% long gaps, and 3 refusals over 200 ms. |
+| Peak 4 | `b71939b` | The faster half of 82 | One router machine was lost, and the run was stopped at 1,150 s. The other 31 had no bad request, and about 0.5% long gaps. |
+| Peak 5 | `a43b767` | The same | 779 bad per million, 1.11% long gaps, and both timing promises broken. |
+| Peaks 6 and 7 | From `12b5c02` | The same | Scheduled one after the other. Their records were lost with the machines before they were scored. |
+| Peak at a tenth of the fleet | `f642d78` | Nine, not selected | No bad request of 3,682,113, at a cost of 0.421. Every promise held, with 0.04% long gaps. An attempt before it never began, because its start time had passed. |
+| Failover 2, 170 s | `f642d78` | All but the slowest of each site | None of 4,096,096 requests was bad or refused, with 3% spare. Every promise held, with 0.13% long gaps. |
+
+- **Machines differ more than the code does.** All had the same processor model. A loopback send and receive took 14 to
+  25 µs, and 6.8 µs on one machine, which was the one that was lost. Selecting by a 25 s test cut long gaps from 3.4% to 0.5%.
+  It does not predict the next half hour: the machine that spoiled peak 5 was the second fastest of its site.
+- **Peak 5's refusals all came from one machine**, between 200 and 350 s. Its probe recorded 14 stalls, where
+  most router machines had none. Its streams had long gaps from 100 s on, while its workers averaged 0.56 of a core.
+- **I caused peak 5's late first tokens**, by repeating the mistake of peak 2. At 1,148 s I read the histories on
+  15 machines, pinned to a CPU that I took for free. On the six with three workers it was a generator's, and those six
+  have 1,760 of the 1,768 first tokens later than 1.75 s.
+- **Three workers per 8-core machine are as good as two.** In peak 5 they had 0.1 to 1.05% long gaps, like their neighbors.
+- **The next limit is in the harness.** A market's replicas share one machine, which was 78 to 83% busy for a region
+  of three zones. Its geography had 0.4 to 2% long gaps on every router.
+- **Failover 2 does not isolate the two fixes that followed failover 1.** Its machines were more alike (8.4 to 11.5 µs per
+  event in `benchmarks.host`, a different test from the one above, and one at 6.4), and its even fleet put 42 replicas on
+  each market's machine instead of up to about 65. One of its 24 routers had 1.5% long gaps, and 12 had none.
+
 ## Thin fleets
 
 A fleet of 600 replicas with 20 streams each costs far more per token than the real one, because each process pays for
 its wake-ups: about 0.9% of a core. With routers, generators and replicas on the same five 8-core machines, three fault
 scenarios broke the timing promises. Routers got machines of their own, an agent now flushes all its links in one
 wake-up, and links per replica fell from up to 12 to up to 5.
+
+With emulated delays and no pinning, on three to seven machines, only 1 of 3 stream-fault runs and 1 of 2 overload runs
+held the timing promises, and a fleet of 2,332 had 4.5% long gaps. With pinning and real delays on 11 machines, long gaps
+fell under 0.4%, so those were mostly a lack of CPU. These runs are not in [the results](../docs/scaling.md#fault-runs):
+
+| Run | Result |
+| --- | --- |
+| Stream faults, seed 14, `2663306` | Every promise held. |
+| The same, `b118451` | Broke `fast_refusal` once; see below. Two further runs were stopped within two minutes, to take up each half of the fix. |
+| Floor, seed 15, `b118451`, on 8 saturated cores of one machine | Broke `smooth_streams`: 2.73%. |
+| Controller faults without the faults, `b2fe3a9`, on 24 cores of one machine, beside a soak | Run for its bill: 1,494.66, against 1,487.08 with the faults. One bad request. Broke `smooth_streams`: 20.6%. |
+| Fleet scale 4 with the `even-spread` policy, meant to time one launch per notice | Every promise held, but that policy does not replace what a zone has lost: 41,084 bad per million. |
+| Real faults on nine machines, twice | The first partition also cut duplicates' clients off from remote routers, which counted against `fast_refusal`. The second run had 1.07% long gaps. |
+
+A full thin fleet on one 32-core virtual machine takes 9 cores for replicas, 5 for 12 workers, 3 for generators and 2
+for the control plane. To tell a regression from the machine, the previous release and `fcf119b` alternated there, for 100 s
+with one wave. Their CPU time was the same, no request was bad, and the gaps followed the hypervisor's steal time:
+
+| Commit | Steal time, s | Longest gap at p50 and p99, ms | `smooth_streams` |
+| --- | --- | --- | --- |
+| `fcf119b` | 1 | 71, 101 | Held |
+| `2c2a080` | 9 | 71, 107 | Held |
+| `2c2a080` | 13 | 72, 139 | Held |
+| `fcf119b` | 31 | 72, 109 | Held |
+| `fcf119b` | 164 | 105, 275 | Broken |
+| `2c2a080` | 267 | 104, 324 | Broken |
+
+The median shows a second effect. Stalls look like a backlog, so workers lengthen their flush interval, which leaves less
+of the 250 ms for the next stall. Ignoring a backlog that steal time explains might help, at the price of more sends on a
+machine that already lacks CPU time. It has not been tried.
 
 ## Faults found only at full size
 
@@ -58,6 +117,9 @@ wake-up, and links per replica fell from up to 12 to up to 5.
 | Refusals of 590 ms after a router's pause | Some 2,000 stale connections were ahead in the accept queue, and streams hopped between dead links | An accept queue of 512; a worker that wakes closes all links first |
 | Refusals of 660 ms when the first replica returned after a total loss | Every worker saw it as free, and far ones started streams without credit | A far replica requires stream credit |
 | With 2,300 agents, controllers never caught up, and agents terminated their machines | A handshake took 4 ms with the system's P-384, and 4,096 queued ones were all for peers that had timed out | P-256, an accept queue of 256, and backoff after a timeout |
+| One refusal of 1.02 s just after a router's pause (stream faults, seed 14, `b118451`) | The worker decoded seconds of stale frames before it accepted, so the full accept queue dropped a SYN. Its first reply came 326 ms after the pause. | It detects the pause at the first frame, and discards abandoned connections: 71 ms. The two were not measured separately. |
+| Two routers refused up to half of their usual load for two minutes (failover 1) | Retries kept the worker in its mode for heavy overload | [router-performance.md](router-performance.md) |
+| 215 refusals 1 s into a pause of the ledger store's leader (failover 1) | Streams that only waited for the ledger counted toward the worker's limit | They no longer do |
 | Refusals of 460 ms for duplicates between Europe and Asia | The checker counted the client's TCP handshake | It subtracts that round trip; see [independent-check.md](independent-check.md) |
 
 ## Memory

@@ -90,9 +90,33 @@ did not. **Both exit with 1**, because of the figures in bold.
   below another member and ended level with it: Go had not yet touched all of that heap.
 - **The control store's etcd** does grow: that metric went from 44 to 49 MB. It matches twice the 2.4 MB of log entries,
   of which etcd keeps the last 5,100 in memory. The store had committed 423 after 20 minutes, so the bound is about four
-  hours away. That bound is derived, not observed. etcd 3.4 has no flag for the 5,000 in it.
+  hours away. etcd 3.4 has no flag for the 5,000 in it.
 - **The directory** grows with the write-ahead log, by 14 KB/s. etcd 3.4 has no flag for its 64 MB segment size, and
   `--max-wals` is already 2, so the first purge comes after 2.5 hours. `test_write_ahead_log_is_purged_to_three_segments`
   writes 400 MB and finds the bound. Preallocating the first segment would only have hidden the slope.
 
-I did not raise the limits after these runs. A soak of five hours would settle the workers and the control store.
+## A run of 100 minutes
+
+Run C (b2fe3a9, seed 1, eight cores, 196 faults) held every promise, with 8,726 bad requests of 1,176,434. It trimmed all
+5,572 probed IDs, at ages of 30.7 to 46.4 s. **It also exits with 1**: a controller grew by 2.5 MB, a ledger by 3.4, and
+the two stores' etcd by 16.9 and 11.4. The limits are unchanged, although its quarters are three times as long.
+
+The table gives medians of 400 s, in MB, for the process of each role that lived longest.
+
+| From, s | 400 | 1,200 | 2,000 | 2,800 | 3,600 | 4,400 | 5,200 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Worker (the largest of three at the end) | 22.3 | 23.1 | 23.6 | 24.4 | 24.6 | 24.7 | 24.7 |
+| Router supervisor | 37.8 | 38.1 | 38.2 | 38.4 | 38.4 | 38.4 | 38.4 |
+| Controller | 46.0 | 48.2 | 48.7 | 49.1 | 49.0 | 49.1 | 49.6 |
+| Ledger | | | 57.5 | 57.8 | 59.8 | 61.3 | 61.9 |
+| Ledger store's etcd | 45.9 | 49.9 | 52.1 | 58.3 | 59.8 | 60.2 | 62.5 |
+| Control store's etcd | 41.3 | 50.7 | 53.0 | 60.8 | 63.0 | 67.8 | 70.6 |
+
+- **Workers and supervisors level off**, which runs A and B could not show.
+- **Controllers and ledgers rise in steps toward a level that they share.** The two that failed ended at 49.0 and 60.7 MB,
+  below their older peers. That suggests high-water marks, and was not traced. No ledger lived for an hour, so its level is
+  the least certain.
+- **The control store's etcd was still growing**, by 0.3 MB a minute. Its bound is now observed, at a higher write rate:
+  with entries of 6 KB, a member grew to 77 MB in the first 6,000, and stayed at 76 to 79 MB for the next 24,000, in two
+  runs. With etcd's default `--snapshot-count` it reached 365 MB. That is
+  `test_etcd_memory_stops_growing_once_its_retained_entries_are_full`.
