@@ -128,6 +128,51 @@ What this check cannot show:
   reviewed by reading only.
 - `protocol/openai.py` changed once more after `89b1994`. That change was read, not run.
 
+## The check of `fcf119b`
+
+A third model that had written none of the product read the changes to `src/` since `89b1994`, ran `tests/audit`
+unchanged, and ran four scenarios on etcd with their own seeds. It recomputed those and an earlier `floor` run from the raw
+records, as above. Scored and bad requests, generated tokens, bills, slowest refusals and verdicts equal `report.json`'s.
+
+`tests/audit` passed all six cases (62,261 attempts) with no timing violation. In its `overload` case, light tenants were
+refused 12% of the time and the heavy one 90%.
+
+These are all the scenario runs. Each had `--stream-scale 0.05` and no pinning, on part of a 32-core virtual machine that
+other work shared. Steal is the mean number of those cores that the hypervisor withheld.
+
+| Scenario | Cores | Steal | Bad per million | Cost | `long_gap_share` | Slowest refusal | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `stream-faults` | 24 | 0.55 | 23,630 | 0.393 | 2.56% | 113 ms | **`smooth_streams` violated** |
+| `overload` | 24 | 0.16 | 102,320 | 0.643 | 2.02% | 347 ms | **`fast_refusal` and `smooth_streams` violated** |
+| `controller-faults` | 24 | 0.20 | 0 | 0.402 | 0.11% | none | Held |
+| `peak`, fleet 0.16 | 12 | 0.21 | 0 | 0.414 | 0.09% | none | Held |
+| `floor`, seed 3, at `b2fe3a9` | 20 | not recorded | 297,491 | 1.092 | 0 | 114 ms | Held |
+
+No run had a double completion, wrong text, a clean truncation, a refusal without `Retry-After`, an engine crash or a
+double launch. Every machine had its record in every sample. The floor was missed only in `floor`, from 581 to 965 s, and
+status was `degraded` throughout. In `overload`, good requests used 97.7% of the rated streams, by the report.
+
+| Finding | Resolution |
+| --- | --- |
+| **The end of a ledger outage stalls the other streams.** In `stream-faults`, the ledger returned after 7.7 s, and about 9,100 held markers went out within a second. 93% of the streams then in progress had a gap over 250 ms, 0.36 s at the median, while steal was 0.1 cores. That is 0.9% of the run's streams, where 1% is allowed. By reading, a worker handles a whole batch of verdicts without sending tokens. Gaps differed by generator too, so part is the generators' own work. | Open. Without it, the run would still have failed, at 1.7%. |
+| Half of the long gaps in `stream-faults` are in the first 70 s, while steal was 1.3 to 2.5 cores. | A documented bound. |
+| In `overload`, 81% of the long gaps and all 11 late refusals (of 505,418) coincide with bursts of launches: 218 in 4 s, 122 in 2 s and 67 in 2 s. Steal was under 0.1 cores in the last two, and the routers' CPU use fell. The markets fork those replicas on the routers' cores. | Open. The likely cause is the harness without `pin_cpus`, not the hypervisor. |
+| In `stream-faults`, 208 of the 244,570 requests due before 200 s were bad, where the target allows 24. All were at the router that was killed at 210 s. | Stated in `docs/scaling.md`. |
+| One worker and 64 both use 7.8 µs per token over a whole run, but that includes the time after the last arrival, which weighs more in the shorter run. From 20 to 80 s, at equal load, the mean worker used 0.57 and 0.62 of a core. | The figure at 64 workers is 9% higher while traffic flows. |
+
+The checker's change since `89b1994` adds figures by router and reads the run's own copy of the lengths file. No mask,
+limit or verdict changed. The router, agent, ledger, runtime and protocol packages equal those of `8809d77`, which the
+router benchmark measured.
+
+What this check cannot show:
+
+- The causes above are correlations. No run was repeated, with pinning or without.
+- The recomputation takes the generators' flags and times as recorded, and the relative cost's denominator from the report.
+- It has no passing `stream-faults` or `overload` run at full fleet, and no run at full stream scale. The `peak` run
+  ended too soon after its last fault to show that records and machines converge.
+- For the failover run in `docs/scaling.md`, it had the reports, logs and process samples, but not the clients' histories.
+  So the end marker's delays and the replicas per geography were not checked.
+
 ## Reviews of changes to the product's checker
 
 From `2c2a080` to `89b1994`, no promise's check changed. `long_gap_share` is the ratio that `smooth_streams` already used.
