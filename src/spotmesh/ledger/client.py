@@ -10,11 +10,11 @@ import functools
 import itertools
 import logging
 import secrets
-from collections.abc import Callable
 
 import msgspec
 
 from spotmesh.config.ledger import LedgerConfig
+from spotmesh.ledger.delivery import VerdictCallback, VerdictQueue
 from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, REQUEST_INTERVAL_S, SUSPICION_TICKS, TICK_S, Throttle
 from spotmesh.protocol.ledger import (
     RECOVERY_COMMAND,
@@ -36,7 +36,6 @@ STALL_TOLERANCE_TICKS = 4
 a worker leaves a stalled server only after a standby has been healthy for this long."""
 RECONNECT_INTERVAL_S = 0.3
 
-VerdictCallback = Callable[[Verdict], None]
 _VERDICTS = tuple(Verdict)
 logger = logging.getLogger(__name__)
 
@@ -83,6 +82,7 @@ class _ShardClient:
         self._claim_callbacks: dict[int, VerdictCallback] = {}
         self._commits: dict[int, tuple[bytes, VerdictCallback, int]] = {}
         """The key, the callback and the deadline tick, in deadline order."""
+        self._commit_verdicts = VerdictQueue()
         self._unsent = Request(self.checkpoint, is_selected=True)
         self._flush_throttle = Throttle(self._flush, REQUEST_INTERVAL_S)
 
@@ -99,6 +99,7 @@ class _ShardClient:
 
     def release(self, token: int) -> None:
         self._claim_callbacks.pop(token, None)
+        self._commit_verdicts.discard_verdict(token)
         claim, commit = self._claims.pop(token, None), self._commits.pop(token, None)
         if claim or commit:
             self._unsent.claims.pop(token, None)
@@ -125,11 +126,12 @@ class _ShardClient:
             if message.is_commit:
                 if commit := self._commits.pop(token, None):
                     self._claims.pop(token, None)
-                    commit[1](_VERDICTS[code])
+                    self._commit_verdicts.add_verdict(token, commit[1], _VERDICTS[code])
             elif callback := self._claim_callbacks.pop(token, None):
                 if code != Verdict.GRANTED:
                     del self._claims[token]
                 callback(_VERDICTS[code])
+        self._commit_verdicts.deliver_verdicts()
 
     def select_server(self) -> None:
         """Prefer the active server with the latest head, then the first standby in configuration order."""
