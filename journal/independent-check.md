@@ -154,9 +154,9 @@ status was `degraded` throughout. In `overload`, good requests used 97.7% of the
 
 | Finding | Resolution |
 | --- | --- |
-| **The end of a ledger outage stalls the other streams.** In `stream-faults`, the ledger returned after 7.7 s, and about 9,100 held markers went out within a second. 93% of the streams then in progress had a gap over 250 ms, 0.36 s at the median, while steal was 0.1 cores. That is 0.9% of the run's streams, where 1% is allowed. By reading, a worker handles a whole batch of verdicts without sending tokens. Gaps differed by generator too, so part is the generators' own work. | Open. Without it, the run would still have failed, at 1.7%. |
+| **The end of a ledger outage stalls the other streams.** In `stream-faults`, the ledger returned after 7.7 s, and about 9,100 held markers went out within a second. 93% of the streams then in progress had a gap over 250 ms, 0.36 s at the median, while steal was 0.1 cores. That is 0.9% of the run's streams, where 1% is allowed. By reading, a worker handles a whole batch of verdicts without sending tokens. Gaps differed by generator too, so part is the generators' own work. | Reduced by `7016884`, not removed: see [its check](#the-check-of-7016884). Without the stall, this run would still have failed, at 1.7%. |
 | Half of the long gaps in `stream-faults` are in the first 70 s, while steal was 1.3 to 2.5 cores. | A documented bound. |
-| In `overload`, 81% of the long gaps and all 11 late refusals (of 505,418) coincide with bursts of launches: 218 in 4 s, 122 in 2 s and 67 in 2 s. Steal was under 0.1 cores in the last two, and the routers' CPU use fell. The markets fork those replicas on the routers' cores. | Open. The likely cause is the harness without `pin_cpus`, not the hypervisor. |
+| In `overload`, 81% of the long gaps and all 11 late refusals (of 505,418) coincide with bursts of launches: 218 in 4 s, 122 in 2 s and 67 in 2 s. Steal was under 0.1 cores in the last two, and the routers' CPU use fell. The markets fork those replicas on the routers' cores. | Open. The likely cause is the harness, not the hypervisor. A later run with `pin_cpus` failed too. |
 | In `stream-faults`, 208 of the 244,570 requests due before 200 s were bad, where the target allows 24. All were at the router that was killed at 210 s. | Stated in `docs/scaling.md`. |
 | One worker and 64 both use 7.8 µs per token over a whole run, but that includes the time after the last arrival, which weighs more in the shorter run. From 20 to 80 s, at equal load, the mean worker used 0.57 and 0.62 of a core. | The figure at 64 workers is 9% higher while traffic flows. |
 
@@ -172,6 +172,65 @@ What this check cannot show:
   ended too soon after its last fault to show that records and machines converge.
 - For the failover run in `docs/scaling.md`, it had the reports, logs and process samples, but not the clients' histories.
   So the end marker's delays and the replicas per geography were not checked.
+
+## The check of `7016884`
+
+This commit delivers commit verdicts in time slices, and is the only change to `src/` since `fcf119b`. A fourth model
+that had written none of the product read it with its callers, and found no way to a double completion, a marker after
+an error or a hang-up, an endless stream or a lost callback:
+
+- A verdict is queued only when its commit is removed from the pending ones, so a repeated verdict or the 8 s timeout
+  cannot add a second callback.
+- Every error, hang-up and shutdown calls `release`, which discards the queued verdict. A drain waits for such streams.
+- Each slice delivers at least 32 verdicts, and the next is scheduled even if a callback raises.
+
+The queue lengthens the documented interval between commit and marker: a stream that ends in it has used up its ID.
+The 8 s timeout does not cover the queue, and the worker's stream limit does not count it.
+
+The authors started the runs below, once each, on all 32 cores of the same virtual machine, at full fleet with
+`--stream-scale 0.05` on etcd. The model recomputed the scenarios from the raw records, as above.
+
+| Scenario | Steal | Bad per million | Cost | `long_gap_share` | Slowest refusal | Promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| `stream-faults` | 1.27 | 22,843 | 0.393 | 0.14% | 22 ms | Held |
+| `overload`, `pin_cpus` | 0.47 | 105,286 | 0.629 | 1.34% | 370 ms | **`fast_refusal` and `smooth_streams` violated** |
+
+Scored and bad requests, generated tokens, bills, slowest refusals and verdicts equal `report.json`'s. Neither run had a
+double completion, wrong text, a clean truncation, a refusal without `Retry-After`, an engine crash, a double launch,
+a missed floor or a machine without its record. As before, 208 requests due before 200 s were bad in `stream-faults`,
+where the target allows 24, all at the router killed at 210 s.
+
+`tests/audit`, unchanged, passed all six cases (61,943 attempts) with its timing checks in force. Steal was 0.06.
+
+**`overload` fails with `pin_cpus` too,** so unpinned routers are not the whole cause of the earlier failure. It had
+11,663 long gaps, and 19 of its 521,955 refusals were late. Good requests used 97.8% of the rated streams, by the report.
+
+- 87% of the long gaps are in streams that span a burst of launches. 71% span 601 to 610 s, when about 190 machines
+  were launched and steal was 1.6 to 3.2 cores. 11% span 247 s, with 122 launches in a second and steal of 0.2.
+- The late refusals came at five moments, three of them during launches. Each moment's are all at one of the 9
+  generators, but at several routers where there is more than one. That suggests stalled generators, which still share
+  CPUs with replicas. The cause is open.
+
+**The stall at the ledger's return is smaller, but not gone.** All 1,020 long gaps of `stream-faults` that no fault
+exempts are in streams that began from 495 to 526 s, before the ledger returned at 527.6 s.
+
+| Streams in progress from 527 to 529.5 s | `fcf119b`, 24 cores | `7016884`, 32 cores |
+| --- | --- | --- |
+| Share with a gap over 250 ms | 93% of 5,577 | 14% of 5,558 |
+| Longest gap: median, maximum | 0.36 s, 1.15 s | 0.18 s, 0.33 s |
+| Median for the streams in progress 22 s earlier | 0.15 s | 0.10 s |
+| Time to deliver 99% of the held markers | 0.9 s | 0.3 s |
+| Steal at that time | 0.1 | 1.5 to 2.6 |
+
+The share is 0 to 33% by router and 0 to 43% by generator, so part of what remains may be the generators' own work.
+
+What this check cannot show:
+
+- The core count changed along with the code, so the gain may not be the commit's alone, and the pass here does not
+  replace the failure on 24 cores.
+- The causes are correlations, and this check has no passing `overload` run.
+- No run tested the queue on a worker at its CPU limit, or during a drain. Those cases were only read.
+- The recomputation takes the generators' flags and times as recorded, and the relative cost's denominator from the report.
 
 ## Reviews of changes to the product's checker
 
