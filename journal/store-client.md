@@ -53,3 +53,16 @@ Watches read a change log that is bounded in bytes, since ledger values are larg
 expire inside whichever call comes next, so no process has to run a timer. One weakness remains: a process that is
 paused between `BEGIN IMMEDIATE` and `COMMIT` blocks all writers. Only a server process would remove it, and that is
 what the etcd backend is for.
+
+That weakness failed a CI run. The ledger's failover test paused the active server at a random moment, and expected the
+standby to take over. Of 400 such pauses under the test's load, 8 left the write lock held, and a 9 s pause of that kind
+gave the same verdicts as CI: one `granted` and two `unavailable`. No ID was granted twice.
+
+| Option | Outcome |
+| --- | --- |
+| Commit in a child process | Rejected, not built. It survives a signal to one process, but not Ctrl-Z, a frozen cgroup or swapping, which stop the child too. |
+| Kill or resume the lock's holder | Rejected, not built. A standby must not signal a process that an operator or a debugger stopped. |
+| Test each case by itself | Chosen. The test required what `docs/stores.md` excludes, and passed by chance. |
+
+The pause on SQLite now falls outside a commit, with the same assertions. A new test pauses inside one, and checks that
+commits time out, that no ID has two winners, and that the ledger recovers. On etcd the moment is still arbitrary.

@@ -11,8 +11,11 @@ from spotmesh.runtime.credentials import load_credentials
 from tests.support.ledger_cluster import FAULTS, LedgerCluster, RoundTrips, claim_id, complete_id
 from tests.support.store_members import wait_until
 
+ONE_WINNER = [Verdict.GRANTED, Verdict.COMPLETED, Verdict.COMPLETED]
 
-async def check_faults(cluster, faults):
+
+async def run_races(cluster, faults):
+    """Return, for each ID in order, its three sorted commit verdicts and the verdict of a final claim."""
     clients = [LedgerClient(cluster.client_config, load_credentials(cluster.security)) for _ in range(3)]
     races = []
 
@@ -40,12 +43,17 @@ async def check_faults(cluster, faults):
             for name in cluster.names:
                 await wait_until(lambda name=name: is_ready(cluster, name))
         load_task.cancel()
-        for verdicts in await asyncio.gather(*races):
-            assert sorted(verdicts) == [Verdict.GRANTED, Verdict.COMPLETED, Verdict.COMPLETED]
+        commits = await asyncio.gather(*races)
         claims = await asyncio.gather(*(claim_id(clients[0], b"%d" % number) for number in range(len(races))))
-        assert {verdict for verdict, _ in claims} == {Verdict.COMPLETED}
         for task in client_tasks:
             task.cancel()
+    return [(sorted(verdicts), claim) for verdicts, (claim, _) in zip(commits, claims, strict=True)]
+
+
+async def check_faults(cluster, faults):
+    for verdicts, claim in await run_races(cluster, faults):
+        assert verdicts == ONE_WINNER
+        assert claim == Verdict.COMPLETED
 
 
 async def is_ready(cluster, name):
@@ -55,6 +63,18 @@ async def is_ready(cluster, name):
 async def test_every_id_has_one_winner_through_server_failures_on_sqlite(tmp_path):
     async with LedgerCluster(tmp_path, server_count=2) as cluster:
         await check_faults(cluster, ["kill-ledger", "pause-ledger", "cut-ledger-from-routers"])
+
+
+async def test_pause_inside_a_sqlite_commit_times_out_commits_and_grants_no_id_twice(tmp_path):
+    """The paused server keeps the file's write lock, so the standby cannot take over."""
+    async with LedgerCluster(tmp_path, server_count=2) as cluster:
+        results = await run_races(cluster, ["pause-ledger-in-commit"])
+    assert any(verdicts == [Verdict.UNAVAILABLE] * 3 for verdicts, _ in results)
+    for verdicts, claim in results:
+        assert verdicts.count(Verdict.GRANTED) <= 1
+        if verdicts != [Verdict.UNAVAILABLE] * 3:
+            assert claim == Verdict.COMPLETED
+    assert results[-100:] == [(ONE_WINNER, Verdict.COMPLETED)] * 100
 
 
 @pytest.mark.scenario

@@ -5,8 +5,11 @@ Each server runs this module as its process.
 
 import asyncio
 import contextlib
+import os
+import random
 import secrets
 import signal
+import sqlite3
 import subprocess
 import sys
 import threading
@@ -89,6 +92,21 @@ async def commit_id(client, request_id, token):
 async def complete_id(client, request_id):
     """Commit a new attempt without regard to its soft claim."""
     return await commit_id(client, request_id, client.claim(make_key(request_id), lambda _: None))
+
+
+def stop_process(process):
+    """Return once all of its threads have stopped."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+
+
+def is_write_locked(database):
+    try:
+        database.execute("BEGIN IMMEDIATE")
+    except sqlite3.OperationalError:
+        return True
+    database.rollback()
+    return False
 
 
 class LedgerCluster:
@@ -175,15 +193,18 @@ class LedgerCluster:
 
     @contextlib.asynccontextmanager
     async def inject_fault(self, fault):
-        """Apply one of FAULTS to the active server or to etcd's leader, and undo it on exit."""
+        """Apply a fault to the active server or to etcd's leader, and undo it on exit.
+
+        The fault is one of FAULTS or, on SQLite, pause-ledger-in-commit.
+        """
         is_etcd = fault.endswith("etcd-leader")
         name = await (self.etcd.wait_until_ready() if is_etcd else self.wait_for_state("active"))
         if fault == "kill-ledger":
             self.kill_server(name)
             yield name
             self.start_server(name)
-        elif fault == "pause-ledger":
-            self.processes[name].send_signal(signal.SIGSTOP)
+        elif fault in ("pause-ledger", "pause-ledger-in-commit"):
+            await self._pause_server(name, is_in_commit=fault == "pause-ledger-in-commit")
             yield name
             self.processes[name].send_signal(signal.SIGCONT)
         elif fault == "kill-etcd-leader":
@@ -199,6 +220,22 @@ class LedgerCluster:
             self._proxy_loop.call_soon_threadsafe(self._proxy_loop.set_partitions, [partition])
             yield name
             self._proxy_loop.call_soon_threadsafe(self._proxy_loop.set_partitions, [])
+
+    async def _pause_server(self, name, is_in_commit):
+        """On SQLite, is_in_commit selects whether the paused server holds the file's write lock."""
+        process = self.processes[name]
+        if self.etcd:
+            stop_process(process)
+            return
+        database = sqlite3.connect(self.shard.store.database_file, timeout=0, isolation_level=None)
+        with contextlib.closing(database):
+            async with asyncio.timeout(60):
+                while True:
+                    stop_process(process)
+                    if is_write_locked(database) == is_in_commit:
+                        return
+                    process.send_signal(signal.SIGCONT)
+                    await asyncio.sleep(random.uniform(0, 0.005))
 
     def _add_route(self, source, role, name, target_address):
         route = Route(
