@@ -66,3 +66,7 @@ gave the same verdicts as CI: one `granted` and two `unavailable`. No ID was gra
 
 The pause on SQLite now falls outside a commit, with the same assertions. A new test pauses inside one, and checks that
 commits time out, that no ID has two winners, and that the ledger recovers. On etcd the moment is still arbitrary.
+
+A model that had not written the change reproduced the diagnosis and tried six mutations of the ledger. The new tests
+caught each one that the old test caught, and passed 15 of 15 runs without them. One run of the old test with a mutation
+hung for a reason that was not found. The review also led to a stricter assertion, and to a kill inside a commit.

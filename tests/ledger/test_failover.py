@@ -62,7 +62,9 @@ async def is_ready(cluster, name):
 
 async def test_every_id_has_one_winner_through_server_failures_on_sqlite(tmp_path):
     async with LedgerCluster(tmp_path, server_count=2) as cluster:
-        await check_faults(cluster, ["kill-ledger", "pause-ledger", "cut-ledger-from-routers"])
+        await check_faults(
+            cluster, ["kill-ledger", "pause-ledger", "cut-ledger-from-routers", "kill-ledger-in-commit"]
+        )
 
 
 async def test_pause_inside_a_sqlite_commit_times_out_commits_and_grants_no_id_twice(tmp_path):
@@ -72,6 +74,7 @@ async def test_pause_inside_a_sqlite_commit_times_out_commits_and_grants_no_id_t
     assert any(verdicts == [Verdict.UNAVAILABLE] * 3 for verdicts, _ in results)
     for verdicts, claim in results:
         assert verdicts.count(Verdict.GRANTED) <= 1
+        assert Verdict.UNAVAILABLE in verdicts or verdicts == ONE_WINNER
         if verdicts != [Verdict.UNAVAILABLE] * 3:
             assert claim == Verdict.COMPLETED
     assert results[-100:] == [(ONE_WINNER, Verdict.COMPLETED)] * 100

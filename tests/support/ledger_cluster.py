@@ -195,16 +195,19 @@ class LedgerCluster:
     async def inject_fault(self, fault):
         """Apply a fault to the active server or to etcd's leader, and undo it on exit.
 
-        The fault is one of FAULTS or, on SQLite, pause-ledger-in-commit.
+        The fault is one of FAULTS or, on SQLite, pause-ledger-in-commit or kill-ledger-in-commit.
         """
         is_etcd = fault.endswith("etcd-leader")
         name = await (self.etcd.wait_until_ready() if is_etcd else self.wait_for_state("active"))
-        if fault == "kill-ledger":
+        if fault.endswith("-in-commit"):
+            await self._pause_server(name, is_in_commit=True)
+        elif fault == "pause-ledger":
+            await self._pause_server(name, is_in_commit=False)
+        if fault.startswith("kill-ledger"):
             self.kill_server(name)
             yield name
             self.start_server(name)
-        elif fault in ("pause-ledger", "pause-ledger-in-commit"):
-            await self._pause_server(name, is_in_commit=fault == "pause-ledger-in-commit")
+        elif fault.startswith("pause-ledger"):
             yield name
             self.processes[name].send_signal(signal.SIGCONT)
         elif fault == "kill-etcd-leader":
