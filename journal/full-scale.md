@@ -107,6 +107,21 @@ The median shows a second effect. Stalls look like a backlog, so workers lengthe
 of the 250 ms for the next stall. Ignoring a backlog that steal time explains might help, at the price of more sends on a
 machine that already lacks CPU time. It has not been tried.
 
+The overload scenario then broke both timing promises there, on 24 cores and on 32 with `pin_cpus`, mostly during bursts
+of launches. A replica's start takes 33 ms of CPU time, and a burst starts up to 160 in a second. Three runs of the first
+260 s sampled each worker's and generator's run-queue wait from `/proc/PID/schedstat`, ten times a second:
+
+| Run | Samples with over 75 ms of waiting | Long gaps | Slowest refusal |
+| --- | --- | --- | --- |
+| 32 cores, default | 23, all in two bursts of launches | 0.014% | 116 ms |
+| 32 cores, `pin_cpus` | Throughout, in workers and generators, and most in the bursts | 2.6% | 453 ms |
+| 24 cores, each new replica confined to 6 CPUs for 2 s | Throughout, and most in the bursts | 3.3% | 555 ms |
+
+- **Pinning hurts on one host.** A pinned generator cannot leave the replicas on its CPU. Workers on their own CPUs waited
+  too, probably behind a kernel thread of that machine that runs for up to 100 ms at a time, or the harness's own process.
+- **Confining start-ups failed,** and was reverted. On 24 cores, processes also waited in seconds without a launch.
+- **The generators' file writes were a wrong guess.** In the default run, no disk wait lasted for two 10 ms samples.
+
 ## Faults found only at full size
 
 | Symptom | Cause | Fix |

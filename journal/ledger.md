@@ -88,6 +88,29 @@ touch the pages of the index's next table, which is eight times larger. A 30 s w
 The machine's load average was 7 to 14 for the middle row, and 22 to 53 for the others. No verdict was wrong. At 125,000
 the server fell behind in two runs, so its capacity there was 107,000 to 115,000 IDs/s.
 
+## Verdicts after an outage
+
+The independent check found that 93% of the streams in progress had a long gap when the ledger returned after 7.7 s. A
+worker sent every held marker before its next token. Killing all of the ledger's store for 5 s in a 40 s run reproduced
+it; a 4.5 s pause of the ledger did not. Verdicts now go out in slices of 3 ms, with pauses of 6 ms.
+
+| Streams per worker | Longest gap at p99, ms, before and after | Streams with a long gap | Bad requests |
+| --- | --- | --- | --- |
+| About 1,000 | 410, 144 | 5.0%, 0 | 2,277, 2,277 |
+| About 1,000 | 260, 136 | 1.7%, 0 | 2,261, 2,540 |
+| 3,000 | 441, 186 | 15.3%, 0 | 5,976, 6,557 |
+
+Each row is one pair of runs. The outage itself makes requests bad; the later markers may account for the 10 to 12% more
+in two pairs. Four alternating runs of each benchmark showed no cost elsewhere:
+
+| Benchmark | `fcf119b` | `7016884` |
+| --- | --- | --- |
+| Short completions, µs per request | 633, 651, 646, 641 | 631, 648, 664, 647 |
+| Non-streaming | 658, 654, 540, 537 | 623, 533, 512, 510 |
+| Kept-alive connection | 343, 346, 313, 311 | 335, 321, 319, 301 |
+| New connection | 423, 433, 425, 421 | 421, 418, 410, 386 |
+| Ledger, IDs/s | 108,200 to 110,300 | 105,600 to 110,500; the lowest run had steal time |
+
 ## Negative control
 
 In the seeded interleavings, removing the compare gives double grants. For a cluster, the variant in
