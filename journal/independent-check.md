@@ -156,7 +156,7 @@ status was `degraded` throughout. In `overload`, good requests used 97.7% of the
 | --- | --- |
 | **The end of a ledger outage stalls the other streams.** In `stream-faults`, the ledger returned after 7.7 s, and about 9,100 held markers went out within a second. 93% of the streams then in progress had a gap over 250 ms, 0.36 s at the median, while steal was 0.1 cores. That is 0.9% of the run's streams, where 1% is allowed. By reading, a worker handles a whole batch of verdicts without sending tokens. Gaps differed by generator too, so part is the generators' own work. | Reduced by `7016884`, not removed: see [its check](#the-check-of-7016884). Without the stall, this run would still have failed, at 1.7%. |
 | Half of the long gaps in `stream-faults` are in the first 70 s, while steal was 1.3 to 2.5 cores. | A documented bound. |
-| In `overload`, 81% of the long gaps and all 11 late refusals (of 505,418) coincide with bursts of launches: 218 in 4 s, 122 in 2 s and 67 in 2 s. Steal was under 0.1 cores in the last two, and the routers' CPU use fell. The markets fork those replicas on the routers' cores. | Open. The likely cause is the harness, not the hypervisor. A later run with `pin_cpus` failed too. |
+| In `overload`, 81% of the long gaps and all 11 late refusals (of 505,418) coincide with bursts of launches: 218 in 4 s, 122 in 2 s and 67 in 2 s. Steal was under 0.1 cores in the last two, and the routers' CPU use fell. The markets fork those replicas on the routers' cores. | Waiting for a CPU, in [later sampled runs](#why-overload-failed-earlier). It held once on 32 cores, and has not passed on 24. |
 | In `stream-faults`, 208 of the 244,570 requests due before 200 s were bad, where the target allows 24. All were at the router that was killed at 210 s. | Stated in `docs/scaling.md`. |
 | One worker and 64 both use 7.8 µs per token over a whole run, but that includes the time after the last arrival, which weighs more in the shorter run. From 20 to 80 s, at equal load, the mean worker used 0.57 and 0.62 of a core. | The figure at 64 workers is 9% higher while traffic flows. |
 
@@ -209,7 +209,7 @@ where the target allows 24, all at the router killed at 210 s.
   were launched and steal was 1.6 to 3.2 cores. 11% span 247 s, with 122 launches in a second and steal of 0.2.
 - The late refusals came at five moments, three of them during launches. Each moment's are all at one of the 9
   generators, but at several routers where there is more than one. That suggests stalled generators, which still share
-  CPUs with replicas. The cause is open.
+  CPUs with replicas. [A later sampled run](#why-overload-failed-earlier) supports that.
 
 **The stall at the ledger's return is smaller, but not gone.** All 1,020 long gaps of `stream-faults` that no fault
 exempts are in streams that began from 495 to 526 s, before the ledger returned at 527.6 s.
@@ -231,6 +231,69 @@ What this check cannot show:
 - The causes are correlations, and this check has no passing `overload` run.
 - No run tested the queue on a worker at its CPU limit, or during a drain. Those cases were only read.
 - The recomputation takes the generators' flags and times as recorded, and the relative cost's denominator from the report.
+
+## The final check
+
+A fifth model that had written none of the product ran the other four scenarios once each, at `f957a7f`, whose `src/`
+equals that of `7016884`. Each had its own seed, `--stream-scale 0.05`, etcd and the default harness settings, on the same
+virtual machine, beside only light sampling and analysis. `peak` and `floor` ran at the same time, on disjoint cores.
+
+| Scenario | Cores | Steal | Bad per million | Cost | Long gaps | Slowest refusal | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `overload` | 32 | 0.54 | 105,881 | 0.625 | 8 of 869,422 | 76 ms | Held |
+| `controller-faults` | 32 | 0.59 | 0 | 0.401 | 17 of 1,121,233 | none | Held |
+| `peak`, fleet 0.16 | 12 | 0.35 | 0 | 0.414 | 0 of 300,134 | none | Held |
+| `floor` | 20 | 0.80 | 294,816 | 1.258 | 0 of 105,674 | 93 ms | Held |
+
+It recomputed them from the raw records, as above. Scored and bad requests, generated tokens, bills, slowest refusals and
+verdicts equal `report.json`'s. The relative cost, with its denominator taken from the arrivals, agrees within 0.002.
+In 3.06 million attempts there was no double completion, wrong text, clean truncation, refusal without `Retry-After`
+or queue wait over 1.5 s. The timing promises hold without any exemption for faults. No engine crashed, no slot had two
+machines, and every machine had its record in every sample.
+
+| Scenario | The header's target |
+| --- | --- |
+| `overload` | Met. Good requests used 97.7% of the rated streams, or 95.2% without the 0.2 s before each first token. Work amplification was 1.0001, and no survivor was replaced. |
+| `controller-faults` | At most 3 launch calls a minute reached a stocked-out offering. The bill, 1,489.51, is 0.3% below that of a run without the faults, but that run was of `b2fe3a9`. |
+| `peak` | No bad request, but the cost is above 0.40. That target binds only at full scale. |
+| `floor` | 82 replicas stayed ready through the first loss. The floor was missed from 581 to 962 s, within the bound after the stockout's end at 600 s, and status was `degraded` throughout. **The return to spot was incomplete:** 2 of 126 machines were on-demand at the end, while one spot machine never became ready and its successor was loading. |
+
+| Finding | Resolution |
+| --- | --- |
+| **The policy cancels on-demand machines for spot launches that then fail.** In `overload`, spot probes succeeded at 239 s, and the policy planned over 400 spot launches. It cancelled 187 loading on-demand machines, most 50 s old, obtained 30 spot machines, and launched 104 on-demand again at 246 s. By reading, `_cancel_newest` guards against launches of the same pass, but counts unanswered ones of earlier passes. The run with `pin_cpus` did the same. | Open. It costs money and delays the headroom by about a minute. It breaks no promise, and no request due after 558 s was bad. |
+| `floor` cost 1.258, against 1.09 to 1.10 in earlier checks. From about 660 to 960 s it held 160 on-demand and 123 spot machines, for a floor of 80. The cause was not traced. | Open. It costs money and breaks no promise. |
+
+### Why `overload` failed earlier
+
+The authors sampled run-queue waits in [three 260 s runs](full-scale.md), and blamed the two failures on waiting for a CPU.
+The model matched those samples with each attempt's own worker and generator.
+
+| | 32 cores, default | 32 cores, `pin_cpus` | 24 cores, start-ups confined |
+| --- | --- | --- | --- |
+| Share of time waiting: workers, generators | 3%, 2% | 2%, 35% | 18%, 13% |
+| Late refusals; those whose excess over 200 ms the wait covers | 0 | 64; 64 | 64; 64 |
+| Long gaps in streams that met a wait of 150 ms within 0.2 s | 0 of 102 | 7,276 of 7,560 | 9,173 of 9,600 |
+| Share of all streams that met such a wait | 1% | 13% | 13% |
+
+Gaps are counted here without exemptions. No worker ran for over 90% of any sample. **The data supports waiting for a CPU
+as the immediate cause of these two failures. It does not show that the product has no part in them:**
+
+- Waiting makes a worker lengthen its flush interval. On 24 cores, the median stream's longest gap was 145 ms, against
+  71 ms at the start of a default run, and about half of the long gaps in both failed runs were under 300 ms. No run had
+  a shorter `max_flush_interval_s`.
+- The burst of launches at 246 s is the policy's own, as found above. It had 16 of the pinned run's 64 late refusals.
+- The two original failures were not sampled, and the 24-core run also changed the harness.
+- Another run with `pin_cpus`, of the first 120 s and without samples, held. The sampled one had 1.5% long gaps in that
+  period, so the sampler's load or variation between runs may have added to its failure.
+
+What this check cannot show:
+
+- One pass on 32 cores does not replace the failures on 24 cores or with `pin_cpus`. No run had full stream scale, real
+  networks or `peak` at full fleet, so it says nothing about the headline target.
+- `controller-faults` hardly tested a fault during a launch. Only one launch was unresolved when a controller fault began,
+  and none went to the region whose API was out. It did have 85 lost replies.
+- `peak` ended 56 s after its last fault, too soon for the 60 s bound, although records and machines agreed by then.
+- The recomputation takes the generators' flags and times as recorded. `stream-faults` and `tests/audit` were not repeated.
 
 ## Reviews of changes to the product's checker
 
