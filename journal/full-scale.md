@@ -117,8 +117,9 @@ of launches. A replica's start takes 33 ms of CPU time, and a burst starts up to
 | 32 cores, `pin_cpus` | Throughout, in workers and generators, and most in the bursts | 2.6% | 453 ms |
 | 24 cores, each new replica confined to 6 CPUs for 2 s | Throughout, and most in the bursts | 3.3% | 555 ms |
 
-- **Pinning hurts on one host.** A pinned generator cannot leave the replicas on its CPU. Workers on their own CPUs waited
-  too, probably behind a kernel thread of that machine that runs for up to 100 ms at a time, or the harness's own process.
+- **Pinning seems to hurt on one host.** A pinned generator cannot leave the replicas on its CPU. Workers on their own CPUs
+  waited too, probably behind a kernel thread of that machine that runs for up to 100 ms at a time, or the harness's own
+  process. But a fourth run, pinned and without the sampler, held for its 120 s, which end before the shortage and the bursts.
 - **Confining start-ups failed,** and was reverted. On 24 cores, processes also waited in seconds without a launch.
 - **The generators' file writes were a wrong guess.** In the default run, no disk wait lasted for two 10 ms samples.
 

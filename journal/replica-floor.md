@@ -19,5 +19,7 @@ nearby regions can serve. Ranking by price first was rejected on paper: with one
   later than promised. A loading replica is now cancelled only if the floor and the demand are met by replicas that started at most 10 s after it.
   That run's relative cost rose from 0.65 to 0.99, since both generations load at once.
 - The first fix did not work: launches of the same pass were counted as held but had no start time, so they looked early. A pass that launches now cancels nothing.
+- That guard misses unanswered launches of earlier passes, as [the final check](independent-check.md#the-final-check) found live. Cancelling nothing
+  while any launch is unanswered changed no offline figure for `overload`, `floor` or `tight`, so it needs a live comparison, and is not applied.
 - Launching for the floor one replica at a time, and retiring by a linear search, took 200 and 385 ms for 2,000 replicas on a loaded host. Batches, a heap and a limit of 50 retirements
   per step brought both under 60 ms of CPU time.
