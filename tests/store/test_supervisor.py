@@ -17,6 +17,7 @@ from spotmesh.runtime.admin import call_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.store.base import Compare, Delete, Put, StoreUnavailableError, read_value
 from spotmesh.store.factory import open_store
+from spotmesh.store.member.decision import Seed
 from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.recovery import RecoveryError, recover_store
 from spotmesh.store.member.supervisor import supervise_member
@@ -140,6 +141,32 @@ async def test_operator_recovers_a_store_that_failed_closed(tmp_path, fault):
             cluster.start_members(second)
         await cluster.wait_until_ready()
         assert await read_value(cluster.store, "key") == b"value"
+
+
+class DistantPeers(Peers):
+    async def request_seed(self, name, proposal):
+        await asyncio.sleep(0.5)
+        return await super().request_seed(name, proposal)
+
+
+@pytest.mark.scenario
+@pytest.mark.parametrize("keeps_log", [True, False])
+async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path, keeps_log):
+    """The operator's promises make the empty disks look intact, which permits an unattended seed."""
+    async with SupervisedCluster(tmp_path) as cluster:
+        await commit_with_retries(cluster.store, Put("key", b"value"))
+        survivor, *others = cluster.names
+        cluster.kill_members(*others)
+        for name in others:
+            cluster.replace_disk(name, "empty")
+        cluster.start_members(*others)
+        await cluster.wait_for_unready_reason(survivor, "are empty")
+        source_name = survivor if keeps_log else others[0]
+        peers = DistantPeers(cluster.config, load_credentials(cluster.security))
+        async with contextlib.aclosing(peers):
+            assert await recover_store(peers, cluster.names, source_name) == Seed(source_name, 2)
+        await cluster.wait_until_ready()
+        assert await read_value(cluster.store, "key") == (b"value" if keeps_log else None)
 
 
 @pytest.mark.scenario

@@ -27,6 +27,8 @@ SHUTDOWN_GRACE_PERIOD_S = 3.0
 # Limits count passes instead of seconds, so that a paused supervisor does not blame its peers.
 MAX_UNREACHABLE_PASSES = 8
 MAX_LEADERLESS_PASSES = 60
+OPERATOR_HOLD_PASSES = 100
+"""After an operator's stop request, a member does not seed by itself for this long, at least 5 s."""
 
 RECOVERY_ADVICE = "if that is permanent, run `spotmesh recover-store --config FILE --name {name}`"
 
@@ -49,6 +51,7 @@ class Lifecycle:
         self._wait_reason = "reading the disk"
         self._start_order: Proposal | Invitation | None = None
         self._is_stop_requested = False
+        self._remaining_hold_passes = 0
         self._stopped_lock = asyncio.Lock()
         """Orders promises and the transition out of the stopped state."""
 
@@ -111,11 +114,12 @@ class Lifecycle:
             return True
 
     async def handle_stop(self, _: None) -> bool:
+        self._remaining_hold_passes = OPERATOR_HOLD_PASSES
         self._is_stop_requested = self.report.member_id is not None
         return self._is_stop_requested
 
     def _leave_stopped_state(self, order: Proposal | Invitation) -> None:
-        self._start_order = order
+        self._start_order, self._remaining_hold_passes = order, 0
         self.report = replace(self.report, disk=None)
 
     def _set_wait_reason(self, reason: str, level: int = logging.INFO) -> None:
@@ -134,6 +138,9 @@ class Lifecycle:
                 case Invitation() as invitation:
                     async with self._stopped_lock:
                         self._leave_stopped_state(self._start_order or invitation)
+                case decision.Seed() if self._remaining_hold_passes:
+                    self._remaining_hold_passes -= 1
+                    self._set_wait_reason("an operator is recovering the store")
                 case decision.Seed(generation=generation):
                     if await collect_promises(self._peers, reports, generation):
                         await self.handle_seed(Proposal(self.report.incarnation, generation))

@@ -41,14 +41,14 @@ async def recover_store(peers: Peers, names: Collection[str], source_name: str |
             while True:
                 reports = await peers.collect_reports(names)
                 check_recovery_is_possible(names, reports)
-                disks = decision.get_disks(reports)
-                if len(disks) == len(reports):
+                # Stopped members too: after the promises, one could seed by itself, with another log.
+                await asyncio.gather(*map(peers.request_stop, reports))
+                if len(decision.get_disks(reports)) == len(reports):
                     seed = _select_source(reports, source_name)
                     if await collect_promises(peers, reports, seed.generation):
                         proposal = Proposal(reports[seed.name].incarnation, seed.generation)
                         if await peers.request_seed(seed.name, proposal):
                             return seed
-                await asyncio.gather(*(peers.request_stop(name) for name in reports if name not in disks))
                 await asyncio.sleep(POLL_INTERVAL_S)
     except TimeoutError:
         raise RecoveryError(f"the members did not stay stopped within {RECOVERY_TIMEOUT_S} s") from None
