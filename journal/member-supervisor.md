@@ -59,3 +59,13 @@ Power loss is covered only by the model and by the torn-log property test, not o
 
 With 50 commits/s of 16 KB and 30 s of data retained, the database stayed at 73 to 74 MB and the directory at 257 MB
 from 120 s to 330 s. etcd's anonymous memory levelled off at about 0.2 GB, which is its 5,000 retained log entries.
+
+## The operator's recovery competed with the members
+
+One CI run of the recovery test failed after 26 generations in 6 s. The command's promises give empty disks a generation,
+so they no longer count as lost, and the survivor seeded by itself before the command's order arrived. The command stopped
+it every 250 ms, and it restarted within 20 ms each time. With `--source`, the wrong log could win. A 0.5 s delay before
+the order reproduces both cases every time.
+
+Treating the survivor's own start as success would not have respected `--source`. So the command now sends its stop request
+to stopped members too, and a member that gets one does not seed by itself for 100 passes, or until it is started.
