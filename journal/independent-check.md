@@ -314,3 +314,46 @@ requests are unchanged. The rule counts from "that attempt's send". If that is t
 the change is as strict, since only the nominal handshake is subtracted and any further delay in connecting still
 counts. If it is the start of the attempt, the change is looser by one round trip, or two with TLS. No router could
 meet that reading at 230 ms, and the emulated network never charged for the handshake, so the change is accepted.
+
+## The check of `ce32938`
+
+This commit keeps members from seeding ahead of `recover-store`, and is the only change to `src/` since the final check.
+A sixth model that had written none of the product read it, and ran the two checks that the final one had left out, once each.
+
+`tests/audit`, unchanged, passed all six cases (61,894 attempts) on 16 cores, while the authors' tests used the other 16.
+
+**`stream-faults` failed.** It ran on all 32 cores, at full fleet with `--stream-scale 0.05` on etcd. The authors' tests were
+still running at 37 s of the scenario, and had ended by 97 s.
+
+| Steal | Bad per million | Cost | `long_gap_share` | Slowest refusal | Promises |
+| --- | --- | --- | --- | --- | --- |
+| 2.70 | 23,892 | 0.396 | 3.62% | 74 ms | **`fast_refusal` and `smooth_streams` violated** |
+
+Recomputed from the raw records, scored and bad requests, generated tokens, the bill, the slowest refusal and the verdicts equal
+`report.json`'s. The recomputation exempts slightly more attempts, so it has 67 late admissions for the report's 68, and
+26,670 long gaps for 26,711. In 792,034 attempts there was no double completion, wrong text, clean truncation, refusal
+without `Retry-After`, engine crash, double launch, missed floor or machine without its record. Work amplification was 1.005.
+
+| Streams that began at | Long gaps | Circumstances |
+| --- | --- | --- |
+| 0 to 48 s | 21,921 | The authors' tests, and steal of 5.0 cores, 8.8 at 10 s. All admissions that waited over 1.5 s were sent from 12.5 to 13.7 s. Twelve streams that began from 10 to 21 s ended with an error event; the cause was not traced. |
+| 359 to 395 s | 2,206 | Steal of about 4 cores, and the kill of a ledger store member at 380 s. |
+| 495 to 525 s | 2,543 | The known stall at the ledger's return, which had 1,020 at `7016884`. |
+
+The last two rows are 0.64% of the run's streams, where 1% is allowed. These causes are correlations, and the run was not
+repeated. The header's target was missed too: 343 requests due before 200 s were bad, where it allows 24. Of those, 211 were
+at the router killed at 210 s, and 132 were due from 12.5 to 14 s.
+
+**The commit's new code runs only after `recover-store --accept-data-loss`.** Only a stop request sets the hold, and only that
+command sends one. No log of these runs has its message. So the commit does not explain this failure, and the earlier runs of
+`overload`, `controller-faults`, `floor` and `peak` apply as before. They were not repeated.
+
+By reading, there is no new way to a stale vote or two seeds: the hold only omits a seed, and the rules for promises,
+incarnations and invitations are unchanged. The hold is finite and does not block an invitation or the operator's seed.
+Both cases of the new test fail with the parent's `src/`, and pass with the commit's.
+
+| Finding | Resolution |
+| --- | --- |
+| If the command dies between its promises and its seed request, the members seed by themselves from the most advanced log, whatever `--source` named. In a probe, they did so after 5.6 s. | Open. Before the commit they did so at once. |
+| By reading, the hold is 100 passes of 50 ms plus a round trip, so about 28 s at 230 ms. It counts down only while the member would seed, so after an aborted command it can delay a later unattended recovery, once. | Open. It breaks no safety promise. |
+| By reading, the command ignores a failed stop request. If that request is lost and the promises arrive, the old race remains. | Open. Not reproduced. |
