@@ -357,3 +357,6 @@ Both cases of the new test fail with the parent's `src/`, and pass with the comm
 | If the command dies between its promises and its seed request, the members seed by themselves from the most advanced log, whatever `--source` named. In a probe, they did so after 5.6 s. | Open. Before the commit they did so at once. |
 | By reading, the hold is 100 passes of 50 ms plus a round trip, so about 28 s at 230 ms. It counts down only while the member would seed, so after an aborted command it can delay a later unattended recovery, once. | Open. It breaks no safety promise. |
 | By reading, the command ignores a failed stop request. If that request is lost and the promises arrive, the old race remains. | Open. Not reproduced. |
+
+The authors' own tests had overlapped that `stream-faults` run, so they ran it once more on the idle machine. Every promise
+held by its report, with 0.47% long gaps and a slowest refusal of 28 ms. No independent model recomputed that run.
