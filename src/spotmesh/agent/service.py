@@ -116,7 +116,8 @@ class Agent:
 
     async def _await_confirmation(self) -> None:
         try:
-            await asyncio.wait_for(self._confirmed.wait(), CONFIRMATION_TIMEOUT_S)
+            async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
+                await self._confirmed.wait()
         except TimeoutError:
             logger.error("no controller confirmed the slot within %g s; terminating", CONFIRMATION_TIMEOUT_S)
             await self._machine.terminate()

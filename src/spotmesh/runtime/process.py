@@ -46,10 +46,14 @@ def run_process(
 
     async def serve_until_signal() -> None:
         task = asyncio.create_task(serve())
+        is_stopping = False
 
         def cancel_once() -> None:
             # A service manager signals a whole process group while a parent also signals its children.
-            if not task.cancelling():
+            # task.cancelling() cannot replace the flag: an expiring asyncio.timeout sets it too.
+            nonlocal is_stopping
+            if not is_stopping:
+                is_stopping = True
                 task.cancel()
 
         for signal_number in (signal.SIGTERM, signal.SIGINT):

@@ -43,7 +43,8 @@ class ServerProcess:
         try:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 os.killpg(process.pid, signal.SIGTERM)
-                await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
+                async with asyncio.timeout(STOP_TIMEOUT_S):
+                    await process.wait()
         finally:
             # Workers that outlive the server would keep the GPU's memory.
             with contextlib.suppress(ProcessLookupError):
