@@ -75,6 +75,23 @@ def test_loading_fallback_is_not_cancelled_for_later_spot_while_below_the_floor(
     assert result.ready_replicas[100 + 360 + 40 :].min() >= 20
 
 
+def test_loading_fallback_is_cancelled_only_after_the_spot_launches_are_accepted(name):
+    def list_retired_ids(spot_state):
+        policy = create_scenario_policy(build_scenario(24), PolicyConfig(name))
+        spot = [item for item in OFFERINGS if item.capacity_type == "spot"]
+        on_demand = [item for item in OFFERINGS if item not in spot]
+        replicas = [Replica(f"spot-{index}", spot[index % 12], "ready", 0) for index in range(12)]
+        replicas += [Replica(f"new-{index}", spot[index % 12], spot_state, 995) for index in range(60)]
+        replicas += [
+            Replica(f"fallback-{index}", on_demand[index % 6], "loading", 990) for index in range(48)
+        ]
+        plan = policy.plan(Snapshot(1000, replicas, Demand(24 * 400, 0, {}), [], set(), 0))
+        return [item.slot_id for item in plan.retirements if item.slot_id.startswith("fallback")]
+
+    assert list_retired_ids("launching") == []
+    assert list_retired_ids("loading")
+
+
 def test_fleet_returns_to_its_smallest_size_when_a_lost_cloud_recovers(name):
     events = [build_stockout(0, ["azure"], 300, on_demand=True)]
     result, policy = run_policy(

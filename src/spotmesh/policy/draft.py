@@ -63,7 +63,8 @@ class FleetDraft:
         self.starting_replicas: list[tuple[int, Replica]] = []
         self.outdated_replicas: list[tuple[int, Replica]] = []
         """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
-        self.has_counted_launches = False
+        self.has_unanswered_launches = False
+        """`held` includes a launch, of this pass or an earlier one, that no market has accepted yet."""
         self._refusing_pools = refusing_pools
         self._launch_limit = snapshot.launch_limit
         self._launch_counts: dict[tuple[int, str], int] = {}
@@ -104,6 +105,7 @@ class FleetDraft:
                 probed_pools.add(pool)
             elif pool not in self._closed_pools and self.now - replica.created_at < LAUNCH_TIMEOUT_S:
                 self.starting_replicas.append((pool, replica))
+                self.has_unanswered_launches = True
         self._closed_pools |= probed_pools
 
     def is_open(self, pool: int) -> bool:
@@ -120,7 +122,7 @@ class FleetDraft:
             self._closed_pools.add(pool)
             return False
         self.held.add_replicas(pool, 1)
-        self.has_counted_launches = True
+        self.has_unanswered_launches = True
         return True
 
     def launch_replicas(self, count: int, pools: Iterable[int], rank: PoolRank, reason: str) -> int:

@@ -178,8 +178,8 @@ class Planner(abc.ABC):
 
         A replica stays if the floor or the demand would otherwise wait for replicas that started later.
         """
-        # This pass's launches are not in starting_replicas, and may yet be refused.
-        if count <= 0 or draft.has_counted_launches:
+        # An unanswered launch counts in `held`, but may yet be refused.
+        if count <= 0 or draft.has_unanswered_launches:
             return 0
         newest_first = sorted(draft.starting_replicas, key=lambda item: -item[1].created_at)
         later_replicas = deque(newest_first)
