@@ -49,6 +49,7 @@ class Log:
 class Disk:
     generation: int = 0
     logs: dict = field(default_factory=dict)
+    is_original: bool = False
 
 
 class Etcd:
@@ -213,7 +214,12 @@ class FakeNode:
         ]
         self._best_id = max(usable_ids, key=lambda key: self._disk.logs[key].position, default=None)
         log = self._disk.logs.get(self._best_id)
-        return DiskReport(self._disk.generation, log and log.cluster_id, log and log.position)
+        return DiskReport(
+            self._disk.generation,
+            log and log.cluster_id,
+            log and log.position,
+            is_original=self._disk.is_original,
+        )
 
     async def read_last_index(self, member_id):
         return len(self._disk.logs[member_id].entries)
@@ -222,6 +228,10 @@ class FakeNode:
         await self._world.delay()
         self._disk.generation = max(self._disk.generation, generation)
         await self._world.delay()
+
+    async def mark_original(self):
+        await self._world.delay()
+        self._disk.is_original = True
 
     async def delete_old_logs(self, member_id):
         self._disk.logs = {key: log for key, log in self._disk.logs.items() if key == member_id}
@@ -312,6 +322,12 @@ class FakePeers:
 
     async def request_promise(self, name, proposal):
         return bool(await self._call(name, "handle_promise", proposal))
+
+    async def request_seed(self, name, proposal):
+        return bool(await self._call(name, "handle_seed", proposal))
+
+    async def request_stop(self, name):
+        return await self._call(name, "handle_stop", None) is not None
 
     async def _call(self, name, handler_name, body):
         """The call still arrives after its sender has timed out or died."""

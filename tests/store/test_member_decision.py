@@ -25,7 +25,10 @@ def plan_for_all(disks):
         ([create_disk(1, 2, 99), create_disk(1, 3, 10), DAMAGED], Seed("b", 2)),
         ([create_disk(1, 50, 99), create_disk(1, 50, 99), create_disk(2, 0, 10)], Seed("c", 3)),
         # A crash during the first start: the others promised a generation but never joined.
-        ([DiskReport(4), create_disk(1, 1, 5), DiskReport(1)], Seed("b", 5)),
+        (
+            [DiskReport(4, is_original=True), create_disk(1, 1, 5), DiskReport(1, is_original=True)],
+            Seed("b", 5),
+        ),
     ],
 )
 def test_only_the_most_advanced_member_seeds(disks, expected):
@@ -37,6 +40,8 @@ def test_only_the_most_advanced_member_seeds(disks, expected):
     [
         ([create_disk(1, 2, 9), create_disk(1, 2, 9)], "c did not report"),
         ([create_disk(1, 2, 9), EMPTY, DAMAGED], "b, c are empty or damaged"),
+        # Replaced disks that have promised a generation, but never received the log.
+        ([create_disk(1, 2, 9), DiskReport(2), DiskReport(2)], "b, c are empty or damaged"),
         ([EMPTY, EMPTY, DAMAGED], "a, b, c are empty or damaged"),
         (
             [create_disk(1, 2, 9), create_disk(1, 2, 9), create_disk(7, 2, 9, cluster_id=2)],

@@ -86,6 +86,13 @@ def test_previous_log_is_reported_until_the_new_one_is_more_advanced(disk):
     assert disk.read_report().position == LogPosition(view.term, 2)
 
 
+def test_only_a_marked_disk_is_original(disk):
+    disk.save_generation(1)
+    assert disk.read_report() == DiskReport(1)
+    disk.mark_original()
+    assert disk.read_report() == DiskReport(1, is_original=True)
+
+
 def test_log_that_removes_its_own_member_is_not_offered(disk):
     log = disk.prepare_seed(1, "member", "http://127.0.0.1:1")
     removal = wal.ConfChange(type=wal.REMOVE_NODE, member_id=log.member_id)

@@ -25,9 +25,9 @@ from tests.support.documents import load_test_config
 from tests.support.store_members import SupervisedCluster, wait_until
 
 
-def open_peers(cluster, **security_fields):
+def open_peers(cluster, peers_class=Peers, **security_fields):
     security = msgspec.structs.replace(cluster.security, **security_fields)
-    return contextlib.aclosing(Peers(cluster.config, load_credentials(security)))
+    return contextlib.aclosing(peers_class(cluster.config, load_credentials(security)))
 
 
 async def run_recovery_command(cluster, *flags):
@@ -152,7 +152,6 @@ class DistantPeers(Peers):
 @pytest.mark.scenario
 @pytest.mark.parametrize("keeps_log", [True, False])
 async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path, keeps_log):
-    """The operator's promises make the empty disks look intact, which permits an unattended seed."""
     async with SupervisedCluster(tmp_path) as cluster:
         await commit_with_retries(cluster.store, Put("key", b"value"))
         survivor, *others = cluster.names
@@ -162,8 +161,7 @@ async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path, keeps_l
         cluster.start_members(*others)
         await cluster.wait_for_unready_reason(survivor, "are empty")
         source_name = survivor if keeps_log else others[0]
-        peers = DistantPeers(cluster.config, load_credentials(cluster.security))
-        async with contextlib.aclosing(peers):
+        async with open_peers(cluster, DistantPeers) as peers:
             assert await recover_store(peers, cluster.names, source_name) == Seed(source_name, 2)
         await cluster.wait_until_ready()
         assert await read_value(cluster.store, "key") == (b"value" if keeps_log else None)

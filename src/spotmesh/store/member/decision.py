@@ -72,6 +72,10 @@ def get_disks(reports: Reports) -> dict[str, DiskReport]:
     return {name: report.disk for name, report in reports.items() if report.disk is not None}
 
 
+def is_first_start(disks: Mapping[str, DiskReport]) -> bool:
+    return not any(disk.position or disk.is_damaged for disk in disks.values())
+
+
 def select_seed(disks: Mapping[str, DiskReport]) -> Seed:
     """Return the member with the most advanced log, and a generation above every one that was used."""
     positions = {name: disks[name].position or LogPosition(0, 0) for name in sorted(disks)}
@@ -96,10 +100,9 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
     if len(cluster_ids) > 1:
         return Wait("the members' disks belong to different clusters", True)
     lost = [
-        key for key in names if disks[key].is_damaged or not (disks[key].generation or disks[key].position)
+        key for key in names if disks[key].is_damaged or not (disks[key].position or disks[key].is_original)
     ]
-    is_first_start = not cluster_ids and not any(disk.is_damaged for disk in disks.values())
-    if len(lost) >= get_quorum_size(len(names)) and not is_first_start:
+    if len(lost) >= get_quorum_size(len(names)) and not is_first_start(disks):
         return Wait(f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost", True)
     seed = select_seed(disks)
     return seed if seed.name == name else Wait(f"waiting for {seed.name}, which has the most advanced log")

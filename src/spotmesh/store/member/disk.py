@@ -1,6 +1,7 @@
 """A member's data directory. All calls block.
 
     generation-N    an empty file; N is the highest generation that the member promised or joined
+    original        an empty file, on the disks that were present at the store's first start
     etcd-ID/        etcd's own data directory for one member ID
 
 The directory of the previous ID stays until the new ID is a voter, so a rejoin never reduces the number
@@ -36,6 +37,7 @@ class DataDirectory:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._temporary_path = path / "temporary"
+        self._original_path = path / "original"
         self._best_log: wal.Log | None = None
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         _sync_directory(path.parent)
@@ -67,10 +69,11 @@ class DataDirectory:
                 is_damaged = True
         usable_logs = [log for log in logs if log.position.index and not log.is_member_removed]
         log = self._best_log = max(usable_logs, key=lambda log: log.position, default=None)
+        generation, is_original = self._read_generation(), self._original_path.exists()
         if log is None:
             is_damaged = is_damaged or any(log.is_member_removed for log in logs)
-            return DiskReport(self._read_generation(), is_damaged=is_damaged)
-        return DiskReport(self._read_generation(), log.cluster_id, log.position)
+            return DiskReport(generation, is_damaged=is_damaged, is_original=is_original)
+        return DiskReport(generation, log.cluster_id, log.position, is_original=is_original)
 
     def read_last_index(self, member_id: int) -> int:
         """May run beside etcd. Returns 0 if the log is unreadable."""
@@ -86,6 +89,10 @@ class DataDirectory:
             _sync_directory(self._path)
             for path in old_paths:
                 path.unlink()
+
+    def mark_original(self) -> None:
+        self._original_path.touch()
+        _sync_directory(self._path)
 
     def prepare_learner(self, invitation: Invitation) -> None:
         """Create an empty log under the invited ID.

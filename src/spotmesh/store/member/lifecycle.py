@@ -33,9 +33,13 @@ OPERATOR_HOLD_PASSES = 100
 RECOVERY_ADVICE = "if that is permanent, run `spotmesh recover-store --config FILE --name {name}`"
 
 
-async def collect_promises(peers: Peers, reports: decision.Reports, generation: int) -> bool:
+async def collect_promises(
+    peers: Peers, reports: decision.Reports, generation: int, is_first_start: bool = False
+) -> bool:
     """Return whether every member promised the generation, and so has stayed stopped since its report."""
-    proposals = {name: Proposal(report.incarnation, generation) for name, report in reports.items()}
+    proposals = {
+        name: Proposal(report.incarnation, generation, is_first_start) for name, report in reports.items()
+    }
     return all(await asyncio.gather(*(peers.request_promise(*item) for item in proposals.items())))
 
 
@@ -100,6 +104,9 @@ class Lifecycle:
                 return False
             if proposal.generation <= disk.generation:
                 return False
+            if proposal.is_first_start:
+                await self._node.mark_original()
+                disk = replace(disk, is_original=True)
             await self._node.save_generation(proposal.generation)
             self.report = replace(self.report, disk=replace(disk, generation=proposal.generation))
             return True
@@ -142,7 +149,8 @@ class Lifecycle:
                     self._remaining_hold_passes -= 1
                     self._set_wait_reason("an operator is recovering the store")
                 case decision.Seed(generation=generation):
-                    if await collect_promises(self._peers, reports, generation):
+                    is_first_start = decision.is_first_start(decision.get_disks(reports))
+                    if await collect_promises(self._peers, reports, generation, is_first_start):
                         await self.handle_seed(Proposal(self.report.incarnation, generation))
                 case decision.Wait(reason, may_need_operator=True):
                     self._set_wait_reason(

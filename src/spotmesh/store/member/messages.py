@@ -19,6 +19,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """The last log entry, committed or not; None without a usable log."""
     is_damaged: bool = False
     """The disk has a log, but no usable one."""
+    is_original: bool = False
+    """The disk was present at the store's first start, so a missing log does not mean a lost one."""
 
 
 class ClusterMember(msgspec.Struct, frozen=True):
@@ -69,7 +71,7 @@ class Report(msgspec.Struct, frozen=True):
     incarnation: str
     """Random; replaced whenever the supervisor starts or its etcd stops."""
     disk: DiskReport | None = None
-    """Present only while etcd is stopped, and constant within an incarnation apart from its generation."""
+    """Present only while etcd is stopped, and only promises change it within an incarnation."""
     member_id: int | None = None
     """The ID under which etcd runs."""
     status: EtcdStatus | None = None
@@ -88,3 +90,4 @@ class Proposal(msgspec.Struct, frozen=True):
 
     incarnation: str
     generation: int
+    is_first_start: bool = False

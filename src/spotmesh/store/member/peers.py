@@ -64,8 +64,9 @@ class Peers:
     async def request_seed(self, name: str, proposal: Proposal) -> bool:
         return bool(await self._call(name, "seed", proposal, bool))
 
-    async def request_stop(self, name: str) -> None:
-        await self._call(name, "stop", None, bool)
+    async def request_stop(self, name: str) -> bool:
+        """Return whether the supervisor received the request."""
+        return await self._call(name, "stop", None, bool) is not None
 
     async def _call(self, name: str, call_name: str, body: Proposal | None, reply_type: type[T]) -> T | None:
         # The path names the receiver, so a wrong address cannot make one member report for two.

@@ -41,9 +41,9 @@ async def recover_store(peers: Peers, names: Collection[str], source_name: str |
             while True:
                 reports = await peers.collect_reports(names)
                 check_recovery_is_possible(names, reports)
-                # Stopped members too: after the promises, one could seed by itself, with another log.
-                await asyncio.gather(*map(peers.request_stop, reports))
-                if len(decision.get_disks(reports)) == len(reports):
+                # Stopped members too: one whose etcd fails to start keeps seeding by itself.
+                is_stop_confirmed = all(await asyncio.gather(*map(peers.request_stop, reports)))
+                if is_stop_confirmed and len(decision.get_disks(reports)) == len(reports):
                     seed = _select_source(reports, source_name)
                     if await collect_promises(peers, reports, seed.generation):
                         proposal = Proposal(reports[seed.name].incarnation, seed.generation)
