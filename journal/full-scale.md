@@ -103,9 +103,8 @@ with one wave. Their CPU time was the same, no request was bad, and the gaps fol
 | `fcf119b` | 164 | 105, 275 | Broken |
 | `2c2a080` | 267 | 104, 324 | Broken |
 
-The median shows a second effect. Stalls look like a backlog, so workers lengthen their flush interval, which leaves less
-of the 250 ms for the next stall. Ignoring a backlog that steal time explains might help, at the price of more sends on a
-machine that already lacks CPU time. It has not been tried.
+The median shows a second effect. Stalls look like a backlog, so workers lengthen their flush interval. I took that for
+harmful, since it leaves less of the 250 ms for the next stall. [The opposite holds](router-performance.md#batching-on-an-oversubscribed-machine).
 
 The overload scenario then broke both timing promises there, on 24 cores and on 32 with `pin_cpus`, mostly during bursts
 of launches. A replica's start takes 33 ms of CPU time, and a burst starts up to 160 in a second. Three runs of the first

@@ -259,6 +259,37 @@ batches of four runs each. Every admitted answer was correct, and neither commit
 The gap still exceeds 250 ms, in 2 of 12 runs against 4, which is within the noise. The slowest refusal is worse:
 48 (160) ms against 27 (73). Sending late tokens before reading requests is the likely cause; it was not isolated.
 
+## Batching on an oversubscribed machine
+
+`smooth_streams` broke whenever a full thin fleet had too few cores, and the workers then used longer flush intervals. The
+guess was that those intervals used up the room for stalls. **It was wrong.** The first 80 s of `overload.yaml`, at
+`--stream-scale 0.05` on etcd, ran on 20 of a virtual machine's 32 cores:
+
+| Flush interval | Streams with a gap over 250 ms | Longest gap at p50 and p99, ms | p99 TTFT, ms |
+|---|---|---|---|
+| At most 70 ms | 16.5%, 9.6% | 201, 365; 158, 317 | 471, 455 |
+| Adaptive, as it was | 0.5%, 3.1% | 127, 239; 150, 284 | 391, 399 |
+| At least 136 ms (one run) | 0 | 140, 166 | 377 |
+
+Fewer flushes save wake-ups in agents, workers and generators alike, and that shortens everyone's wait for a CPU by more than
+it adds. A trace showed why the workers batched too little: one with 535 streams waited in a run queue for 25% of the time and
+never left step 0. Its CPU share was under 60%, and its backlog 2 ms, because each wait was short. On 32 cores it waited for 0.6%.
+
+So the batching now counts the run-queue wait from `/proc/self/schedstat` as load. A worker with a core to itself is unaffected.
+The stream limit still uses CPU time alone, so waiting does not lower it. Three alternating pairs on 18 cores, in order:
+
+| | Before | After |
+|---|---|---|
+| Streams with a gap over 250 ms | 0.31%, under 0.01%, 0.60% | 0, 0, 0.16% |
+| Longest gap at p99, ms | 236, 188, 238 | 151, 198, 213 |
+| Longest gap of all, ms | 357, 278, 336 | 171, 247, 276 |
+| Longest gap at p50, ms | 114, 91, 109 | 139, 139, 142 |
+| Routers' CPU time, s | 458, 482, 457 | 426, 421, 426 |
+
+The price is the median. No request was bad, and all six runs held every promise: the machine was faster than during the
+runs on 20 cores, for a reason that was not found, so the pairs show a margin and not a repaired failure. Time that a hypervisor
+withholds is not a run-queue wait, and the change does nothing about it.
+
 ## Mistakes in the benchmark
 
 - The floor first sent to 1,000 sockets in one burst and measured 7.9 µs. In the proxies' bursts of 50 it is 8.7 µs.

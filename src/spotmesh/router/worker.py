@@ -14,6 +14,7 @@ from spotmesh.ledger.client import LedgerClient
 from spotmesh.router import errors, health
 from spotmesh.router.api import Api
 from spotmesh.router.batching import BatchingController
+from spotmesh.router.cpu_meter import CpuMeter
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
@@ -60,7 +61,7 @@ class Worker:
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(self._api, self._subset)
         self._batching = BatchingController(router.max_flush_interval_s)
-        self._cpu_sample = (time.monotonic(), time.process_time())
+        self._cpu_meter = CpuMeter(time.monotonic())
 
     async def run(self, supervisor_socket: socket.socket) -> None:
         """Serve until cancelled or until the supervisor is gone, then finish the open streams."""
@@ -119,10 +120,8 @@ class Worker:
                     connection.handle_deadline()
 
     def _adapt_to_load(self, now: float) -> None:
-        sampled_at, sampled_cpu_s = self._cpu_sample
-        self._cpu_sample = (now, time.process_time())
-        cpu_share = (self._cpu_sample[1] - sampled_cpu_s) / (now - sampled_at)
-        interval_s = self._batching.update_interval_s(cpu_share, self.dispatcher.backlog_s)
+        cpu_share, wait_share = self._cpu_meter.measure_shares(now)
+        interval_s = self._batching.update_interval_s(cpu_share + wait_share, self.dispatcher.backlog_s)
         self.dispatcher.set_flush_interval(interval_s)
         totals = self.dispatcher.counters.totals
         self.dispatcher.shedder.stream_limit.record_load(
