@@ -69,3 +69,12 @@ the order reproduces both cases every time.
 
 Treating the survivor's own start as success would not have respected `--source`. So the command now sends its stop request
 to stopped members too, and a member that gets one does not seed by itself for 100 passes, or until it is started.
+
+That treated a symptom: a command that died after its promises still left a store that restarted by itself. The cause was
+that a generation stood for two facts, "has promised" and "has lost nothing". The second holds only for the disks of the first
+start, where a crash before the others join must not need an operator. Those promises now also write an `original` file, and
+any other disk without a log counts as lost. A test on the generation's number instead (1 is the first start) was rejected:
+a first start whose promises reach only some members is repeated at a higher number. The price is that two disks lost within
+one rejoin now need an operator even if the remaining log is complete.
+
+The hold stays for a seed whose etcd fails to start, and so keeps seeding. Its test fails with a hold of 0 passes.

@@ -71,6 +71,18 @@ no trend, replacement at each notice, and on-demand only for refusals.
 | Scale-in delay of 0, 60, 180 s | 0, 0, +0.6. It is 30 s, so that a flickering prediction does not cancel loading replicas. |
 | Extrapolating from two losses a millisecond apart | Two killed replicas caused nine launches on a live cluster. A rate now needs 3 s of notices. |
 
+## Overspending after a total stockout
+
+The offline simulator answers every launch within the pass, so it showed neither of these.
+
+- **Cancellations for launches that were then refused.** In a live `overload` run, a few spot probes succeeded and the policy
+  planned over 400 spot launches. The next pass counted them as capacity and cancelled 187 loading on-demand machines; 30 spot
+  machines came. Nothing that is loading is now cancelled while a counted launch is unanswered.
+- **The floor is bought twice.** In a live `floor` run, the on-demand probes of two clouds were answered one pass before the third's.
+  With two clouds open, surviving the loss of either takes a whole floor in each: 164 machines, where three clouds need 123. The
+  surplus stays until spot replaces it, one load time later. That was the run's cost of 1.26, against 1.10 in others. Waiting for
+  the last probe would delay the floor behind a slow API, so it is left.
+
 ## Cold start
 
 A zone that has capacity at first contact is treated as 4 hours old, which gives the traces' mean rate. Treating it as new would predict
