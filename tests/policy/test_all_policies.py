@@ -44,6 +44,8 @@ def mark_first_fleet(from_s, regions=None):
 
 
 OFFERINGS = Topology(derive_fleet_config(build_scenario())).offerings
+SPOT = [offering for offering in OFFERINGS if offering.capacity_type == "spot"]
+ON_DEMAND = [offering for offering in OFFERINGS if offering not in SPOT]
 
 
 @pytest.mark.parametrize("floor", [3, 20])
@@ -75,21 +77,36 @@ def test_loading_fallback_is_not_cancelled_for_later_spot_while_below_the_floor(
     assert result.ready_replicas[100 + 360 + 40 :].min() >= 20
 
 
-def test_loading_fallback_is_cancelled_only_after_the_spot_launches_are_accepted(name):
-    def list_retired_ids(spot_state):
-        policy = create_scenario_policy(build_scenario(24), PolicyConfig(name))
-        spot = [item for item in OFFERINGS if item.capacity_type == "spot"]
-        on_demand = [item for item in OFFERINGS if item not in spot]
-        replicas = [Replica(f"spot-{index}", spot[index % 12], "ready", 0) for index in range(12)]
-        replicas += [Replica(f"new-{index}", spot[index % 12], spot_state, 995) for index in range(60)]
-        replicas += [
-            Replica(f"fallback-{index}", on_demand[index % 6], "loading", 990) for index in range(48)
-        ]
-        plan = policy.plan(Snapshot(1000, replicas, Demand(24 * 400, 0, {}), [], set(), 0))
-        return [item.slot_id for item in plan.retirements if item.slot_id.startswith("fallback")]
+def list_retired(name, groups, state):
+    """Plan once for a demand of 24 and groups of (offerings, state, count). Return those retired in state."""
+    replicas = [
+        Replica(f"{group}.{index}", offerings[index % len(offerings)], group_state, 990)
+        for group, (offerings, group_state, count) in enumerate(groups)
+        for index in range(count)
+    ]
+    policy = create_scenario_policy(build_scenario(24), PolicyConfig(name))
+    plan = policy.plan(Snapshot(1000, replicas, Demand(24 * 400, 0, {}), [], set(), 0))
+    retired_ids = {item.slot_id for item in plan.retirements}
+    return [replica for replica in replicas if replica.slot_id in retired_ids and replica.state == state]
 
-    assert list_retired_ids("launching") == []
-    assert list_retired_ids("loading")
+
+def test_loading_fallback_is_cancelled_only_after_the_spot_launches_are_accepted(name):
+    groups = [(SPOT, "ready", 12), (ON_DEMAND, "loading", 48)]
+    assert list_retired(name, [*groups, (SPOT, "launching", 60)], "loading") == []
+    cancelled = list_retired(name, [*groups, (SPOT, "loading", 60)], "loading")
+    assert any(replica.offering in ON_DEMAND for replica in cancelled)
+
+
+def test_unanswered_launch_does_not_retire_ready_replicas_instead_of_loading_ones(name):
+    groups = [
+        (SPOT, "ready", 12),
+        (ON_DEMAND, "ready", 14),
+        (SPOT, "loading", 24),
+        (ON_DEMAND, "loading", 24),
+    ]
+    assert len(list_retired(name, [*groups, (SPOT, "launching", 1)], "ready")) <= len(
+        list_retired(name, [*groups, (SPOT, "loading", 1)], "ready")
+    )
 
 
 def test_fleet_returns_to_its_smallest_size_when_a_lost_cloud_recovers(name):

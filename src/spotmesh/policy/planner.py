@@ -234,6 +234,9 @@ class Planner(abc.ABC):
         self, draft: FleetDraft, count: int, pools: range, minimum_ready: int, reason: str
     ) -> None:
         """Remove up to `count` replicas from `pools`, those not ready first."""
+        if draft.has_unanswered_launches:
+            # These cannot be cancelled yet, and no ready replica should go in their stead.
+            count -= sum(pool in pools for pool, _ in draft.starting_replicas)
         count -= self._cancel_newest(draft, count, pools, reason)
         self._retire_worst(
             draft, min(count, draft.ready.total - minimum_ready), pools, self._get_rank(draft), reason

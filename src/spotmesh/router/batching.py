@@ -3,11 +3,11 @@
 from collections import deque
 
 STEP_COUNT = 5
-BUSY_RUNNABLE_SHARE = 0.6
+BUSY_CPU_SHARE = 0.6
 BUSY_BACKLOG_S = 0.02
 BUSY_SAMPLE_COUNT = 2
 """One sample alone may be a stall of the machine, which batching would not have prevented."""
-SATURATED_RUNNABLE_SHARE = 0.85
+SATURATED_CPU_SHARE = 0.85
 SATURATED_BACKLOG_S = 0.05
 SATURATED_SAMPLE_COUNT = 5
 """The last step leaves the least room for a stall within a 250 ms gap, so it waits for lasting saturation.
@@ -25,12 +25,9 @@ class BatchingController:
         self._idle_sample_count = 0
         self._samples = deque([(0.0, 0.0)], maxlen=SATURATED_SAMPLE_COUNT)
 
-    def update_interval_s(self, runnable_share: float, backlog_s: float) -> float:
-        """Take one sample. runnable_share is the share of time in which the worker ran or waited for a CPU.
-
-        On an oversubscribed machine, the wait rises long before the backlog does.
-        """
-        self._samples.append((runnable_share, backlog_s))
+    def update_interval_s(self, cpu_share: float, backlog_s: float) -> float:
+        """Take one sample. A worker that competes for its core has a backlog at a low cpu_share."""
+        self._samples.append((cpu_share, backlog_s))
         if self._step < STEP_COUNT and self._is_busy(self._step):
             self._step += 1
             self._idle_sample_count = 0
@@ -51,11 +48,11 @@ class BatchingController:
     def _is_busy(self, step: int, load_factor: float = 1.0) -> bool:
         """Return whether the recent load, multiplied by load_factor, calls for the step after `step`."""
         sample_count, max_share, max_backlog_s = (
-            (SATURATED_SAMPLE_COUNT, SATURATED_RUNNABLE_SHARE, SATURATED_BACKLOG_S)
+            (SATURATED_SAMPLE_COUNT, SATURATED_CPU_SHARE, SATURATED_BACKLOG_S)
             if step == STEP_COUNT - 1
-            else (BUSY_SAMPLE_COUNT, BUSY_RUNNABLE_SHARE, BUSY_BACKLOG_S)
+            else (BUSY_SAMPLE_COUNT, BUSY_CPU_SHARE, BUSY_BACKLOG_S)
         )
         return all(
-            runnable_share * load_factor > max_share or backlog_s * load_factor > max_backlog_s
-            for runnable_share, backlog_s in list(self._samples)[-sample_count:]
+            cpu_share * load_factor > max_share or backlog_s * load_factor > max_backlog_s
+            for cpu_share, backlog_s in list(self._samples)[-sample_count:]
         )
