@@ -33,3 +33,9 @@ def test_last_step_waits_for_one_second_of_saturation_and_ends_at_a_moderate_loa
     intervals_s = [controller.update_interval_s(0.95, 0.1) for _ in range(5)]
     assert intervals_s == pytest.approx([0.136] * 4 + [0.17])
     assert [controller.update_interval_s(0.6, 0) for _ in range(20)][-1] == pytest.approx(0.136)
+
+
+def test_waiting_for_a_cpu_selects_every_step_but_the_last():
+    controller = BatchingController(0.17)
+    intervals_s = [controller.update_interval_s(0.4, 0, wait_share=0.5) for _ in range(50)]
+    assert max(intervals_s) == intervals_s[-1] == pytest.approx(0.136)

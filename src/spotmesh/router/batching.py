@@ -3,7 +3,8 @@
 from collections import deque
 
 STEP_COUNT = 5
-BUSY_CPU_SHARE = 0.6
+BUSY_RUNNABLE_SHARE = 0.6
+"""Includes the wait for a CPU, which on an oversubscribed machine rises long before the backlog does."""
 BUSY_BACKLOG_S = 0.02
 BUSY_SAMPLE_COUNT = 2
 """One sample alone may be a stall of the machine, which batching would not have prevented."""
@@ -23,11 +24,11 @@ class BatchingController:
         self._max_interval_s = max_interval_s
         self._step = 0
         self._idle_sample_count = 0
-        self._samples = deque([(0.0, 0.0)], maxlen=SATURATED_SAMPLE_COUNT)
+        self._samples = deque([(0.0, 0.0, 0.0)], maxlen=SATURATED_SAMPLE_COUNT)
 
-    def update_interval_s(self, cpu_share: float, backlog_s: float) -> float:
-        """Take one sample. A worker that competes for its core has a backlog at a low cpu_share."""
-        self._samples.append((cpu_share, backlog_s))
+    def update_interval_s(self, cpu_share: float, backlog_s: float, wait_share: float = 0.0) -> float:
+        """Take one sample. wait_share is the share of the time that the worker spent in a run queue."""
+        self._samples.append((cpu_share, cpu_share + wait_share, backlog_s))
         if self._step < STEP_COUNT and self._is_busy(self._step):
             self._step += 1
             self._idle_sample_count = 0
@@ -47,12 +48,12 @@ class BatchingController:
 
     def _is_busy(self, step: int, load_factor: float = 1.0) -> bool:
         """Return whether the recent load, multiplied by load_factor, calls for the step after `step`."""
-        sample_count, max_share, max_backlog_s = (
-            (SATURATED_SAMPLE_COUNT, SATURATED_CPU_SHARE, SATURATED_BACKLOG_S)
-            if step == STEP_COUNT - 1
-            else (BUSY_SAMPLE_COUNT, BUSY_CPU_SHARE, BUSY_BACKLOG_S)
-        )
+        if step == STEP_COUNT - 1:
+            return all(
+                cpu_share * load_factor > SATURATED_CPU_SHARE or backlog_s * load_factor > SATURATED_BACKLOG_S
+                for cpu_share, _, backlog_s in self._samples
+            )
         return all(
-            cpu_share * load_factor > max_share or backlog_s * load_factor > max_backlog_s
-            for cpu_share, backlog_s in list(self._samples)[-sample_count:]
+            runnable_share * load_factor > BUSY_RUNNABLE_SHARE or backlog_s * load_factor > BUSY_BACKLOG_S
+            for _, runnable_share, backlog_s in list(self._samples)[-BUSY_SAMPLE_COUNT:]
         )

@@ -121,7 +121,7 @@ class Worker:
 
     def _adapt_to_load(self, now: float) -> None:
         cpu_share, wait_share = self._cpu_meter.measure_shares(now)
-        interval_s = self._batching.update_interval_s(cpu_share + wait_share, self.dispatcher.backlog_s)
+        interval_s = self._batching.update_interval_s(cpu_share, self.dispatcher.backlog_s, wait_share)
         self.dispatcher.set_flush_interval(interval_s)
         totals = self.dispatcher.counters.totals
         self.dispatcher.shedder.stream_limit.record_load(
