@@ -72,8 +72,8 @@ to stopped members too, and a member that gets one does not seed by itself for 1
 
 That treated a symptom: a command that died after its promises still left a store that restarted by itself. The cause was
 that a generation stood for two facts, "has promised" and "has lost nothing". The second holds only for the disks of the first
-start, where a crash before the others join must not need an operator. Those promises now also write an `original` file, and
-any other disk without a log counts as lost. A test on the generation's number instead (1 is the first start) was rejected:
+start, where a crash before the others join must not need an operator. Those promises now also write an `original` file, which
+the member deletes when it first votes. Any other disk without a log counts as lost. A test on the generation's number instead (1 is the first start) was rejected:
 a first start whose promises reach only some members is repeated at a higher number. The price is that two disks lost within
 one rejoin now need an operator even if the remaining log is complete.
 

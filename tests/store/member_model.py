@@ -229,9 +229,9 @@ class FakeNode:
         self._disk.generation = max(self._disk.generation, generation)
         await self._world.delay()
 
-    async def mark_original(self):
+    async def set_original(self, is_original):
         await self._world.delay()
-        self._disk.is_original = True
+        self._disk.is_original = is_original
 
     async def delete_old_logs(self, member_id):
         self._disk.logs = {key: log for key, log in self._disk.logs.items() if key == member_id}

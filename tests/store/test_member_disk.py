@@ -89,8 +89,10 @@ def test_previous_log_is_reported_until_the_new_one_is_more_advanced(disk):
 def test_only_a_marked_disk_is_original(disk):
     disk.save_generation(1)
     assert disk.read_report() == DiskReport(1)
-    disk.mark_original()
+    disk.set_original(True)
     assert disk.read_report() == DiskReport(1, is_original=True)
+    disk.set_original(False)
+    assert disk.read_report() == DiskReport(1)
 
 
 def test_log_that_removes_its_own_member_is_not_offered(disk):

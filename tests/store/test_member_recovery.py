@@ -67,6 +67,18 @@ def test_interrupted_recovery_leaves_the_store_stopped_and_can_be_repeated(seed)
     run_world(seed, operate)
 
 
+def test_first_disks_count_as_lost_once_their_logs_are_deleted():
+    async def operate(world):
+        for name in world.names[1:]:
+            await world.kill_member(name)
+            world.disks[name].logs.clear()
+            world.start_member(name)
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert not world.processes
+
+    run_world(0, operate)
+
+
 def test_recovery_does_not_start_until_every_member_has_the_stop_request():
     async def operate(world):
         await lose_two_disks(world)

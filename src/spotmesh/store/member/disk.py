@@ -1,7 +1,7 @@
 """A member's data directory. All calls block.
 
     generation-N    an empty file; N is the highest generation that the member promised or joined
-    original        an empty file, on the disks that were present at the store's first start
+    original        an empty file, from the store's first start until this member first votes
     etcd-ID/        etcd's own data directory for one member ID
 
 The directory of the previous ID stays until the new ID is a voter, so a rejoin never reduces the number
@@ -90,8 +90,11 @@ class DataDirectory:
             for path in old_paths:
                 path.unlink()
 
-    def mark_original(self) -> None:
-        self._original_path.touch()
+    def set_original(self, is_original: bool) -> None:
+        if is_original:
+            self._original_path.touch()
+        else:
+            self._original_path.unlink(missing_ok=True)
         _sync_directory(self._path)
 
     def prepare_learner(self, invitation: Invitation) -> None:

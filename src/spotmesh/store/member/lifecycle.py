@@ -105,7 +105,7 @@ class Lifecycle:
             if proposal.generation <= disk.generation:
                 return False
             if proposal.is_first_start:
-                await self._node.mark_original()
+                await self._node.set_original(True)
                 disk = replace(disk, is_original=True)
             await self._node.save_generation(proposal.generation)
             self.report = replace(self.report, disk=replace(disk, generation=proposal.generation))
@@ -210,6 +210,7 @@ class Lifecycle:
             if status and not status.is_learner and not status.is_gated:
                 if has_old_logs:
                     logger.info("%s: voting as member %x", self._name, member_id)
+                    await self._node.set_original(False)
                     await self._node.delete_old_logs(member_id)
                     has_old_logs = False
                 if status.has_space_alarm:

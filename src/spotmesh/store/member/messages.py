@@ -20,7 +20,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     is_damaged: bool = False
     """The disk has a log, but no usable one."""
     is_original: bool = False
-    """The disk was present at the store's first start, so a missing log does not mean a lost one."""
+    """The disk took part in the store's first start and has not voted yet, so it has no log to lose."""
 
 
 class ClusterMember(msgspec.Struct, frozen=True):

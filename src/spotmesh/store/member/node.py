@@ -69,8 +69,8 @@ class Node:
     async def save_generation(self, generation: int) -> None:
         await self._access_disk(self._disk.save_generation, generation)
 
-    async def mark_original(self) -> None:
-        await self._access_disk(self._disk.mark_original)
+    async def set_original(self, is_original: bool) -> None:
+        await self._access_disk(self._disk.set_original, is_original)
 
     async def delete_old_logs(self, member_id: int) -> None:
         await self._access_disk(self._disk.delete_other_members, member_id)

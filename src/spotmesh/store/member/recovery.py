@@ -51,7 +51,9 @@ async def recover_store(peers: Peers, names: Collection[str], source_name: str |
                             return seed
                 await asyncio.sleep(POLL_INTERVAL_S)
     except TimeoutError:
-        raise RecoveryError(f"the members did not stay stopped within {RECOVERY_TIMEOUT_S} s") from None
+        raise RecoveryError(
+            f"the members did not confirm the stop request and stay stopped within {RECOVERY_TIMEOUT_S} s"
+        ) from None
 
 
 def check_recovery_is_possible(names: Collection[str], reports: decision.Reports) -> None:
