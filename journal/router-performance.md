@@ -276,7 +276,7 @@ it adds. A trace showed why the workers batched too little: one with 535 streams
 never left step 0. Its CPU share was under 60%, and its backlog 2 ms, because each wait was short. On 32 cores it waited for 0.6%.
 
 So the batching now counts the run-queue wait from `/proc/self/schedstat` as load. A worker with a core to itself is unaffected.
-The stream limit still uses CPU time alone, so waiting does not lower it. Three alternating pairs on 18 cores, in order:
+Three alternating pairs on 18 cores, in order:
 
 | | Before | After |
 |---|---|---|
@@ -289,6 +289,10 @@ The stream limit still uses CPU time alone, so waiting does not lower it. Three 
 The price is the median. No request was bad, and all six runs held every promise: the machine was faster than during the
 runs on 20 cores, for a reason that was not found, so the pairs show a margin and not a repaired failure. Time that a hypervisor
 withholds is not a run-queue wait, and the change does nothing about it.
+
+In those runs (`d8331b7`) the wait could also select the last step. That step leaves the least room for a stall, and lowers an
+overloaded worker's stream limit, which follows the CPU time per flush. In five alternating benchmark runs at 3 times the limit,
+that commit refused 73 to 80% of the requests, and `bf14cd1` 72 to 77%. The last step needs CPU time or a backlog again.
 
 ## Mistakes in the benchmark
 

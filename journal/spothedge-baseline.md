@@ -25,6 +25,11 @@ The risk policy had 71 and 97 in those runs.
 The default is the emptiest zone with 2 hours: the best on tight, better than 3 minutes on both validation sets, and within 8% of the best on ample.
 Reported ratios use the best variant for each scenario. No variant looks at prices.
 
+The baselines used to retire ready replicas when a launch of the same pass kept them from cancelling loading ones. Without that
+defect, SpotHedge's default had 143 unserved per million on one seed of tight, instead of 159, at the same cost. One variant per row
+was then measured again (3 minutes for ample, 2 hours otherwise): 555 became 551 on ample, and 296 became 283 on tight, so the
+ratios fell from 8.2 and 3.2 to 8.1 and 3.0. The tables here and the plots precede that fix.
+
 ## The paper's setting
 
 Three replicas, one extra, no notices, a 120 s load, prices 1 and 3, ten windows of a day (`experiments/placement/paper_setting.py`).
