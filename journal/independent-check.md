@@ -360,3 +360,52 @@ Both cases of the new test fail with the parent's `src/`, and pass with the comm
 
 The authors' own tests had overlapped that `stream-faults` run, so they ran it once more on the idle machine. Every promise
 held by its report, with 0.47% long gaps and a slowest refusal of 28 ms. No independent model recomputed that run.
+
+## The check of `cf2ea7d`
+
+A seventh model that had written none of the product read every change to `src/` from `bf14cd1` to `cf2ea7d`, and ran
+`tests/audit` and the five scenarios. `tests/audit`, unchanged, passed all six cases (61,313 attempts).
+
+These are all the scenario runs. Each had its own seed, `--stream-scale 0.05`, etcd and the default harness settings, on the
+same virtual machine. `peak` and `floor` ran at the same time, on disjoint cores.
+
+| Scenario | Cores | Steal | Bad per million | Cost | Long gaps | Slowest refusal | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `overload` | 24 | 0.03 | 100,388 | 0.620 | 0.44% | 217 ms | **`fast_refusal` violated** |
+| `overload`, after that failure | 32 | 1.30 | 103,657 | 0.622 | 0 | 41 ms | Held |
+| `stream-faults` | 32 | 0.20 | 22,630 | 0.396 | 0.10% | 43 ms | Held |
+| `controller-faults` | 32 | 0.21 | 0 | 0.402 | 0 | none | Held |
+| `peak`, fleet 0.16 | 12 | 0.14 | 0 | 0.414 | 0 | none | Held |
+| `floor` | 20 | 0.31 | 294,939 | 1.245 | 0 | 89 ms | Held |
+
+Recomputed from the raw records, scored and bad requests, generated tokens, bills, slowest refusals and verdicts equal
+`report.json`'s. No run had a double completion, wrong text, a clean truncation, a refusal without `Retry-After`, an engine
+crash, a double launch or a machine without its record. The floor was missed only in `floor`, from 581 to 961 s, within its
+bound, and status was `degraded` throughout. That fleet was all spot again by 1,057 s.
+
+| Finding | Resolution |
+| --- | --- |
+| **`overload` still fails on 24 cores.** Two of 495,660 refusals took 209 and 217 ms, at one router at 190.3 s, in a second with 102 launches. All but 5 of its 3,862 long gaps are in streams that began in the 30 s before the bursts of launches at 190 and 603 s. | Open. At `fcf119b` it had 11 late refusals and 2.02% long gaps, with more steal. |
+| At `d8331b7`, one unanswered launch made the baselines retire ready replicas instead of loading ones. In a probe with a demand of 24, `spothedge` retired 14 of 26, and `even-spread` all. `risk` was unaffected. | Fixed by `de34bd0`. The probe retires no more ready replicas than at `bf14cd1`. |
+| By reading, the `original` marker was never deleted, so a first disk that later lost its log counted as intact. | Fixed by `86f8646`. |
+| By reading, a wait for a CPU could select the longest flush interval, and so lower the stream limit. | Fixed by `674876d`. |
+| In `stream-faults`, 213 requests due before 200 s were bad, where the target allows 24. All were at the router killed at 210 s. | As before. |
+
+By reading, there is no new way to lose an acknowledged write. Disks and supervisors of the earlier version work with this one:
+only a disk from an interrupted first start now needs the operator. The changed tests are as strict as before.
+
+| Earlier open finding | Now |
+| --- | --- |
+| On-demand machines are cancelled for spot launches that then fail | Reduced by `36dcafe`, with almost no saving: `overload` cost 0.620 and 0.622, against 0.625. Over the whole run, 79 and 152 loading on-demand machines were cancelled, against 227, after 5,258 and 17,722 machine-seconds, against 12,045. On 32 cores, 125 went from 279 to 290 s, and the on-demand fleet then grew again by 36. That was not traced. |
+| An interrupted `recover-store` lets the members seed by themselves | Resolved by `df3e6e9`, by reading, once all supervisors are upgraded. |
+| `recover-store` ignores a failed stop request | Resolved by `df3e6e9`, by reading. |
+| The hold after an aborted `recover-store` can delay a later recovery | Open. |
+| `floor` overspends | Open: 163 on-demand and 123 spot machines. [The authors traced it](risk-policy.md#overspending-after-a-total-stockout). |
+| The stall at the ledger's return | Open: 762 of the 763 long gaps of `stream-faults`, at most 0.30 s. |
+
+What this check cannot show:
+
+- The pass on 32 cores does not replace the failure on 24. That failure's cause is a correlation; run-queue waits were not sampled.
+- Each configuration ran once, and most had less steal than in earlier checks, so the fewer long gaps may not be the code's gain alone.
+- No run had full stream scale, real networks, `peak` at full fleet, a baseline policy, mixed versions or `recover-store`.
+- `peak` ended too soon after its last fault for the 60 s bound. The recomputation takes the generators' flags and times as recorded.
