@@ -77,7 +77,9 @@ The offline simulator answers every launch within the pass, so it showed neither
 
 - **Cancellations for launches that were then refused.** In a live `overload` run, a few spot probes succeeded and the policy
   planned over 400 spot launches. The next pass counted them as capacity and cancelled 187 loading on-demand machines; 30 spot
-  machines came. Nothing that is loading is now cancelled while a counted launch is unanswered.
+  machines came. Nothing that is loading is now cancelled while a counted launch is unanswered. **That saved almost nothing:** the
+  cost went from 0.625 to 0.620 and 0.622 in two runs. They cancelled 79 and 152 machines against 227 in all, but the second did so
+  later, and wasted more machine time. Why it cancelled them and then bought 36 again was not traced.
 - **The floor is bought twice.** In a live `floor` run, the on-demand probes of two clouds were answered one pass before the third's.
   With two clouds open, surviving the loss of either takes a whole floor in each: 164 machines, where three clouds need 123. The
   surplus stays until spot replaces it, one load time later. That was the run's cost of 1.26, against 1.10 in others. Waiting for

@@ -293,6 +293,9 @@ withholds is not a run-queue wait, and the change does nothing about it.
 In those runs (`d8331b7`) the wait could also select the last step. That step leaves the least room for a stall, and lowers an
 overloaded worker's stream limit, which follows the CPU time per flush. In five alternating benchmark runs at 3 times the limit,
 that commit refused 73 to 80% of the requests, and `bf14cd1` 72 to 77%. The last step needs CPU time or a backlog again.
+In four further pairs, `cf2ea7d` refused 71 to 78% against 69 to 76%, and was offered 3 to 15% more. Its p99 gap there was 214 to
+250 ms against 196 to 237, and its slowest refusal 32 to 147 ms against 11 to 56. One worker at 1,800 streams took 14.6 to 17.0 µs
+per token against 15.3 to 17.6. The whole of `overload.yaml` on 24 cores then had 0.44% long gaps, where `fcf119b` had 2.0% with more steal time.
 
 ## Mistakes in the benchmark
 
