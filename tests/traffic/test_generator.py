@@ -10,7 +10,9 @@ import pytest
 from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
 from spotmesh.sim.records.history import RECORD, AttemptRecord, Flag, Outcome
 from spotmesh.sim.scenario import write_scenario
-from spotmesh.sim.traffic import arrivals, clients, exchange, read_progress, run_generator
+from spotmesh.sim.traffic import arrivals, clients, deferred, exchange, read_progress, run_generator
+from spotmesh.sim.traffic.judge import judge_response
+from tests.support.data_plane import wait_until
 from tests.support.recorded_run import create_scenario
 from tests.support.scripted_router import (
     FINAL_CHUNK,
@@ -140,6 +142,55 @@ async def test_token_gap_is_measured_between_tokens_only(directory):
     async with ScriptedRouter(respond) as router:
         attempts = await play_traffic(directory, {"east": router.url})
     assert all(0.5 < attempt.max_gap_s < 1.9 for attempt in attempts)
+
+
+async def test_token_is_read_before_a_burst_of_answers_is_verified(directory, monkeypatch):
+    burst_size, verified_count = 8, 0
+    verified_counts_at_read = []
+    record_body = exchange.Exchange.on_body
+
+    async def respond(call):
+        if len(router.calls) > burst_size + 1:
+            await call.stream_answer()
+            return
+        call.writer.write(STREAM_HEAD)
+        if len(router.calls) == burst_size + 1:
+            for held_call in router.calls[1:]:
+                complete_answer(held_call)
+
+    def complete_answer(call):
+        tokens, marker = call.create_events()
+        call.writer.write(encode_http_chunk(b"".join(tokens + marker)) + FINAL_CHUNK)
+
+    def judge_slowly(*arguments):
+        nonlocal verified_count
+        if not verified_count:
+            complete_answer(router.calls[0])
+        verified_count += 1
+        time.sleep(deferred.SLICE_S)
+        return judge_response(*arguments)
+
+    def record_read(self, data):
+        verified_counts_at_read.append(verified_count)
+        record_body(self, data)
+
+    monkeypatch.setattr(clients, "judge_response", judge_slowly)
+    monkeypatch.setattr(exchange.Exchange, "on_body", record_read)
+    async with ScriptedRouter(respond) as router:
+        attempts = await play_traffic(directory, {"east": router.url})
+    assert verified_counts_at_read[burst_size] < burst_size / 2
+    assert get_endings(attempts) == {(Outcome.COMPLETE, Flag.MARKED_COMPLETE, 6)}
+
+
+async def test_cancelled_generator_records_its_unverified_answers(directory, monkeypatch):
+    monkeypatch.setattr(deferred.DeferredQueue, "_schedule_slice", lambda self: None)
+    async with ScriptedRouter() as router:
+        task = asyncio.create_task(play_traffic(directory, {"east": router.url}, duration_s=100))
+        await wait_until(lambda: len(router.calls) > 5)
+        task.cancel()
+        await asyncio.wait([task])
+    progress = read_progress(directory)
+    assert progress.attempt_count == progress.request_count >= progress.good_count > 0
 
 
 async def test_retries_reuse_the_id_honor_retry_after_unless_blind_and_stop(directory):

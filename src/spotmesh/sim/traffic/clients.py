@@ -14,6 +14,7 @@ from spotmesh.sim.records.history import AttemptRecord, Flag, HistoryWriter, Out
 from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.traffic.arrivals import Arrival
 from spotmesh.sim.traffic.deadlines import check_deadlines
+from spotmesh.sim.traffic.deferred import DeferredQueue
 from spotmesh.sim.traffic.exchange import Exchange
 from spotmesh.sim.traffic.judge import ExpectedAnswer, judge_response
 from spotmesh.sim.traffic.pacer import Pacer
@@ -76,6 +77,7 @@ class Clients:
             for pair in ((first, second), (second, first))
         }
         self._exchanges: set[Exchange] = set()
+        self._unverified_answers = DeferredQueue()
         self._is_closed = False
         self.request_count = 0
         self.open_request_count = 0
@@ -104,6 +106,7 @@ class Clients:
         self._is_closed = True
         for exchange in list(self._exchanges):
             exchange.end(Outcome.HANG_UP)
+        self._unverified_answers.run_all()
         for pool in self._pools:
             pool.close_idle(0)
 
@@ -155,6 +158,13 @@ class Clients:
     def _end_attempt(self, attempt: _Attempt, exchange: Exchange) -> None:
         self._exchanges.remove(exchange)
         self._pools[attempt.router_index].release(exchange)
+        if exchange.status == 200 and exchange.ending == Outcome.CLEAN_END:
+            self._unverified_answers.add_callback(partial(self._record_attempt, attempt, exchange))
+        else:
+            # Deferring a failure would delay its retry.
+            self._record_attempt(attempt, exchange)
+
+    def _record_attempt(self, attempt: _Attempt, exchange: Exchange) -> None:
         record = self._create_record(attempt, exchange)
         self._history.write(record)
         request = attempt.request
