@@ -3,22 +3,15 @@
 python -m experiments.launch_before_record RUN_DIRECTORY [--with-records]
 """
 
-import argparse
 from pathlib import Path
 
-from rich.console import Console
-
 from experiments.launch_before_record import ENTRY_POINT
-from spotmesh.sim.check import check_run, print_report
-from spotmesh.sim.cluster.plan import RunOptions
-from spotmesh.sim.cluster.run import run_scenario
-from spotmesh.sim.scenario import load_scenario
+from experiments.negative_control import run_negative_control
 
-parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("run_directory", type=Path)
-parser.add_argument("--with-records", action="store_true", help="run the product's controller instead")
-arguments = parser.parse_args()
-entry_points = {} if arguments.with_records else {"controller": ENTRY_POINT}
-scenario = load_scenario(Path(__file__).with_name("crash-after-launch.yaml"))
-if run_scenario(scenario, RunOptions(arguments.run_directory, entry_points=entry_points)):
-    print_report(check_run([arguments.run_directory]), Console())
+run_negative_control(
+    __doc__,
+    Path(__file__).with_name("crash-after-launch.yaml"),
+    role="controller",
+    entry_point=ENTRY_POINT,
+    product_option="--with-records",
+)
