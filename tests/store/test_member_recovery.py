@@ -20,7 +20,7 @@ class PeersThatLoseStopRequests(FakePeers):
         return False
 
 
-class DistantPeers(FakePeers):
+class FakePeersWithDelayedSeedOrders(FakePeers):
     async def request_seed(self, name, proposal):
         await asyncio.sleep(2)
         return await super().request_seed(name, proposal)
@@ -107,7 +107,7 @@ def test_member_whose_etcd_fails_to_start_does_not_seed_ahead_of_the_operator(se
         await asyncio.sleep(SETTLE_DURATION_S)
         assert not any(map(world.is_serving, world.names))
         source_name = next(name for name in world.names if name not in failed_names)
-        await recover_store(DistantPeers(world, "operator"), world.names, source_name)
+        await recover_store(FakePeersWithDelayedSeedOrders(world, "operator"), world.names, source_name)
         await asyncio.sleep(SETTLE_DURATION_S)
         assert all(map(world.is_serving, world.names))
 

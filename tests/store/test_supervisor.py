@@ -143,7 +143,7 @@ async def test_operator_recovers_a_store_that_failed_closed(tmp_path, fault):
         assert await read_value(cluster.store, "key") == b"value"
 
 
-class DistantPeers(Peers):
+class PeersWithDelayedSeedOrders(Peers):
     async def request_seed(self, name, proposal):
         await asyncio.sleep(0.5)
         return await super().request_seed(name, proposal)
@@ -161,7 +161,7 @@ async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path, keeps_l
         cluster.start_members(*others)
         await cluster.wait_for_unready_reason(survivor, "are empty")
         source_name = survivor if keeps_log else others[0]
-        async with open_peers(cluster, DistantPeers) as peers:
+        async with open_peers(cluster, PeersWithDelayedSeedOrders) as peers:
             assert await recover_store(peers, cluster.names, source_name) == Seed(source_name, 2)
         await cluster.wait_until_ready()
         assert await read_value(cluster.store, "key") == (b"value" if keeps_log else None)
