@@ -111,6 +111,54 @@ in two pairs. Four alternating runs of each benchmark showed no cost elsewhere:
 | New connection | 423, 433, 425, 421 | 421, 418, 410, 386 |
 | Ledger, IDs/s | 108,200 to 110,300 | 105,600 to 110,500; the lowest run had steal time |
 
+## The remaining gaps were the load generator's
+
+With those slices, `stream-faults` at `cf2ea7d` still had 762 gaps of 0.25 to 0.30 s when the ledger's store returned. The
+suspects were the replay of claims and commits, verdict delivery, reconnects and retries, and the generator.
+
+**The records.** The gaps were on the busiest routers, whose streams usually have a longest gap of 140 ms, so the
+routers looked guilty. But generators with equal shares of the same routers had from 0 to 268 each. Every generator
+recorded about 1,050 completions back to back, for 207 to 276 ms, with at most 18 ms in pauses over 3 ms. The one that
+took 156 µs per completion had no long gap, and the one that took 223 µs had the most. Attempts fell at that moment,
+from 3,400 to 1,600 per second, so there was no burst of retries. A generator verified each answer inside the read that
+completed it, and the tokens of its other sockets got their timestamps afterwards. Its schedule lag hid this, because
+every read also starts due requests, and `stalled_s` was 0, because it counts only iterations over 200 ms.
+
+**The reproduction** is `one-worker.yaml` cut to one region: one pinned worker, 383 requests/s, about 3,000 streams, etcd,
+80% blind retries, 3% duplicates, on eight cores. In 85 s, the active server is killed, the next is paused, and then all are
+paused for 4.5 s and for 7.3 s. Temporary probes timed the worker's sends per replica link, and its verdict slices.
+One generator took all the traffic. Runs alternated, with the same product code:
+
+| Generator | Longest interval between the worker's sends at the returns, ms | Longest recorded gap, ms | Long gaps in 32,100 streams | Bad requests | Generator CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| Verifies inside the read | 149, 155, 154 | 378, 635, 576 | 3,061, 5,291, 5,346 | 2,927, 3,119, 3,028 | 51.2, 57.2, 57.4 |
+| Verifies between polls, 1 ms at a time | 161, 152, 148 | 199, 208, 222 | 0, 0, 0 | 2,860, 2,784, 2,838 | 58.5, 59.6, 58.6 |
+
+Without a fault, that interval was 141 to 146 ms, at a flush interval of 136 ms. So the worker adds at most 18 ms, while it
+delivers up to 2,830 verdicts in 0.3 to 0.4 s. The single failovers, which replay 3,000 claims, gave 140 to 152 ms and no long
+gap in either version. The old generator's timers were 0.5 to 1.2 s late at the returns, with over 90% of that on the CPU.
+The new one used 2 to 14% more CPU time; the worker's also rose by 7% in the pair with 14%. The outages themselves
+cause the bad requests. `benchmarks.simulation.generator --streams 2300 --tokens-per-read 3`, alternated, used 60, 51 and
+52% of a core before, and 54, 53 and 51% after, with a p99 lag of 3.5 to 4.0 ms in both.
+
+**Controls**, with three generators, and every member of the ledger's store killed for 5 s:
+
+| Variant | Worker's longest interval, ms | Longest recorded gap at the return, ms | Long gaps |
+| --- | --- | --- | --- |
+| Old generator, which now has a third of the burst | 154, 146, 145 | 157, 159, 151 | 0, 0, 0 |
+| New generator | 159, 146, 146 | 160, 153, 147 | 0, 0, 0 |
+| New generator, and verdicts without slices | 226, 226, 189 | 228, 228, 190 | 0, 0, 0 |
+| New generator, and a worker that sleeps 0.2 s at the return | 345 | 347 | 2,163; `smooth_streams` violated |
+
+The last row shows that the new generator still reports a real stall. The third shows that the slices are worth 43 to
+80 ms and stay, though part of the gain in the previous section was probably the old generator's too. One run of the
+first scenario without slices had 2,780 bad requests, so they cost at most 3% there.
+
+Not built: more generators, which would only move the threshold, and faster verification, which would do the same.
+Failed responses are still verified inside the read, because their retries are due at once, so
+a killed router can still inflate the gaps of its generator's other streams. With 3,000 streams, 30% above its rating, one
+generator also still records up to 76 ms more than the worker's interval. `stream-faults` itself was not run again.
+
 ## Negative control
 
 In the seeded interleavings, removing the compare gives double grants. For a cluster, the variant in
