@@ -21,7 +21,15 @@ class Routers:
         self._ids = itertools.count()
 
     def report_for(
-        self, duration_s, names=("a", "b"), *, rate=RATE, admitted=None, retries=0, open_streams=None
+        self,
+        duration_s,
+        names=("a", "b"),
+        *,
+        rate=RATE,
+        admitted=None,
+        retries=0,
+        open_streams=None,
+        fleet_utilization=0.85,
     ):
         """Each refused request is retried `retries` times. Return the estimates, one per second."""
         admitted = rate if admitted is None else admitted
@@ -45,7 +53,7 @@ class Routers:
                     ttft_counts=ttft_counts,
                 )
                 self.estimator.record_report(report, self._now)
-            self.estimator.update(self._now)
+            self.estimator.update(self._now, fleet_utilization)
             demand = self.estimator.demand
             estimates.append(demand and demand.stream_count)
         return estimates
@@ -77,6 +85,33 @@ def test_refusals_count_and_blind_retries_count_once(routers, admitted):
 
 def test_streams_that_wait_on_an_outage_do_not_raise_demand(routers):
     assert max(routers.report_for(20, open_streams=20 * RATE)) == pytest.approx(OFFERED_STREAMS)
+
+
+def test_streams_slowed_by_a_saturated_fleet_do_not_raise_the_forecast(routers):
+    forecaster = DemandForecaster(build_config(OFFERED_STREAMS // 100, load_time_s=360))
+    for second in range(400):
+        routers.report_for(1, admitted=400, open_streams=round(1.06 * 8 * 400), fleet_utilization=1.06)
+        forecast = forecaster.update_forecast(second, routers.estimator.demand)
+        assert forecast.replicas == pytest.approx(OFFERED_STREAMS / 100, rel=0.01)
+
+
+def test_longer_answers_raise_demand_while_the_fleet_is_saturated(routers):
+    estimates = routers.report_for(
+        180, admitted=400, open_streams=round(1.06 * 16 * 400), fleet_utilization=1.06
+    )
+    assert estimates[-1] == pytest.approx(2 * OFFERED_STREAMS)
+
+
+@pytest.mark.parametrize(("stream_counts", "expected_share"), [((125, 125), 0.8), ((125, 75), 1.0)])
+def test_demand_is_scaled_by_the_mean_utilization_of_ready_replicas(
+    start_world, stream_counts, expected_share
+):
+    world = start_world(build_config(6, min_ready_replicas=4))
+    world.change_settings(mode="paused")
+    for machine, stream_count in zip(world.list_machines(), itertools.cycle(stream_counts)):
+        machine.stream_count = stream_count
+    world.run_for(120)
+    assert world.leader.observer.estimator.demand.stream_count == pytest.approx(expected_share * 550)
 
 
 def test_demand_follows_the_request_rate_within_the_window(routers):

@@ -4,7 +4,8 @@ Routers cannot tell a retry from a first attempt, because a retry may go to anot
 the same IDs, so the share of sampled attempts whose ID is new gives the share of first attempts. By Little's
 law, offered streams are the rate of first attempts times the mean stream duration, and that duration is open
 streams over admitted requests per second. Its median over minutes is used, because streams that wait on a
-ledger outage or a dead link are open without using a replica.
+ledger outage or a dead link are open without using a replica. A fleet above its rated streams slows every
+stream in proportion, so each sample is scaled to the duration at rated load.
 """
 
 import itertools
@@ -115,9 +116,12 @@ class DemandEstimator:
         if report.attempt_count or report.open_stream_count:
             self._first_traffic_at = min(self._first_traffic_at, now)
 
-    def update(self, now: float) -> None:
-        """Recompute demand and traffic. Call it about once a second."""
-        self._update_demand(now)
+    def update(self, now: float, fleet_utilization: float = 0.0) -> None:
+        """Recompute demand and traffic. Call it about once a second.
+
+        `fleet_utilization` is the ready replicas' open streams over their rated streams.
+        """
+        self._update_demand(now, fleet_utilization)
         self._update_traffic(now)
 
     def _select_window(self, report: DemandReport, now: float) -> _RouterWindow:
@@ -133,7 +137,7 @@ class DemandEstimator:
             del self._recoveries[name]
         return window
 
-    def _update_demand(self, now: float) -> None:
+    def _update_demand(self, now: float, fleet_utilization: float) -> None:
         live: list[_RouterWindow] = []
         silent: list[_RouterWindow] = []
         for name, window in self._routers.items():
@@ -147,7 +151,7 @@ class DemandEstimator:
         if not live:
             return
         totals = self._sum_windows(live)
-        self._sample_duration(totals)
+        self._sample_duration(totals, fleet_utilization)
         if self._is_warm(now):
             self.demand = self._account_for_silent_routers(self._compute_demand(totals), live, silent)
 
@@ -169,10 +173,10 @@ class DemandEstimator:
             reporting_routers=len(live),
         )
 
-    def _sample_duration(self, totals: _Totals) -> None:
+    def _sample_duration(self, totals: _Totals, fleet_utilization: float) -> None:
         self._admitted_rates.appendleft(totals.admitted)
         if totals.admitted > 0:
-            self._latest_duration_s = totals.open_streams / totals.admitted
+            self._latest_duration_s = totals.open_streams / totals.admitted / max(fleet_utilization, 1.0)
             steady_count = min(math.ceil(STEADY_DURATION_COUNT * self._latest_duration_s), HISTORY_LENGTH)
             rates = list(itertools.islice(self._admitted_rates, steady_count))
             if len(rates) == steady_count and all(0.5 <= rate / totals.admitted <= 2 for rate in rates):

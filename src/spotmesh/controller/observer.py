@@ -70,6 +70,12 @@ class Observer:
             if agent.is_ready(now)
         )
 
+    def _compute_fleet_utilization(self) -> float:
+        """Return open streams over rated streams, for the ready replicas that report. 0 if there is none."""
+        now = self.get_time()
+        counts = [agent.report.stream_count for agent in self.registry.agents.values() if agent.is_ready(now)]
+        return sum(counts) / (len(counts) * self.config.replica.rated_streams) if counts else 0.0
+
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
         self.registry.record_report(connection, report)
         record = self.mirror.records.get(report.identity.slot_id)
@@ -83,6 +89,6 @@ class Observer:
                 tasks.create_task(market.run())
             while True:
                 await asyncio.sleep(UPDATE_INTERVAL_S)
-                self.estimator.update(self.get_time())
+                self.estimator.update(self.get_time(), self._compute_fleet_utilization())
                 self.registry.remove_expired(self.mirror.records)
                 self.changed.set()
