@@ -89,6 +89,25 @@ def test_machine_with_a_dead_agent_is_terminated(start_world):
     world.run_until(lambda: not machine.is_running and world.is_converged(), 30)
 
 
+def test_clouds_that_reopen_later_do_not_delay_the_floor(start_world):
+    """r0 keeps a whole floor of loading machines, although half of them become surplus within seconds."""
+    world = start_world(
+        build_config(2, load_time_s=100, policy="risk", min_ready_replicas=12, max_replicas=60)
+    )
+    for region, market in world.markets.items():
+        market.capacity = {"spot": 0, "on-demand": 0}
+        if region != "r0":
+            market.calls_per_s, market.call_burst = 0.5, 1
+        for machine in market.machines:
+            market.reclaim_machine(machine, 0)
+    world.run_for(15)
+    for market in world.markets.values():
+        market.capacity["on-demand"] = 100
+    world.run_until(lambda: len(world.list_running_machines()) >= 12, 20)
+    world.run_for(100)
+    assert len(world.list_ready_machines()) >= 12
+
+
 def test_max_replicas_counts_machines_under_notice(start_world):
     world = start_world(build_config(6, max_replicas=7))
     for market in world.markets.values():
