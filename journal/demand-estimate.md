@@ -62,3 +62,38 @@ median of 4 seeds before and 8 after:
 
 The worst seed reached 1.059 with any of these faults and with none. The table was measured with a gap threshold of
 3 s, at which a 2 s pause of all routers still gave 1.28; that is why the threshold is 2 s.
+
+## A saturated fleet
+
+In two live `overload` runs with a flat demand of 495 replicas, the forecast rose to 560 during the shortage, and the policy bought
+on-demand machines for it. Routers fill replicas to 1.06 times their rated streams, and the streams share the engine, so the mean duration
+rose from 8.12 s to 8.5 s. The median followed over three minutes, which the forecast took for a trend. The table above missed this, because its
+refusals leave the duration unchanged.
+
+Each sample is now divided by the ready replicas' mean utilization, from the agents' reports, where that exceeds 1. A fleet
+below its rated streams is unaffected. Two options were rejected on paper. Taking no samples during refusals never ends a shortage that longer
+answers caused. Correcting each replica by itself would also lower the estimate in normal operation.
+
+The clients' histories, replayed through the estimator and the forecaster with 16 different samples of IDs, give this mean forecast from 300 to 540 s:
+
+| Run | True demand | Before: mean (range) | After |
+| --- | --- | --- | --- |
+| Full fleet, 32 cores | 495 | 571 (545 to 609) | 502 (496 to 508) |
+| Full fleet, 24 cores | 495 | 569 (543 to 630) | 505 (495 to 545) |
+| 16% of the fleet | 79 | 92 (84 to 103) | 82 (78 to 94) |
+
+The correction is 1.5% too large, since the time to the first token does not grow. That is less than the router's own overhead in the duration.
+
+One live pair at 16% of the fleet, in which every promise held, does not separate the gain from noise:
+
+| | Cost | Bad per million | On-demand launches, of which after 220 s | Cancelled while loading | Forecast at 300 s, 480 s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.771 | 108,113 | 77, 16 | 38 | 85, 95 |
+| After | 0.701 | 107,884 | 60, 16 | 31 | 77, 91 |
+
+**The forecast still rose in that run**, later. The likely cause is the sample of IDs: at 200 requests/s with four retries, the estimate's noise
+is 7%, against 3% at 1,250 requests/s. With every ID sampled, the replay gives 80. Sampling more IDs at low rates is left open.
+
+An earlier pair shared ten cores with each other, with offline simulations and with a third cluster, which was a mistake. Both runs were invalid, with
+generators 3 s behind, and both violated `explicit_error` (client timeouts), `fast_refusal` and `smooth_streams`. They cost 0.740 before and **0.874 after**,
+where the forecast reached 101 and 110 during the stalls. That was not traced; the correction can only lower a sample.

@@ -79,11 +79,47 @@ The offline simulator answers every launch within the pass, so it showed neither
   planned over 400 spot launches. The next pass counted them as capacity and cancelled 187 loading on-demand machines; 30 spot
   machines came. Nothing that is loading is now cancelled while a counted launch is unanswered. **That saved almost nothing:** the
   cost went from 0.625 to 0.620 and 0.622 in two runs. They cancelled 79 and 152 machines against 227 in all, but the second did so
-  later, and wasted more machine time. Why it cancelled them and then bought 36 again was not traced.
-- **The floor is bought twice.** In a live `floor` run, the on-demand probes of two clouds were answered one pass before the third's.
-  With two clouds open, surviving the loss of either takes a whole floor in each: 164 machines, where three clouds need 123. The
-  surplus stays until spot replaces it, one load time later. That was the run's cost of 1.26, against 1.10 in others. Waiting for
-  the last probe would delay the floor behind a slow API, so it is left.
+  later, and wasted more machine time. That run is traced below.
+- **The floor is bought twice.** A live `floor` run had 163 on-demand machines, where three clouds need 123. That is kept on purpose:
+  see [the floor's entry](replica-floor.md#the-first-cloud-to-reopen-keeps-a-whole-floor).
+
+### Cancelling, then buying again
+
+The leader's log of the second `overload` run, in which true demand was flat at 495 replicas:
+
+| time | forecast, headroom | what happened |
+| --- | --- | --- |
+| 180 s | 505, 185 | The markets reopened. Most spot zones had refused a probe seconds before, so about 270 on-demand machines were bought. |
+| 237 to 250 s | 502, up to 352 | The next probes found 74 spot machines. The headroom was computed with hundreds of unanswered launches in a few zones. |
+| 279 to 290 s | 503, 125 | That peak left the 30 s scale-in delay. 125 were cancelled: 74 for the spot, the rest for the lower headroom. |
+| 312 to 384 s | 507 to 545, 118 | 38 were bought again. The forecast went on to 560. |
+
+The cancellations looked like the defect, and were right. **The purchase was wrong, because the demand estimate was**:
+[saturated replicas lengthen streams](demand-estimate.md#a-saturated-fleet). The policy is unchanged.
+
+Also tried: keeping passes with unanswered launches out of the scale-in delay, to cancel 30 s sooner. On paper that saves 0.008 of
+this run's 0.622. With the real controller in simulated time at 500 replicas, the bill changed by under 0.01% in three seeds, so it was dropped.
+
+## The first launch of a wave
+
+In `peak` at full fleet, three waves' first launches came 3 to 5 s after their first notices. The suspect was the interval between
+passes. That run's logs are gone, so the evidence is from others.
+
+- **The controller adds no delay.** In three live `peak` runs at 16% of the fleet and two `overload` runs at full fleet, each of 463 notices reached
+  a pass within 0.14 s. Where that pass launched (85 times), the market had a launch call within 0.16 s of the notice. A `floor` run had
+  one such call after 13 s, which was not traced; most of its notices came while every market refused.
+- **The policy buys nothing when nothing is missing.** The fleet may exceed its target by 0.3%, and by whatever the target fell in the last 30 s.
+  Offline at full fleet, with a pass every second and `peak`'s reclaims and stockout, 26 of 30 waves in five seeds got a launch in the pass of the first
+  notice. In the other four, 567 to 570 replicas were left for targets of 567 to 569, and the launch came 4 s later, about one interval between notices.
+  In ten seeds, none of the 1,149 passes that saw a preemption and launched nothing was below its target.
+- The live run in question also had a forecast that had risen to 617 and was falling, which would explain three such waves instead of one.
+
+| ten seeds, offline | cost | unserved per million | lowest ready over needed |
+| --- | --- | --- | --- |
+| launch what the target lacks (kept) | 0.3932 | 0 | 1.016 |
+| also launch for a notice that the surplus covers | 0.3935 | 0.09 | 1.013 |
+
+The second moves `replacement_launch_s` and nothing that a client sees, so it was rejected.
 
 ## Cold start
 
