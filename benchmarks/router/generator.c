@@ -27,7 +27,7 @@ typedef struct {
   Buffer request, input, events;
   size_t sent_size;
   long body_size;
-  bool awaits_writable, is_refused, has_finish_reason, has_done_event;
+  bool awaits_writable, is_refused, keeps_alive, has_finish_reason, has_done_event;
   int seed, token_count, received_count, cancel_after_count;
   int64_t scheduled_us, last_token_us, longest_gap_us;
 } Connection;
@@ -74,7 +74,8 @@ static void fail_request(Connection *connection, const char *cause) {
 
 static void end_request(Connection *connection) {
   if (connection->received_count > 1 && now_us >= window_start_us) record_duration(gaps, connection->longest_gap_us);
-  if (reconnects || connection->received_count >= connection->cancel_after_count) return close_connection(connection);
+  if (!connection->keeps_alive || connection->received_count >= connection->cancel_after_count)
+    return close_connection(connection);
   open_count--;
   connection->state = IDLE;
   connection->input.size = 0;
@@ -215,6 +216,7 @@ static void parse_head(Connection *connection) {
   int status = atoi(head + strlen("HTTP/1.1 "));
   connection->is_refused = (status == 429 || status == 503) && strcasestr(head, "retry-after:");
   if (status != 200 && !connection->is_refused) return fail_request(connection, "unexpected status");
+  connection->keeps_alive = !reconnects && !strcasestr(head, "connection: close");
   connection->body_size = find_content_length(head, end);
   connection->state = connection->body_size < 0 ? READING_CHUNKS : READING_BODY;
   consume_bytes(&connection->input, end + 4 - head);

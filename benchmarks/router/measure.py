@@ -25,6 +25,7 @@ from benchmarks.router.model import (
     compute_quantile_ms,
 )
 from benchmarks.router.proxies import FIRST_REPLICA_PORT, Deployment, fetch_json
+from benchmarks.steal import stop_processes
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
@@ -88,11 +89,7 @@ def disturb_proxy(case, deployment, proxy_processes, window_start):
                     [core], "timeout", case.contention_s, "sh", "-c", "while :; do :; done"
                 )
         if case.stall_s:
-            for process in proxy_processes:
-                process.suspend()
-            time.sleep(case.stall_s)
-            for process in proxy_processes:
-                process.resume()
+            stop_processes(proxy_processes, case.stall_s)
 
 
 def measure_case(case, tools, cores):

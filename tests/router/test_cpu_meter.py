@@ -1,9 +1,11 @@
+import math
 import time
 
 import pytest
 
-from spotmesh.router import cpu_meter
+from spotmesh.router import batching, cpu_meter
 from spotmesh.router.cpu_meter import CpuMeter
+from tests.support.data_plane import start_data_plane, wait_until
 
 
 @pytest.fixture
@@ -30,3 +32,14 @@ def test_unreadable_statistics_count_as_no_wait(statistics_file):
     meter.measure_shares(now=2)
     statistics_file.unlink()
     assert meter.measure_shares(now=3)[1] == 0
+
+
+async def test_a_worker_that_only_waits_for_a_cpu_asks_its_agents_to_batch(tmp_path, monkeypatch):
+    monkeypatch.setattr(CpuMeter, "measure_shares", lambda *_: (0.1, 0.7))
+    monkeypatch.setattr(batching, "BUSY_BACKLOG_S", math.inf)
+    async with start_data_plane(tmp_path) as plane:
+        dispatcher, max_interval_s = (
+            plane.worker.dispatcher,
+            plane.config.routers["router"].max_flush_interval_s,
+        )
+        await wait_until(lambda: dispatcher.flush_interval_s > max_interval_s / 2)

@@ -41,6 +41,9 @@ class EchoApplication:
     def __init__(self):
         self.connections, self.bodies, self.errors = set(), [], []
 
+    def add_connection(self, connection):
+        self.connections.add(connection)
+
     def check_head(self, request):
         pass
 

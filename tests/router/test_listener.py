@@ -1,10 +1,13 @@
 import contextlib
 import socket
+import ssl
 import time
+
+import pytest
 
 from spotmesh.config.base import split_address
 from spotmesh.config.router import LimitsConfig
-from spotmesh.router.listener import ACCEPT_BATCH_SIZE, MIN_ABANDONED_AGE_MS, Listener
+from spotmesh.router.listener import ACCEPT_BATCH_SIZE, MIN_ABANDONED_AGE_MS, TLS_ACCEPT_BATCH_SIZE, Listener
 from tests.support.data_plane import wait_until
 from tests.support.etcd import reserve_address
 
@@ -16,6 +19,9 @@ class RecordingApplication:
     def __init__(self):
         self.connections = set()
         self.paths = []
+
+    def add_connection(self, connection):
+        self.connections.add(connection)
 
     def check_head(self, request):
         pass
@@ -44,3 +50,17 @@ async def test_only_connections_that_were_closed_long_before_their_accept_are_di
         clients.close()
         await wait_until(lambda: not application.connections)
     assert sorted(application.paths) == [b"/half-closed", b"/waiting"]
+
+
+@pytest.mark.parametrize(("has_tls", "expected_count"), [(False, 40), (True, TLS_ACCEPT_BATCH_SIZE)])
+async def test_a_burst_of_tls_connections_is_accepted_over_several_iterations(has_tls, expected_count):
+    address, application = reserve_address(), RecordingApplication()
+    listener = Listener(address, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER) if has_tls else None, application)
+    with contextlib.closing(listener), contextlib.ExitStack() as clients:
+        for _ in range(40):
+            clients.enter_context(socket.create_connection(split_address(address), timeout=5))
+        listener.accept_batch()
+        assert len(application.connections) == expected_count
+        await wait_until(lambda: len(application.connections) == 40)
+        clients.close()
+        await wait_until(lambda: not application.connections)

@@ -17,6 +17,8 @@ from spotmesh.protocol.openai import ApiError, CompletionRequest, parse_request
 from spotmesh.router import errors
 from spotmesh.router.connection import HttpConnection, HttpRequest
 from spotmesh.router.dispatcher import Dispatcher
+from spotmesh.router.reconnects import ReconnectLimiter
+from spotmesh.router.responses import RECONNECT_DELAY_RANGE_MS, RETRY_DELAY_RANGE_MS
 from spotmesh.router.stream import Stream
 
 MINTED_ID_PREFIX = b"spotmesh-"
@@ -48,7 +50,7 @@ def _get_request_id(request: HttpRequest) -> bytes | None:
 
 
 class Api:
-    def __init__(self, config: ServiceConfig, dispatcher: Dispatcher) -> None:
+    def __init__(self, config: ServiceConfig, dispatcher: Dispatcher, reconnects: ReconnectLimiter) -> None:
         self.limits = config.limits
         self.connections: set[HttpConnection] = set()
         self.is_draining = False
@@ -57,6 +59,7 @@ class Api:
         self._model_json = msgspec.json.encode(config.model)
         self._started_at = int(time.time())
         self._dispatcher = dispatcher
+        self._reconnects = reconnects
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
 
     def get_unready_reason(self) -> str | None:
@@ -65,6 +68,10 @@ class Api:
         if not self._dispatcher.balancer.links:
             return "no ready replica is reachable"
         return None if self._dispatcher.ledger.is_available else "the ledger is unavailable"
+
+    def add_connection(self, connection: HttpConnection) -> None:
+        self.connections.add(connection)
+        self._reconnects.record_accept()
 
     def count_error(self, error: ApiError) -> None:
         self._dispatcher.counters.errors[error.code] += 1
@@ -112,8 +119,7 @@ class Api:
         has_ledger = key is None or dispatcher.ledger.is_available
         link = dispatcher.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
         if isinstance(link, ApiError):
-            dispatcher.counters.totals["refused"] += 1
-            connection.respond_error(link, id_header)
+            self._refuse_request(connection, link, id_header)
             return
         dispatcher.counters.totals["admitted"] += 1
         completion_id = f"{'chatcmpl' if completion.endpoint == 'chat' else 'cmpl'}-{serial_number:x}"
@@ -122,6 +128,19 @@ class Api:
         dispatcher.add_stream(stream, link)
         if key is not None:
             stream.claim(key)
+
+    def _refuse_request(self, connection: HttpConnection, refusal: ApiError, id_header: bytes) -> None:
+        """If another worker or router may be able to serve the request, make the client reconnect."""
+        shedder, delay_range_ms = self._dispatcher.shedder, RETRY_DELAY_RANGE_MS
+        self._dispatcher.counters.totals["refused"] += 1
+        is_worker_limited = refusal is errors.ROUTER_OVERLOADED or (
+            refusal is errors.OVER_FAIR_SHARE and shedder.is_pressure_local
+        )
+        if (is_worker_limited or refusal.status == 503) and self._reconnects.acquire_close():
+            connection.disable_keep_alive()
+            if is_worker_limited:
+                delay_range_ms = RECONNECT_DELAY_RANGE_MS
+        connection.respond_error(refusal, id_header, delay_range_ms)
 
     def _count_demand(
         self, request: HttpRequest, completion: CompletionRequest, key: RequestKey | None

@@ -13,7 +13,7 @@ import msgspec
 from spotmesh.config.router import LimitsConfig
 from spotmesh.protocol.openai import ApiError
 from spotmesh.router.client_socket import ClientSocket
-from spotmesh.router.responses import CONTINUE, format_error_headers, format_response
+from spotmesh.router.responses import CONTINUE, RETRY_DELAY_RANGE_MS, format_error_headers, format_response
 
 MAX_PIPELINED_REQUESTS = 16
 CLOSE_TIMEOUT_S = 10.0
@@ -35,6 +35,9 @@ class Application(Protocol):
     limits: LimitsConfig
     connections: set["HttpConnection"]
     is_draining: bool
+
+    def add_connection(self, connection: "HttpConnection") -> None:
+        """Add it to `connections`, from which it removes itself."""
 
     def check_head(self, request: HttpRequest) -> None:
         """Raise ApiError to reject a request without reading its body."""
@@ -78,7 +81,7 @@ class HttpConnection(ClientSocket):
         self._keeps_alive = True
         self._is_fetch_client = False
         self._reset_request()
-        application.connections.add(self)
+        application.add_connection(self)
 
     def _reset_request(self) -> None:
         self._request: HttpRequest | None = None
@@ -112,9 +115,14 @@ class HttpConnection(ClientSocket):
             headers += CONNECTION_CLOSE
         self.end_response(format_response(status, body, headers))
 
-    def respond_error(self, error: ApiError, headers: bytes = b"") -> None:
+    def respond_error(
+        self, error: ApiError, headers: bytes = b"", delay_range_ms: tuple[int, int] = RETRY_DELAY_RANGE_MS
+    ) -> None:
         self._application.count_error(error)
-        self.respond(error.status, error.encode(), headers + format_error_headers(error))
+        self.respond(error.status, error.encode(), headers + format_error_headers(error, delay_range_ms))
+
+    def disable_keep_alive(self) -> None:
+        self._keeps_alive = False
 
     def end_response(self, data: bytes) -> None:
         if not self._keeps_alive:

@@ -16,6 +16,8 @@ from spotmesh.runtime.sockets import disable_pacing
 
 ACCEPT_BATCH_SIZE = 256
 """Per iteration of the event loop, which can take 100 ms while sends are late."""
+TLS_ACCEPT_BATCH_SIZE = 32
+"""A handshake takes 1 to 4 ms. Streams that it delays make their clients open even more connections."""
 ACCEPT_QUEUE_LENGTH = 512
 """About 100 ms of work. After a pause, a longer queue of stale requests would delay every new one."""
 ACCEPT_RETRY_S = 0.1
@@ -54,6 +56,7 @@ class Listener:
     def __init__(self, address: str, tls_context: ssl.SSLContext | None, application: Application) -> None:
         self._tls_context = tls_context
         self._application = application
+        self._batch_size = ACCEPT_BATCH_SIZE if tls_context is None else TLS_ACCEPT_BATCH_SIZE
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_connections = min(application.limits.max_connections_per_worker, descriptor_limit * 9 // 10)
         self._socket = bind_socket(address)
@@ -80,7 +83,7 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self.accept_batch)
 
     def accept_batch(self) -> None:
-        for _ in range(ACCEPT_BATCH_SIZE):
+        for _ in range(self._batch_size):
             if self._is_closed or not self._accept_connection():
                 return
 

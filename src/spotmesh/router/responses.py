@@ -15,6 +15,8 @@ STREAM_HEAD = (
 )
 RETRY_DELAY_RANGE_MS = (1000, 3000)
 """The SDKs add no jitter to a server's hint, so the hint carries it."""
+RECONNECT_DELAY_RANGE_MS = (100, 300)
+"""For a retry that is likely to reach another worker. Two of them fit within a TTFT target of 1.5 s."""
 
 _REASONS = {status.value: status.phrase.encode() for status in HTTPStatus}
 
@@ -33,9 +35,9 @@ def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
     )
 
 
-def format_error_headers(error: ApiError) -> bytes:
+def format_error_headers(error: ApiError, delay_range_ms: tuple[int, int] = RETRY_DELAY_RANGE_MS) -> bytes:
     if error.status in (429, 503, 504) or error.code == "request_in_progress":
-        delay_ms = random.randrange(*RETRY_DELAY_RANGE_MS)
+        delay_ms = random.randrange(*delay_range_ms)
         delay_s = math.ceil(delay_ms / 1000)
         return b"Retry-After: %d\r\nretry-after-ms: %d\r\nx-should-retry: true\r\n" % (delay_s, delay_ms)
     if error.status == 401:

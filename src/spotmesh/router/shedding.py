@@ -35,6 +35,8 @@ def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
 class LoadShedder:
     def __init__(self) -> None:
         self.pressure = 0.0
+        self.is_pressure_local = False
+        """The pressure comes from this worker's stream limit, not from the fleet."""
         self._stream_counts: dict[int, int] = {}
         self._open_count = 0
         self.committing_count = 0
@@ -53,12 +55,16 @@ class LoadShedder:
     ) -> None:
         generating_count = self._open_count - self.committing_count
         self.stream_limit.update_value(generating_count, backlog_s)
-        self.pressure = max(
-            normalize_to_range(generating_count / self.stream_limit.value, WORKER_UTILIZATION_RANGE),
+        worker_pressure = normalize_to_range(
+            generating_count / self.stream_limit.value, WORKER_UTILIZATION_RANGE
+        )
+        fleet_pressure = max(
             normalize_to_range(stream_utilization, STREAM_UTILIZATION_RANGE),
             normalize_to_range(prefill_utilization, PREFILL_UTILIZATION_RANGE),
             self._refusal_pressure * self._reservation_weight,
         )
+        self.pressure = max(worker_pressure, fleet_pressure)
+        self.is_pressure_local = worker_pressure > fleet_pressure
 
     def update_reservation(self, free_count: int, total_count: int) -> None:
         """Call before update_pressure, with the free and the total streams of the worker's replicas."""

@@ -18,6 +18,7 @@ from spotmesh.router.cpu_meter import CpuMeter
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
+from spotmesh.router.reconnects import ReconnectLimiter
 from spotmesh.router.subset import LinkSubset
 from spotmesh.runtime.credentials import create_tls_context, load_credentials
 from spotmesh.runtime.link import Link, attach_link
@@ -57,7 +58,8 @@ class Worker:
         self._credentials = load_credentials(config.security)
         self._tls_context = create_tls_context(router.tls, is_server=True) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
-        self._api = Api(config, self.dispatcher)
+        self._reconnects = ReconnectLimiter(has_tls=router.tls is not None)
+        self._api = Api(config, self.dispatcher, self._reconnects)
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(self._api, self._subset)
         self._batching = BatchingController(router.max_flush_interval_s)
@@ -110,6 +112,7 @@ class Worker:
             await asyncio.sleep(TICK_INTERVAL_S)
             now = time.monotonic()
             self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=now - due_at)
+            self._reconnects.update_limit()
             if tick_count % TICKS_PER_REPORT == 0:
                 self._subset.update_links()
                 self._adapt_to_load(now)

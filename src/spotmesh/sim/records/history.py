@@ -1,6 +1,6 @@
-"""One generator's history: a fixed-width record per attempt, in the order in which attempts ended.
+"""One generator's history: a fixed-width record per attempt, in the order in which attempts were judged.
 
-All attempts of a request ID, its duplicate included, are in one file.
+All attempts of a request ID, its duplicate included, are in one file. A retry follows its predecessor.
 """
 
 import enum
