@@ -23,7 +23,7 @@ MEAN_STOP_S = 0.005
 def main():
     parser = argparse.ArgumentParser(prog="python -m benchmarks.slow_worker", description=__doc__)
     parser.add_argument("run_directory", type=Path, help="must not exist")
-    parser.add_argument("--steal-share", type=float, default=0.6)
+    parser.add_argument("--steal-share", type=float, default=0.65)
     parser.add_argument("--all-workers", action="store_true", help="slow down all three workers")
     parser.add_argument("--client-tls", action="store_true")
     arguments = parser.parse_args()

@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import socket
 import ssl
@@ -64,3 +65,17 @@ async def test_a_burst_of_tls_connections_is_accepted_over_several_iterations(ha
         await wait_until(lambda: len(application.connections) == 40)
         clients.close()
         await wait_until(lambda: not application.connections)
+
+
+async def test_a_request_that_waited_in_the_accept_queue_is_served_in_the_iteration_that_accepts_it():
+    address, application = reserve_address(), RecordingApplication()
+    with (
+        contextlib.closing(Listener(address, None, application)),
+        socket.create_connection(split_address(address), timeout=5) as client,
+    ):
+        client.sendall(b"GET /waiting HTTP/1.1\r\nHost: test\r\n\r\n")
+        async with asyncio.timeout(30):
+            while not application.connections:
+                await asyncio.sleep(0)
+        assert application.paths == [b"/waiting"]
+    await wait_until(lambda: not application.connections)

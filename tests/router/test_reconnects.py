@@ -49,11 +49,11 @@ def test_pressure_is_local_only_if_the_fleet_has_more_room_than_the_worker(fleet
     assert shedder.is_pressure_local == is_local
 
 
-async def request_refusal(plane):
+async def request_refusal(plane, headers=""):
     """Return the refusal's error code, its retry hint in ms, and whether it closes the connection."""
     reader, writer = await plane.connect()
     with contextlib.closing(writer):
-        writer.write(format_request({"prompt": "p", "stream": True}, closes=False))
+        writer.write(format_request({"prompt": "p", "stream": True}, headers=headers, closes=False))
         response = await asyncio.wait_for(reader.readuntil(b"}}"), 30)
         is_closed = b"Connection: close" in response
         if is_closed:
@@ -79,6 +79,8 @@ async def test_a_worker_at_its_limit_closes_the_connection_and_asks_for_an_early
         code, delay_ms, is_closed = await request_refusal(plane)
         assert (code, is_closed) == (expected_code, True)
         assert 100 <= delay_ms < 300
+        _, delay_ms, is_closed = await request_refusal(plane, "x-stainless-retry-count: 1\r\n")
+        assert delay_ms >= 1000 and is_closed
         await asyncio.gather(*(stream.close() for stream in streams))
 
 
@@ -95,16 +97,10 @@ async def test_the_sdk_reports_a_refusal_that_closes_its_connection_and_then_rec
         await stream.close()
 
 
-async def test_a_full_fleet_keeps_the_connection_and_a_router_without_replicas_closes_it(tmp_path):
+async def test_a_full_fleet_keeps_the_connection_and_asks_for_a_late_retry(tmp_path):
     async with start_data_plane(tmp_path, replica={"rated_streams": 1}) as plane:
         stream = await plane.open_stream(max_tokens=4000)
         code, delay_ms, is_closed = await request_refusal(plane)
         assert code in ("over_capacity", "over_fair_share")
         assert delay_ms >= 1000 and not is_closed
         await stream.close()
-
-        plane.replicas[0].kill()
-        await wait_until(lambda: not plane.worker.dispatcher.balancer.links)
-        code, delay_ms, is_closed = await request_refusal(plane)
-        assert code == "no_replicas"
-        assert delay_ms >= 1000 and is_closed

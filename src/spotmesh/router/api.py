@@ -49,6 +49,11 @@ def _get_request_id(request: HttpRequest) -> bytes | None:
     return request_id
 
 
+def _is_sdk_retry(request: HttpRequest) -> bool:
+    """OpenAI's SDKs send no request ID, but they number their retries."""
+    return request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+
+
 class Api:
     def __init__(self, config: ServiceConfig, dispatcher: Dispatcher, reconnects: ReconnectLimiter) -> None:
         self.limits = config.limits
@@ -119,7 +124,7 @@ class Api:
         has_ledger = key is None or dispatcher.ledger.is_available
         link = dispatcher.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
         if isinstance(link, ApiError):
-            self._refuse_request(connection, link, id_header)
+            self._refuse_request(connection, request, link, id_header)
             return
         dispatcher.counters.totals["admitted"] += 1
         completion_id = f"{'chatcmpl' if completion.endpoint == 'chat' else 'cmpl'}-{serial_number:x}"
@@ -129,16 +134,19 @@ class Api:
         if key is not None:
             stream.claim(key)
 
-    def _refuse_request(self, connection: HttpConnection, refusal: ApiError, id_header: bytes) -> None:
-        """If another worker or router may be able to serve the request, make the client reconnect."""
-        shedder, delay_range_ms = self._dispatcher.shedder, RETRY_DELAY_RANGE_MS
+    def _refuse_request(
+        self, connection: HttpConnection, request: HttpRequest, refusal: ApiError, id_header: bytes
+    ) -> None:
+        """If only this worker's limit refuses the request, make the client reconnect."""
         self._dispatcher.counters.totals["refused"] += 1
         is_worker_limited = refusal is errors.ROUTER_OVERLOADED or (
-            refusal is errors.OVER_FAIR_SHARE and shedder.is_pressure_local
+            refusal is errors.OVER_FAIR_SHARE and self._dispatcher.shedder.is_pressure_local
         )
-        if (is_worker_limited or refusal.status == 503) and self._reconnects.acquire_close():
+        delay_range_ms = RETRY_DELAY_RANGE_MS
+        if is_worker_limited and self._reconnects.acquire_close():
             connection.disable_keep_alive()
-            if is_worker_limited:
+            # If no worker has room, an SDK must not use up both of its retries at once.
+            if not _is_sdk_retry(request):
                 delay_range_ms = RECONNECT_DELAY_RANGE_MS
         connection.respond_error(refusal, id_header, delay_range_ms)
 
@@ -147,8 +155,7 @@ class Api:
     ) -> None:
         counters = self._dispatcher.counters
         if key is None:
-            # OpenAI's SDKs send no ID, but they number their retries.
-            if request.headers.get(b"x-stainless-retry-count", b"0") != b"0":
+            if _is_sdk_retry(request):
                 return
         elif key.digest[-1] % ID_SAMPLE_PERIOD == 0:
             counters.sampled_ids.append(int.from_bytes(key.digest[:8], "little"))

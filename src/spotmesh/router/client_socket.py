@@ -29,7 +29,7 @@ class ClientSocket:
         self._socket = accepted
         self._descriptor = accepted.fileno()
         self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(self._descriptor, self._receive)
+        self._loop.add_reader(self._descriptor, self.receive)
 
     def handle_data(self, data: bytes) -> None:
         raise NotImplementedError
@@ -73,7 +73,7 @@ class ClientSocket:
             self._socket.close()
             self.handle_close()
 
-    def _receive(self) -> None:
+    def receive(self) -> None:
         try:
             data = RECEIVE_BUFFER.view[: self._socket.recv_into(RECEIVE_BUFFER.view)].tobytes()
         except WOULD_BLOCK:

@@ -34,7 +34,7 @@ class Dispatcher:
         self.streams: set[Stream] = set()
         self.flush_interval_s = 0.0
         self.backlog_s = 0.0
-        self.on_pause: Callable[[], None] = lambda: None
+        self.on_pause: Callable[[], object] = lambda: None
         """Called first when this process continues after a long pause."""
         self._pause_deadline = math.inf
         self._config = config

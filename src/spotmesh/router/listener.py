@@ -19,7 +19,7 @@ ACCEPT_BATCH_SIZE = 256
 TLS_ACCEPT_BATCH_SIZE = 32
 """A handshake takes 1 to 4 ms. Streams that it delays make their clients open even more connections."""
 ACCEPT_QUEUE_LENGTH = 512
-"""About 100 ms of work. After a pause, a longer queue of stale requests would delay every new one."""
+"""About 100 ms of work without TLS. After a pause, more stale requests would delay every new one."""
 ACCEPT_RETRY_S = 0.1
 MIN_ABANDONED_AGE_MS = 1000
 """A client may close its side right after its request, as `nc` does, and still read the response."""
@@ -72,7 +72,7 @@ class Listener:
 
     def close(self) -> None:
         """Accept the connections that already wait, since closing the socket would reset them."""
-        while self._accept_connection():
+        while self._accept_connection([]):
             pass
         self._is_closed = True
         self._loop.remove_reader(self._socket.fileno())
@@ -80,14 +80,22 @@ class Listener:
 
     def _resume_accepting(self) -> None:
         if not self._is_closed:
-            self._loop.add_reader(self._socket.fileno(), self.accept_batch)
+            self._loop.add_reader(self._socket.fileno(), self._serve_batch)
 
-    def accept_batch(self) -> None:
+    def accept_batch(self) -> list[HttpConnection]:
+        connections: list[HttpConnection] = []
         for _ in range(self._batch_size):
-            if self._is_closed or not self._accept_connection():
-                return
+            if self._is_closed or not self._accept_connection(connections):
+                break
+        return connections
 
-    def _accept_connection(self) -> bool:
+    def _serve_batch(self) -> None:
+        # On a busy worker the requests have already arrived, and the next poll may be 100 ms away.
+        for connection in self.accept_batch():
+            connection.receive()
+
+    def _accept_connection(self, connections: list[HttpConnection]) -> bool:
+        """Append the next connection unless it is refused. Return False if none could be accepted."""
         try:
             # After a pause the queue is full, and a dropped SYN costs a new client a second. So abandoned
             # connections do not count toward the batch.
@@ -104,7 +112,7 @@ class Listener:
             self._refuse_connection(accepted)
             return True
         try:
-            HttpConnection(accepted, self._tls_context, self._application)
+            connections.append(HttpConnection(accepted, self._tls_context, self._application))
         except OSError:
             accepted.close()
         return True

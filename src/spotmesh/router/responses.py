@@ -16,7 +16,7 @@ STREAM_HEAD = (
 RETRY_DELAY_RANGE_MS = (1000, 3000)
 """The SDKs add no jitter to a server's hint, so the hint carries it."""
 RECONNECT_DELAY_RANGE_MS = (100, 300)
-"""For a retry that is likely to reach another worker. Two of them fit within a TTFT target of 1.5 s."""
+"""For a retry that is likely to reach another worker, in time for the TTFT target."""
 
 _REASONS = {status.value: status.phrase.encode() for status in HTTPStatus}
 
