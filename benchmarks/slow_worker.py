@@ -1,6 +1,6 @@
 """Plays scenarios/slow-worker.yaml while one of the router's three workers loses most of its CPU time.
 
-Needs 12 cores. docs/performance.md has the results.
+Needs 7 cores, or 12 with --client-tls. docs/performance.md has the results.
 """
 
 import argparse
@@ -15,15 +15,16 @@ import psutil
 from benchmarks.steal import steal_cpu_time
 
 SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
-STEAL_START_S = 25
-STEAL_DURATION_S = 70
+STEAL_START_S = 60
+"""By then a worker has learned its usual load."""
+STEAL_DURATION_S = 50
 MEAN_STOP_S = 0.005
 
 
 def main():
     parser = argparse.ArgumentParser(prog="python -m benchmarks.slow_worker", description=__doc__)
     parser.add_argument("run_directory", type=Path, help="must not exist")
-    parser.add_argument("--steal-share", type=float, default=0.65)
+    parser.add_argument("--steal-share", type=float, default=0.68)
     parser.add_argument("--all-workers", action="store_true", help="slow down all three workers")
     parser.add_argument("--client-tls", action="store_true")
     arguments = parser.parse_args()

@@ -7,6 +7,7 @@ import pytest
 
 from spotmesh.router.reconnects import ACCEPTS_PER_UPDATE, ReconnectLimiter
 from spotmesh.router.shedding import LoadShedder
+from spotmesh.router.stream_limit import StreamLimit
 from tests.support.data_plane import format_request, start_data_plane, wait_until
 
 
@@ -63,13 +64,15 @@ async def request_refusal(plane, headers=""):
     return re.search(rb'"code":"(\w+)"', response)[1].decode(), delay_ms, is_closed
 
 
-def fix_stream_limit(plane, value):
+def fix_stream_limit(plane, value, usual_count=100):
     stream_limit = plane.worker.dispatcher.shedder.stream_limit
+    for _ in range(1000):
+        StreamLimit.update_value(stream_limit, usual_count, backlog_s=0)
     stream_limit.value, stream_limit.update_value = value, lambda *_: None
 
 
 @pytest.mark.parametrize(("limit", "expected_code"), [(2, "router_overloaded"), (2.001, "over_fair_share")])
-async def test_a_worker_at_its_limit_closes_the_connection_and_asks_for_an_early_retry(
+async def test_a_worker_below_its_usual_load_closes_the_connection_and_asks_for_an_early_retry(
     tmp_path, limit, expected_code
 ):
     async with start_data_plane(tmp_path) as plane:
@@ -102,5 +105,15 @@ async def test_a_full_fleet_keeps_the_connection_and_asks_for_a_late_retry(tmp_p
         stream = await plane.open_stream(max_tokens=4000)
         code, delay_ms, is_closed = await request_refusal(plane)
         assert code in ("over_capacity", "over_fair_share")
+        assert delay_ms >= 1000 and not is_closed
+        await stream.close()
+
+
+async def test_a_worker_that_demand_has_driven_to_its_limit_keeps_the_connection(tmp_path):
+    async with start_data_plane(tmp_path) as plane:
+        stream = await plane.open_stream(max_tokens=4000)
+        fix_stream_limit(plane, 1, usual_count=0)
+        code, delay_ms, is_closed = await request_refusal(plane)
+        assert code == "router_overloaded"
         assert delay_ms >= 1000 and not is_closed
         await stream.close()

@@ -137,13 +137,17 @@ class Api:
     def _refuse_request(
         self, connection: HttpConnection, request: HttpRequest, refusal: ApiError, id_header: bytes
     ) -> None:
-        """If only this worker's limit refuses the request, make the client reconnect."""
+        """If this worker refuses because it has become slower, make the client reconnect.
+
+        A rise in demand reaches the other workers too, and reconnects would only lengthen token gaps.
+        """
+        shedder = self._dispatcher.shedder
         self._dispatcher.counters.totals["refused"] += 1
         is_worker_limited = refusal is errors.ROUTER_OVERLOADED or (
-            refusal is errors.OVER_FAIR_SHARE and self._dispatcher.shedder.is_pressure_local
+            refusal is errors.OVER_FAIR_SHARE and shedder.is_pressure_local
         )
         delay_range_ms = RETRY_DELAY_RANGE_MS
-        if is_worker_limited and self._reconnects.acquire_close():
+        if is_worker_limited and shedder.stream_limit.is_near_usual_load and self._reconnects.acquire_close():
             connection.disable_keep_alive()
             # If no worker has room, an SDK must not use up both of its retries at once.
             if not _is_sdk_retry(request):

@@ -57,6 +57,11 @@ class StreamLimit:
         self._excess_refusal_count = 0.0
         """Recent refusals less recent admissions."""
 
+    @property
+    def is_near_usual_load(self) -> bool:
+        """A worker that refuses at such a limit has become slower. At a higher one, demand has risen."""
+        return self.value < SUSTAINED_MARGIN * self._usual_count
+
     def record_load(
         self, cpu_share: float, flush_interval_s: float, admitted_count: int, refused_count: int
     ) -> None:
@@ -103,6 +108,6 @@ class StreamLimit:
         """Return the relative change of a limit that is reached."""
         increase = PROBING_INCREASE + PROBING_GAIN * max(0.0, PROBING_CPU_SHARE - self._cpu_share)
         increase *= max(0.0, 1 - backlog_s / TARGET_BACKLOG_S)
-        if self._excess_refusal_count <= 0 or self.value < SUSTAINED_MARGIN * self._usual_count:
+        if self._excess_refusal_count <= 0 or self.is_near_usual_load:
             return increase
         return min(increase, OVERLOAD_GAIN * (1 - self._cpu_s_per_flush / OVERLOAD_CPU_S_PER_FLUSH))
