@@ -70,6 +70,8 @@ CPU recorded wake-ups that were over 40 ms late, and each machine logged its ste
   event in `benchmarks.host`, a different test from the one above, and one at 6.4), and its even fleet put 42 replicas on
   each market's machine instead of up to about 65. One of its 24 routers had 1.5% long gaps, and 12 had none.
 
+[slow-worker.md](slow-worker.md) has a likely cause of those refusals, which was found and fixed after these runs.
+
 ## Thin fleets
 
 A fleet of 600 replicas with 20 streams each costs far more per token than the real one, because each process pays for

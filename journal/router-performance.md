@@ -41,6 +41,25 @@ These ran on a busy machine, as alternating variants in one process or as the sh
 | Debian's profile-optimized CPython | 58% against 57% |
 | Transparent huge pages for the heap | 60% against 57%, but 16.1 against 16.1 µs on a quiet machine |
 
+### An upper bound
+
+The targets need about 15% less CPU time per token. In a profile at 2,000 streams, user space was 38% of a worker. Timers put
+78 to 80% in the token loop, of which `send()` is 57, 8% in reading requests and 7% in reading frames. So the loop's Python is about a fifth,
+more than the eighth above.
+
+Three variants were made **incorrect on purpose**, to bound what a redesign could gain. They keep no text for a resume, use one event template
+for all streams, ignore short writes, and touch no stream object. Each shared a core with the unchanged code, at 600 streams each.
+
+| Variant | Ratio of CPU time per token, 4 runs |
+|---|---|
+| An unchanged copy | 1.00 (0.99-1.02) |
+| A plain loop of `os.write` | 0.92 (0.90-0.95) |
+| Formatting and writing in C-level passes | 0.92 (0.88-0.95) |
+| The same, with one io_uring submission per frame | 0.92 (0.86-0.94) |
+
+On a saturated core the bound is higher: `tcp_sendmsg` was 55 to 56% of the last two variants and 46% of the unchanged code, which merged more
+events (one run each). A correct design would keep only a part of that, and io_uring adds nothing. None was built.
+
 ## The cost of a request
 
 A one-token request cost 3 times what it costs HAProxy, so we looked for a large item. There is none. It takes three
