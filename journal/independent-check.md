@@ -401,7 +401,7 @@ only a disk from an interrupted first start now needs the operator. The changed 
 | `recover-store` ignores a failed stop request | Resolved by `df3e6e9`, by reading. |
 | The hold after an aborted `recover-store` can delay a later recovery | Open. |
 | `floor` overspends | Open: 163 on-demand and 123 spot machines. [The authors traced it](risk-policy.md#overspending-after-a-total-stockout). |
-| The stall at the ledger's return | Open: 762 of the 763 long gaps of `stream-faults`, at most 0.30 s. |
+| The stall at the ledger's return | 762 of the 763 long gaps of `stream-faults`, at most 0.30 s. Resolved by `00eee6f`, a change to the generator: see [the next check](#the-check-of-170c4df). |
 
 What this check cannot show:
 
@@ -409,3 +409,41 @@ What this check cannot show:
 - Each configuration ran once, and most had less steal than in earlier checks, so the fewer long gaps may not be the code's gain alone.
 - No run had full stream scale, real networks, `peak` at full fleet, a baseline policy, mixed versions or `recover-store`.
 - `peak` ended too soon after its last fault for the 60 s bound. The recomputation takes the generators' flags and times as recorded.
+
+## The check of `170c4df`
+
+An eighth model that had written none of the product read every change to `src/` from `1cd50a2` to `170c4df`. Each scenario ran
+once, with `--stream-scale 0.05` and etcd. `peak` ran beside `floor` and then `tests/audit`, on disjoint cores.
+**`controller-faults` was not run**, for lack of time. Figures in parentheses are those of `cf2ea7d` on as many cores.
+
+| Scenario | Cores | Steal | Bad per million | Cost | Long gaps | Slowest refusal | Promises |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `stream-faults` | 32 | 0.25 | 22,264 (22,630) | 0.394 (0.396) | 0 (0.10%) | 18 ms (43) | Held |
+| `overload` | 32 | 0.27 | 101,719 (103,657) | 0.566 (0.622) | 0 (0) | 33 ms (41) | Held |
+| `floor` | 20 | 0.48 | 294,368 (294,939) | 1.245 (1.245) | 0 (0) | 89 ms (89) | Held |
+
+Recomputed from the raw records, scored and bad requests, generated tokens, bills, slowest refusals and verdicts equal
+`report.json`'s. No run had a double completion, wrong text, a clean truncation, a refusal without `Retry-After`, an engine
+crash, a double launch or a machine without its record. The floor was missed only in `floor`, from 581 to 961 s, within its
+bound, and status was `degraded` throughout. In `overload`, good requests used 97.8% of the rated streams (97.7%), and 226
+on-demand machines were launched (299).
+
+**`00eee6f`, which defers the generator's verification of answers, is as strict as before.** By reading, every timestamp is
+taken before the deferral, every answer is judged by the same code, and a request stays open until it is judged. An unfinished
+generator still invalidates the run. In `stream-faults`, the longest gap among 26,795 streams around the ledger's return was
+195 ms. That is a corrected measurement and no gain of the product: earlier counts of long gaps include the generator's delay.
+
+| Finding | Resolution |
+| --- | --- |
+| **`stream-faults` still misses its header's target:** 210 requests due before 200 s were bad, where it allows 24. All were at the router killed at 210 s. | As before. |
+| **`floor` still overspends,** with 163 on-demand and 123 spot machines. | Open. |
+| By reading, a burst of TLS connections can wait in the accept queue for seconds, which breaks `fast_refusal`. | Open. `docs/guarantees.md` now states the bound. |
+| By reading, the short retry hint was also sent when no worker had room, so an SDK could use both retries within 0.6 s. Refusals for lack of a ledger closed connections too. | Fixed by `5848f25` and `c98ba4f`, by reading. |
+| By reading, the demand estimate divides the agents' counts by the controller's `rated_streams`, without a limit. Lowering that value in the controller first would delay the scale-up until the agents restart. | Open. Not reproduced. It breaks no promise. |
+
+What this check cannot show:
+
+- **No scenario exercised the short retry hint:** no retry followed a refusal by 0.1 to 1 s. So these runs show no regression
+  from the refusals that close their connection, but do not test them. No run used TLS.
+- `overload` was not repeated on 24 cores, where it last failed. Its lower cost is from one run, with less steal than the earlier one.
+- No run had full stream scale, real networks or `peak` at full fleet. The recomputation takes the generators' flags and times as recorded.
