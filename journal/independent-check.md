@@ -421,6 +421,9 @@ once, with `--stream-scale 0.05` and etcd. `peak` ran beside `floor` and then `t
 | `stream-faults` | 32 | 0.25 | 22,264 (22,630) | 0.394 (0.396) | 0 (0.10%) | 18 ms (43) | Held |
 | `overload` | 32 | 0.27 | 101,719 (103,657) | 0.566 (0.622) | 0 (0) | 33 ms (41) | Held |
 | `floor` | 20 | 0.48 | 294,368 (294,939) | 1.245 (1.245) | 0 (0) | 89 ms (89) | Held |
+| `peak`, fleet 0.16 | 12 | 0.29 | 0 (0) | 0.414 (0.414) | 0 (0) | none | Held |
+
+`tests/audit` passed all six cases (62,139 attempts).
 
 Recomputed from the raw records, scored and bad requests, generated tokens, bills, slowest refusals and verdicts equal
 `report.json`'s. No run had a double completion, wrong text, a clean truncation, a refusal without `Retry-After`, an engine
@@ -447,3 +450,4 @@ What this check cannot show:
   from the refusals that close their connection, but do not test them. No run used TLS.
 - `overload` was not repeated on 24 cores, where it last failed. Its lower cost is from one run, with less steal than the earlier one.
 - No run had full stream scale, real networks or `peak` at full fleet. The recomputation takes the generators' flags and times as recorded.
+- `peak` ended too soon after its last fault for the 60 s bound.
