@@ -8,7 +8,7 @@ from spotmesh.protocol.slots import Offering
 
 AgentState = Literal["loading", "ready", "draining"]
 
-TTFT_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0, 1.5, 2.5, 5.0)
+TTFT_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0, 1.5, 2.5, 5.0, 10.0, 20.0, 60.0, 300.0)
 ID_SAMPLE_PERIOD = 16
 
 
@@ -30,10 +30,19 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     speed: float
     """Token progress over the rated figure: about 1 when healthy, whatever the load, and 0 when hung."""
     notice_remaining_s: float | None
+    flex_stream_count: int = 0
+    """The flex streams among stream_count."""
+    prefill_utilization: float = 0.0
+    """Uncached prompt tokens per second of standard requests, over prefill_tokens_per_s."""
+    engine_error: str | None = None
+    """Why the engine last exited or failed. None until then, and once it is ready again."""
 
 
 class DemandReport(msgspec.Struct, frozen=True, tag=True):
-    """What one router was offered in the last interval_s, about a second."""
+    """What one router was offered in the last interval_s, about a second.
+
+    Flex requests are counted only in the fields that name them, so they buy no machines.
+    """
 
     router_name: str
     region: str
@@ -50,6 +59,23 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """A 64-bit ID hash per attempt, for 1 in ID_SAMPLE_PERIOD IDs. All routers sample the same IDs."""
     ttft_counts: list[int]
     """First tokens per bucket of TTFT_BUCKETS_S (not cumulative), and a last bucket for slower ones."""
+    reusable_prompt_token_count: int = 0
+    """The part of prompt_token_count that repeats an earlier turn, whether or not a cache still holds it."""
+    engine_prompt_token_count: int = 0
+    """Prompt tokens as engines counted them, for the answers that ended in the interval."""
+    cached_prompt_token_count: int = 0
+    """The part of engine_prompt_token_count that engines found in their caches."""
+    flex_open_stream_count: int = 0
+    flex_admitted_count: int = 0
+    flex_refused_count: int = 0
+    refusal_counts: dict[str, int] = {}
+    """refused_count by error code."""
+    failure_counts: dict[str, int] = {}
+    """By error code, the admitted requests that ended with an error of the service, not of the client."""
+    unready_reason: str | None = None
+    """Why the router can serve no request, as /readyz reports it. A ledger outage is not such a reason."""
+    ledger_error: str | None = None
+    """Why requests with an ID cannot complete: a shard is unreachable or cannot write."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):
