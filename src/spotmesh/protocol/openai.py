@@ -1,5 +1,6 @@
 """The parts of OpenAI's requests that the router reads, and the errors that it returns."""
 
+import itertools
 from typing import Any
 
 import msgspec
@@ -8,9 +9,9 @@ from spotmesh.protocol.frames import Endpoint
 
 BYTES_PER_TOKEN = 4
 MAX_CHOICES = 16
-"""Admission counts a request as one stream, however many sequences the engine generates for it."""
 MEDIA_PART_BYTES = 4096
 """An image or audio part costs the engine about as much as this much text, whatever its encoded size."""
+_MEDIA_PLACEHOLDER = bytes(MEDIA_PART_BYTES)
 
 
 class ApiError(Exception):
@@ -29,6 +30,17 @@ class ApiError(Exception):
             error_type = "server_error" if self.status >= 500 else "invalid_request_error"
         error = {"message": str(self), "type": error_type, "param": self.param, "code": self.code}
         return msgspec.json.encode({"error": error})
+
+
+class ApiKey(msgspec.Struct, frozen=True, gc=False):
+    """What the request path may know of a client's key. It does not contain the secret."""
+
+    id: int = 0
+    """A 63-bit hash of the secret, the same in every process."""
+    is_flex: bool = False
+
+
+DEFAULT_API_KEY = ApiKey()
 
 
 class _ContentPart(msgspec.Struct, gc=False):
@@ -56,6 +68,10 @@ class _Body(msgspec.Struct, gc=False):
     n_predict: int | None = None
     """llama.cpp's name for the token limit. It overrides the other two."""
     user: str | None = None
+    safety_identifier: str | None = None
+    service_tier: str | None = None
+    prompt_cache_key: str | None = None
+    cache_salt: str | None = None
     n: int | None = None
     # Text alone does not restore the engine's state for these options, so setting one rules out a resume.
     tools: msgspec.Raw = msgspec.Raw()
@@ -68,6 +84,7 @@ class _Body(msgspec.Struct, gc=False):
     """llama.cpp's name for n."""
     presence_penalty: float | None = None
     frequency_penalty: float | None = None
+    use_beam_search: bool | None = None
 
 
 class _KnownBody(_Body, gc=False, forbid_unknown_fields=True):
@@ -83,28 +100,42 @@ class _KnownBody(_Body, gc=False, forbid_unknown_fields=True):
     min_tokens: Any = None
     metadata: Any = None
     store: Any = None
-    service_tier: Any = None
-    safety_identifier: Any = None
-    prompt_cache_key: Any = None
 
 
 class CompletionRequest(msgspec.Struct, gc=False):
     endpoint: Endpoint
     body: bytes
     user: str
+    """The tenant within the API key: safety_identifier, or else user."""
     prompt_token_count: int
     max_tokens: int | None
     is_streaming: bool
     includes_usage: bool
     is_plain_text: bool
     """One choice of unconstrained text: the only kind of answer that can continue on another replica."""
+    api_key_id: int = 0
+    is_flex: bool = False
+    choice_count: int = 1
+    """The number of sequences that the engine generates."""
+    can_resume: bool = True
+    """A hint for placement. False if no engine could continue the answer once the client has part of it."""
+    cache_key: str = ""
+    """The client's prompt_cache_key."""
+    segments: list[bytes] = []
+    """The prompt in order: the cache salt and tool definitions, if any, then the text of each message."""
+    opening_count: int = 0
+    """segments[:opening_count] ends with the first user message, so all turns of a conversation share it."""
+    trace_id: bytes = b""
+    """The client's X-Request-Id header, for the log."""
 
 
 _decode_known_body = msgspec.json.Decoder(_KnownBody).decode
 _decode_body = msgspec.json.Decoder(_Body).decode
 
 
-def parse_request(endpoint: Endpoint, body: bytes, model: str, max_tokens_limit: int) -> CompletionRequest:
+def parse_request(
+    endpoint: Endpoint, body: bytes, model: str, max_tokens_limit: int, api_key: ApiKey = DEFAULT_API_KEY
+) -> CompletionRequest:
     """Raise ApiError unless the body is a valid request for model."""
     fields: _Body
     try:
@@ -128,21 +159,34 @@ def parse_request(endpoint: Endpoint, body: bytes, model: str, max_tokens_limit:
                 message = f"{name} must be between 1 and {max_tokens_limit}, not {value}."
                 raise ApiError(400, "invalid_value", message, name)
             max_tokens = value
-    _check_choice_count(fields)
-    prompt_bytes = _measure_messages(fields) if endpoint == "chat" else _measure_prompt(fields.prompt)
+    choice_count = _count_choices(fields)
+    segments = [fields.cache_salt.encode()] if fields.cache_salt else []
+    if endpoint == "chat":
+        opening_count = _append_messages(segments, fields)
+    else:
+        segments.append(_encode_prompt(fields.prompt))
+        opening_count = len(segments)
+    prompt_bytes = sum(map(len, segments))
     return CompletionRequest(
         endpoint=endpoint,
         body=body,
-        user=fields.user or "",
+        user=fields.safety_identifier or fields.user or "",
         prompt_token_count=-(-prompt_bytes // BYTES_PER_TOKEN),
         max_tokens=max_tokens,
         is_streaming=bool(fields.stream),
         includes_usage=bool(fields.stream_options and fields.stream_options.include_usage),
         is_plain_text=_is_plain_text(fields),
+        api_key_id=api_key.id,
+        is_flex=api_key.is_flex or fields.service_tier == "flex",
+        choice_count=choice_count,
+        can_resume=not fields.stream or (choice_count == 1 and _has_single_text_state(fields)),
+        cache_key=fields.prompt_cache_key or "",
+        segments=segments,
+        opening_count=opening_count,
     )
 
 
-def _check_choice_count(fields: _Body) -> None:
+def _count_choices(fields: _Body) -> int:
     if fields.n is not None and fields.n < 1:
         raise ApiError(400, "invalid_value", f"n must be at least 1, not {fields.n}.", "n")
     choice_count = max(fields.n or 1, fields.best_of or 1, fields.n_cmpl or 1)
@@ -153,6 +197,13 @@ def _check_choice_count(fields: _Body) -> None:
             f"n or best_of times the number of prompts must be at most {MAX_CHOICES}, not {choice_count}."
         )
         raise ApiError(400, "invalid_value", message, "n")
+    return choice_count
+
+
+def _has_single_text_state(fields: _Body) -> bool:
+    """Return whether the prompt and the text so far determine the rest of the answer's events."""
+    has_logprobs = fields.logprobs is not None and fields.logprobs is not False
+    return not (has_logprobs or fields.echo or fields.use_beam_search or isinstance(fields.prompt, list))
 
 
 def _is_plain_text(fields: _Body) -> bool:
@@ -166,37 +217,41 @@ def _is_plain_text(fields: _Body) -> bool:
         and fields.response_format in (None, {"type": "text"})
         and (fields.logprobs is None or fields.logprobs is False)
         and not (fields.stop or fields.echo or fields.presence_penalty or fields.frequency_penalty)
+        and not fields.use_beam_search
     )
 
 
-def _measure_text(text: str) -> int:
-    return len(text) if text.isascii() else len(text.encode())
-
-
-def _measure_messages(fields: _Body) -> int:
+def _append_messages(segments: list[bytes], fields: _Body) -> int:
+    """Return the number of segments up to and including the first user message."""
     if not fields.messages:
         raise ApiError(400, "missing_field", "messages must be a non-empty array.", "messages")
-    size = len(fields.tools)
+    if len(fields.tools) > len(b"null"):
+        segments.append(bytes(fields.tools))
+    opening_count = 0
     for message in fields.messages:
-        size += len(message.tool_calls)
-        if isinstance(message.content, str):
-            size += _measure_text(message.content)
-        elif message.content:
-            size += sum(
-                MEDIA_PART_BYTES if part.text is None else _measure_text(part.text)
-                for part in message.content
+        content = message.content
+        if isinstance(content, str):
+            text = content.encode()
+        else:
+            text = b"".join(
+                [_MEDIA_PLACEHOLDER if part.text is None else part.text.encode() for part in content or ()]
             )
-    return size
+        segments.append(text + bytes(message.tool_calls) if message.tool_calls else text)
+        if not opening_count and message.role == "user":
+            opening_count = len(segments)
+    return opening_count or len(segments)
 
 
-def _measure_prompt(prompt: str | list[Any] | None) -> int:
+def _encode_prompt(prompt: str | list[Any] | None) -> bytes:
     if prompt is None:
         raise ApiError(400, "missing_field", "prompt is required.", "prompt")
     if isinstance(prompt, str):
-        return _measure_text(prompt)
-    return sum(
-        _measure_text(item)
-        if isinstance(item, str)
-        else BYTES_PER_TOKEN * (len(item) if isinstance(item, list) else 1)
-        for item in prompt
-    )
+        return prompt.encode()
+    items = itertools.chain.from_iterable(item if isinstance(item, list) else (item,) for item in prompt)
+    return b"".join([item.encode() if isinstance(item, str) else _encode_token_id(item) for item in items])
+
+
+def _encode_token_id(token_id: object) -> bytes:
+    if not isinstance(token_id, int) or not 0 <= token_id < 256**BYTES_PER_TOKEN:
+        raise ApiError(400, "invalid_value", "prompt must contain strings or token IDs.", "prompt")
+    return token_id.to_bytes(BYTES_PER_TOKEN)
