@@ -19,6 +19,7 @@ from spotmesh.router.directory import Directory, DirectoryUpdate
 from spotmesh.router.listener import bind_socket
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
 from spotmesh.router.metrics import collect_router_metrics
+from spotmesh.router.request_log import RequestLog
 from spotmesh.router.worker_pool import WorkerPool
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import create_tls_context, load_credentials, read_secrets
@@ -50,6 +51,7 @@ class Supervisor:
         self._controller_links: set[Link[None]] = set()
         self._all_counters = Counters()
         self._recent_counters = Counters()
+        self._request_log = RequestLog(name)
 
     async def run(self) -> None:
         """Serve until cancelled, then wait for the workers to finish their streams."""
@@ -114,6 +116,8 @@ class Supervisor:
         self._all_counters.add(report.counters)
         self._recent_counters.add(report.counters)
         self._recent_counters.sampled_ids += report.counters.sampled_ids
+        counters = report.counters
+        self._request_log.write_events(counters.events, counters.dropped_event_count, time.monotonic())
 
     async def _reload_api_keys(self) -> None:
         last_error = ""
