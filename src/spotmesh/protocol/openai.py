@@ -124,7 +124,10 @@ class CompletionRequest(msgspec.Struct, gc=False):
     segments: list[bytes] = []
     """The prompt in order: the cache salt and tool definitions, if any, then the text of each message."""
     opening_count: int = 0
-    """segments[:opening_count] ends with the first user message, so all turns of a conversation share it."""
+    """segments[:opening_count] ends with the first user message, so all turns of a conversation share it.
+    It is 0 for a prompt without messages."""
+    affinity_key: int = 0
+    """Set by the balancer, which then empties segments."""
     trace_id: bytes = b""
     """The client's X-Request-Id header, for the log."""
 
@@ -160,12 +163,7 @@ def parse_request(
                 raise ApiError(400, "invalid_value", message, name)
             max_tokens = value
     choice_count = _count_choices(fields)
-    segments = [fields.cache_salt.encode()] if fields.cache_salt else []
-    if endpoint == "chat":
-        opening_count = _append_messages(segments, fields)
-    else:
-        segments.append(_encode_prompt(fields.prompt))
-        opening_count = len(segments)
+    segments, opening_count = _get_segments(endpoint, fields)
     prompt_bytes = sum(map(len, segments))
     return CompletionRequest(
         endpoint=endpoint,
@@ -184,6 +182,19 @@ def parse_request(
         segments=segments,
         opening_count=opening_count,
     )
+
+
+def parse_segments(endpoint: Endpoint, body: bytes) -> list[bytes]:
+    """Return CompletionRequest.segments of a body that parse_request() has accepted."""
+    return _get_segments(endpoint, _decode_body(body))[0]
+
+
+def _get_segments(endpoint: Endpoint, fields: _Body) -> tuple[list[bytes], int]:
+    segments = [fields.cache_salt.encode()] if fields.cache_salt else []
+    if endpoint == "chat":
+        return segments, _append_messages(segments, fields)
+    segments.append(_encode_prompt(fields.prompt))
+    return segments, 0
 
 
 def _count_choices(fields: _Body) -> int:
