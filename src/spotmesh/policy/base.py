@@ -18,6 +18,8 @@ class Replica(msgspec.Struct, gc=False):
     notice_deadline: float | None = None
     needs_replacement: bool = False
     """In a cordoned region, on an old revision or unhealthy: start a successor, then retire this one."""
+    capacity: float = 1.0
+    """The share of its rated load that a ready replica can serve: below 1 while its engine is slow."""
 
 
 class Demand(msgspec.Struct, frozen=True):
