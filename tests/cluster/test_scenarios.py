@@ -98,7 +98,7 @@ def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_pa
 
     directories = [tmp_path / name for name in hosts]
     run_and_read_report(directories[0], "check", *directories)
-    victims = {fault["names"][0] for path in directories for fault in read_json_lines(path / "faults.jsonl")}
-    assert len(victims) == 1
+    targets = {fault["names"][0] for path in directories for fault in read_json_lines(path / "faults.jsonl")}
+    assert len(targets) == 1
     store_log = (tmp_path / "control-0" / "logs" / "store-1.log").read_text()
     assert store_log.count("voting as member") >= 2

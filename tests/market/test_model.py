@@ -189,3 +189,15 @@ def test_any_calls_keep_one_machine_per_token_and_a_consistent_history(tmp_path_
     )
     assert remaining[SPOT_A] <= [10, 2, 6, 0][now // 100 % 4]
     assert remaining[ON_DEMAND_A] <= 5
+
+
+def test_boot_failure_bills_machines_that_never_become_ready(tmp_path):
+    event = {"at_s": 10, "type": "boot_failure", "targets": ["east/a"], "for_s": 20}
+    market = create_market(tmp_path, {"events": [event]})
+    sellable_count = market.count_sellable(5)
+    assert market.count_sellable(10) < sellable_count
+    (failed,) = launch_machines(market, 1, SPOT_A, now=10)
+    healthy = launch_machines(market, 1, SPOT_B, now=10) + launch_machines(market, 1, SPOT_A, now=30)
+    assert {item.machine for item in market.advance(10_000) if item.kind == "ready"} == set(healthy)
+    assert failed.terminated_at is None
+    assert market.compute_bill(3610) > 2.9 * market.spec.spot_price

@@ -24,7 +24,7 @@ def test_partition_cuts_both_directions_to_exactly_its_peers(partition, expected
     assert {other for other in others if partition.is_cut(other, CONTROLLER)} == expected_cuts
 
 
-def test_one_way_partition_cuts_only_what_its_victims_send():
+def test_one_way_partition_cuts_only_what_its_targets_send():
     partition = Partition(names=frozenset({"controller-1"}), is_one_way=True)
     assert partition.is_cut(CONTROLLER, STORE)
     assert not partition.is_cut(STORE, CONTROLLER)

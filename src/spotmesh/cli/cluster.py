@@ -45,7 +45,7 @@ def run_cluster_command(
         Path | None, typer.Option("--data-dir", help="For the stores' files. Default: D/data.")
     ] = None,
     hosts_file: Annotated[
-        Path | None, typer.Option("--hosts", help="Several machines: which host runs which processes.")
+        Path | None, typer.Option("--hosts", help="Which host runs which processes.")
     ] = None,
     host_name: Annotated[
         str | None, typer.Option("--host", help="Several machines: this host's name in the hosts file.")
@@ -65,6 +65,7 @@ def run_cluster_command(
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
     logger.setLevel(logging.INFO)
     scenario = load_scenario(scenario_file, fleet_scale=fleet_scale, stream_scale=stream_scale, seed=seed)
+    hosts = _create_host_options(hosts_file, host_name, start_time, secrets_directory)
     options = RunOptions(
         run_directory=run_directory,
         store=store,
@@ -72,7 +73,8 @@ def run_cluster_command(
         has_traffic=context.info_name == "run",
         settings=parse_assignments(assignments or []),
         data_directory=data_directory,
-        hosts=_create_host_options(hosts_file, host_name, start_time, secrets_directory),
+        hosts=hosts,
+        local_hosts_file=None if hosts else hosts_file,
     )
     is_complete = run_or_exit(scenario, options, log_progress)
     if not options.has_traffic:
@@ -109,7 +111,7 @@ def _create_host_options(
 ) -> "HostOptions | None":
     from spotmesh.sim.cluster.plan import HostOptions
 
-    if (hosts_file, host_name, start_time, secrets_directory) == (None, None, None, None):
+    if (host_name, start_time, secrets_directory) == (None, None, None):
         return None
     if hosts_file is None or host_name is None or start_time is None or secrets_directory is None:
         raise ConfigError("--hosts, --host, --start-time and --secrets must be given together")

@@ -1,34 +1,43 @@
-"""Plays a scenario's kill, pause, partition and slow_replicas events. Markets play the other types."""
+"""Plays a scenario's kill, pause, throttle, partition and slow_replicas events. Markets play the others."""
 
 import asyncio
 import logging
 import signal
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.sim.cluster.disks import DISKS_BY_SEVERITY, Disk, replace_disk, save_disk
 from spotmesh.sim.cluster.host import HostProcesses
 from spotmesh.sim.cluster.plan import STORE_ROLES
-from spotmesh.sim.cluster.victims import (
+from spotmesh.sim.cluster.selection import (
     LEADER_TIMEOUT_S,
     ROLES_WITH_LEADER,
     find_leader,
     list_ready_replicas,
-    order_victims,
-    take_victims,
+    order_targets,
+    take_targets,
 )
+from spotmesh.sim.cluster.worker_faults import WorkerFaults, list_workers, select_workers
 from spotmesh.sim.network.topology import Partition
 from spotmesh.sim.records import FaultRecord, JsonLinesWriter
 from spotmesh.sim.scenario import resolve_targets
-from spotmesh.sim.scenario.events import KillEvent, PartitionEvent, PauseEvent, SlowReplicasEvent
+from spotmesh.sim.scenario.events import (
+    KillEvent,
+    PartitionEvent,
+    PauseEvent,
+    SlowReplicasEvent,
+    ThrottleEvent,
+)
 from spotmesh.sim.scenario.scaling import scale_count
 
 SELECTION_LEAD_S = LEADER_TIMEOUT_S + 0.5
-"""Victims are chosen this early, so that no host kills the leader before another has asked who leads."""
+"""Targets are chosen this early, so that no host kills the leader before another has asked who leads."""
+WORKER_POLL_INTERVAL_S = 1.0
+"""A throttle passes to a worker's replacement within this time."""
 
-FaultEvent = KillEvent | PauseEvent | PartitionEvent | SlowReplicasEvent
+FaultEvent = KillEvent | PauseEvent | ThrottleEvent | PartitionEvent | SlowReplicasEvent
 logger = logging.getLogger(__name__)
 
 
@@ -38,6 +47,8 @@ class Fault:
     names: list[str]
     """Instance names, or machine IDs."""
     partition: Partition | None = None
+    worker_pids: dict[str, list[int]] = field(default_factory=dict)
+    """By router name, for a throttle or a pause."""
 
 
 async def sleep_until(unix_time: float) -> None:
@@ -53,6 +64,7 @@ class FaultInjector:
         self._faults: list[Fault] = []
         self._killed_disks: dict[str, Disk] = {}
         self._paused_names: set[str] = set()
+        self._worker_faults = WorkerFaults(host.plan.cpus.shared_cpus if host.plan.cpus else ())
         self._apply_lock = asyncio.Lock()
 
     async def save_disks(self) -> None:
@@ -75,15 +87,16 @@ class FaultInjector:
                             self._play_event(event, f"{self._scenario.seed}/{index}", time_zero, writer)
                         )
         finally:
+            self._worker_faults.apply(frozenset(), {})
             writer.close()
 
     async def _play_event(
         self, event: FaultEvent, salt: str, time_zero: float, writer: JsonLinesWriter
     ) -> None:
         start_time, end_time = time_zero + event.at_s, time_zero + event.end_s
-        # A host that rejoins cannot learn which victims the others chose, but it knows a partition's targets.
-        has_fixed_victims = isinstance(event, PartitionEvent) and event.targets is not None
-        if self._plan.is_rejoining and time.time() > (end_time if has_fixed_victims else start_time):
+        # A host that rejoins cannot learn which targets the others chose, but it knows a partition's targets.
+        has_fixed_targets = isinstance(event, PartitionEvent) and event.targets is not None
+        if self._plan.is_rejoining and time.time() > (end_time if has_fixed_targets else start_time):
             return
         await sleep_until(start_time - SELECTION_LEAD_S)
         fault = await self._create_fault(event, salt)
@@ -97,6 +110,9 @@ class FaultInjector:
         writer.write(self._create_record(fault, end_time))
         self._faults.append(fault)
         await self._apply_faults()
+        while isinstance(event, ThrottleEvent) and time.time() + WORKER_POLL_INTERVAL_S < end_time:
+            await asyncio.sleep(WORKER_POLL_INTERVAL_S)
+            self._apply_worker_faults()
         await sleep_until(end_time)
         self._faults.remove(fault)
         await self._apply_faults()
@@ -105,13 +121,13 @@ class FaultInjector:
         zones = resolve_targets(self._scenario, getattr(event, "targets", None) or ["all"])
         replicas = list_ready_replicas(self._get_slots(), zones)
         if isinstance(event, SlowReplicasEvent):
-            return Fault(event, order_victims(replicas, salt)[: scale_count(len(replicas), event.fraction)])
+            return Fault(event, order_targets(replicas, salt)[: scale_count(len(replicas), event.fraction)])
         if event.role is None or event.count is None:
             assert isinstance(event, PartitionEvent)
             return Fault(event, [], self._create_zone_partition(event, zones))
         faulted_names = {name for fault in self._faults for name in fault.names}
         if event.role == "replica":
-            names = take_victims(order_victims(replicas, salt, last_names=faulted_names), event.count)
+            names = take_targets(order_targets(replicas, salt, last_names=faulted_names), event.count)
             endpoint_names = [replicas[name].address or "" for name in names]
         else:
             instances = self._plan.layout.list_instances(event.role)
@@ -120,10 +136,10 @@ class FaultInjector:
                 leader = await find_leader(instances, self._plan.config.security)
                 if leader is None:
                     logger.warning("the event at %g s found no leader of role %s", event.at_s, event.role)
-            names = order_victims(
+            names = order_targets(
                 (item.name for item in instances), salt, leader=leader, last_names=faulted_names
             )
-            names = endpoint_names = take_victims(names, event.count)
+            names = endpoint_names = take_targets(names, event.count)
         if not isinstance(event, PartitionEvent):
             return Fault(event, names)
         partition = Partition(
@@ -179,7 +195,7 @@ class FaultInjector:
                             self._killed_disks.get(name, "keep"),
                         )
                         disks[name] = max(candidates, key=DISKS_BY_SEVERITY.index)
-                    elif isinstance(fault.event, PauseEvent):
+                    elif isinstance(fault.event, PauseEvent) and fault.event.workers is None:
                         paused_names.add(name)
                     elif isinstance(fault.event, SlowReplicasEvent):
                         speeds[name] = min(fault.event.speed, speeds.get(name, fault.event.speed))
@@ -202,3 +218,24 @@ class FaultInjector:
         for name in paused_names | self._paused_names:
             table.send_signal(name, signal.SIGSTOP if name in paused_names else signal.SIGCONT)
         self._killed_disks, self._paused_names = disks, paused_names
+        self._apply_worker_faults()
+
+    def _apply_worker_faults(self) -> None:
+        pids = self._host.table.get_pids()
+        paused_pids: set[int] = set()
+        cpu_shares: dict[int, float] = {}
+        for fault in self._faults:
+            event = fault.event
+            for name in pids.keys() & fault.names:
+                if isinstance(event, ThrottleEvent):
+                    workers = fault.worker_pids[name] = select_workers(
+                        list_workers(pids[name]), event.workers, fault.worker_pids.get(name, [])
+                    )
+                    cpu_shares |= {pid: min(event.cpu_share, cpu_shares.get(pid, 1.0)) for pid in workers}
+                elif isinstance(event, PauseEvent) and event.role == "router":
+                    # The replacement of a paused worker runs.
+                    workers = list_workers(pids[name])
+                    selected = fault.worker_pids.setdefault(name, select_workers(workers, event.workers, []))
+                    paused_pids.update(set(selected) & set(workers))
+        self._host.faulted_worker_pids |= paused_pids | cpu_shares.keys()
+        self._worker_faults.apply(paused_pids, cpu_shares)

@@ -31,6 +31,8 @@ class HostProcesses:
         self.plan = plan
         self.roles: dict[str, Role] = {}
         """By instance name."""
+        self.faulted_worker_pids: set[int] = set()
+        """Router workers that an event paused or throttled. Their router may replace them."""
         # Without this limit, each process that imports numpy starts one idle thread per core.
         environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
         if plan.options.entry_points:

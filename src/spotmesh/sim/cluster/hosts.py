@@ -69,6 +69,16 @@ def load_hosts(path: Path, scenario: Scenario) -> HostsFile:
     return HostsFile(hosts, hosts_file.first_port)
 
 
+def load_local_host(path: Path, scenario: Scenario, *, has_etcd: bool) -> Host:
+    """Return the only host of a file. Without etcd, its store members are left out."""
+    host, *other_hosts = load_hosts(path, scenario).hosts.values()
+    if other_hosts or host.address != LOOPBACK_HOST:
+        raise ConfigError(
+            f"{path}: without --host, --start-time and --secrets, expected one host at {LOOPBACK_HOST}"
+        )
+    return host if has_etcd else msgspec.structs.replace(host, store_members=(), ledger_store_members=())
+
+
 def _validate_placement(hosts: dict[str, Host], scenario: Scenario) -> None:
     for field in REQUIRED_PROCESS_FIELDS:
         if not any(getattr(host, field) for host in hosts.values()):

@@ -15,7 +15,7 @@ from spotmesh.config.policy import PolicyName
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.validation import validate_service
 from spotmesh.sim.cluster.affinity import CpuAssignment, assign_cpus
-from spotmesh.sim.cluster.hosts import LOCAL_HOST_NAME, create_local_host, load_hosts
+from spotmesh.sim.cluster.hosts import LOCAL_HOST_NAME, create_local_host, load_hosts, load_local_host
 from spotmesh.sim.cluster.layout import Instance, Layout, assign_generators, create_layout
 from spotmesh.sim.cluster.ports import LOOPBACK_HOST, PortReservation, PortSequence
 from spotmesh.sim.cluster.secrets import RunSecrets, prepare_secrets
@@ -60,6 +60,8 @@ class RunOptions:
     """Replaces entries of spec.ENTRY_POINTS. The processes inherit sys.path."""
     data_directory: Path | None = None
     hosts: HostOptions | None = None
+    local_hosts_file: Path | None = None
+    """A hosts file with a single host, which replaces the default placement on one machine."""
 
 
 @dataclass(frozen=True)
@@ -187,8 +189,11 @@ def _create_layout(
             raise ConfigError(f"{options.hosts.hosts_file} has no host {options.hosts.host_name!r}")
         allocators = {name: PortSequence(name, hosts_file.first_port).allocate_ports for name in hosts}
     else:
+        has_etcd = options.store == "etcd"
         hosts = {
-            LOCAL_HOST_NAME: create_local_host(scenario, fleet, settings, has_etcd=options.store == "etcd")
+            LOCAL_HOST_NAME: load_local_host(options.local_hosts_file, scenario, has_etcd=has_etcd)
+            if options.local_hosts_file
+            else create_local_host(scenario, fleet, settings, has_etcd=has_etcd)
         }
         allocators = {
             LOCAL_HOST_NAME: stack.enter_context(contextlib.closing(PortReservation())).allocate_ports

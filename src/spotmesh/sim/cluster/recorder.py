@@ -34,7 +34,7 @@ class Recorder:
         self._router_pids: dict[int, set[int]] = {}
 
     async def record_service(self) -> None:
-        """Sample status and slot records until cancelled. Other hosts read the records to choose victims."""
+        """Sample status and slot records until cancelled. Other hosts read the records to choose targets."""
         config = self._plan.config
         store = open_store(config.control_store, config.security)
         try:
@@ -57,6 +57,7 @@ class Recorder:
                 # A router replaces a dead worker, which would otherwise hide a crash.
                 router_pids = {sample.pid for sample in samples if sample.name == name}
                 lost_pids = self._router_pids.get(group_id, set()) - router_pids
+                lost_pids -= self._host.faulted_worker_pids
                 self._router_pids[group_id] = router_pids
                 if lost_pids:
                     self._host.report_failure(

@@ -94,7 +94,7 @@ async def _play_scenario(
     start_task(recorder.record_service())
     host.update_state(time_zero=time_zero)
     write_run_metadata(plan, time_zero)
-    # The first events need the slot records to choose their victims.
+    # The first events need the slot records to choose their targets.
     await sleep_until(time_zero - TIME_ZERO_LEAD_S / 3)
     start_task(injector.play_events(time_zero))
     await sleep_until(time_zero)

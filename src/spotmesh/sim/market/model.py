@@ -29,13 +29,15 @@ from spotmesh.sim.market.types import (
     Transition,
 )
 from spotmesh.sim.scenario import Scenario, resolve_targets
-from spotmesh.sim.scenario.events import ApiOutageEvent, ReclaimEvent, StockoutEvent
+from spotmesh.sim.scenario.events import ApiOutageEvent, BootFailureEvent, ReclaimEvent, StockoutEvent
 from spotmesh.sim.scenario.scaling import scale_count
 from spotmesh.sim.scenario.traces import iterate_capacity_changes
 
 OTHER_CALLS_PER_S = 20
 TERMINATED_LISTING_S = 600.0
 """How long listings still show a terminated machine."""
+
+_ZoneFault = StockoutEvent | ApiOutageEvent | BootFailureEvent
 
 
 @dataclass(slots=True)
@@ -45,11 +47,15 @@ class _Zone:
     spot_machines: dict[str, MarketMachine] = field(default_factory=dict)
     capacity_limits: list[int] = field(default_factory=list)
     """One entry per reclaim event in force."""
-    faults: list[StockoutEvent | ApiOutageEvent] = field(default_factory=list)
+    faults: list[_ZoneFault] = field(default_factory=list)
 
     @property
     def capacity(self) -> int:
         return min([self.trace_capacity, *self.capacity_limits])
+
+    @property
+    def has_boot_failure(self) -> bool:
+        return any(isinstance(fault, BootFailureEvent) for fault in self.faults)
 
     def list_unselected_machines(self) -> list[MarketMachine]:
         return [machine for machine in self.spot_machines.values() if machine.reclaim_at == math.inf]
@@ -90,7 +96,7 @@ class RegionMarket:
         for zone in self._zones.values():
             self._schedule_capacity_change(zone)
         for event in self._scenario.events:
-            if not isinstance(event, ReclaimEvent | StockoutEvent | ApiOutageEvent):
+            if not isinstance(event, ReclaimEvent | _ZoneFault):
                 continue
             targets = resolve_targets(self._scenario, event.targets)
             zones = [zone for name, zone in self._zones.items() if (self.region, name) in targets]
@@ -125,7 +131,8 @@ class RegionMarket:
         if self.count_available(now, offering) == 0:
             raise StockoutError(f"no {offering.capacity_type} capacity in {self.region}/{offering.zone}")
         machine_id = f"{self._machine_id_prefix}-{len(self.machines) + 1:06d}"
-        machine = MarketMachine(machine_id, token, *parameters, now, self._draw_load_time_s(now))
+        load_time_s = math.inf if self._zones[offering.zone].has_boot_failure else self._draw_load_time_s(now)
+        machine = MarketMachine(machine_id, token, *parameters, now, load_time_s)
         self.machines[machine_id] = self.running_machines[machine_id] = machine
         self._machines_by_token[token] = machine
         if offering.capacity_type == "spot":
@@ -190,8 +197,12 @@ class RegionMarket:
         return self.spec.on_demand_capacity - self._on_demand_count
 
     def count_sellable(self, now: float) -> int:
-        """Return how many machines of any offering launch calls could get now, ignoring rate limits."""
-        names = [name for name in self._zones if self.get_outage_mode(now, name) != "error"]
+        """Return how many machines that can boot launch calls could get now, ignoring rate limits."""
+        names = [
+            name
+            for name, zone in self._zones.items()
+            if self.get_outage_mode(now, name) != "error" and not zone.has_boot_failure
+        ]
         spot_counts, on_demand_counts = (
             [self.count_available(now, Offering(self.region, name, capacity_type)) for name in names]
             for capacity_type in ("spot", "on-demand")
@@ -258,7 +269,7 @@ class RegionMarket:
 
         self._call_at(now + event.for_s, remove_limits)
 
-    def _apply_fault(self, event: StockoutEvent | ApiOutageEvent, zones: list[_Zone], now: float) -> None:
+    def _apply_fault(self, event: _ZoneFault, zones: list[_Zone], now: float) -> None:
         for zone in zones:
             zone.faults.append(event)
 

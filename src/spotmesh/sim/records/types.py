@@ -51,17 +51,14 @@ class RunEnd(Record, frozen=True):
 
 
 class FaultRecord(Record, frozen=True, kw_only=True):
-    """Written when a kill, pause, partition or slow_replicas event starts, by each host that has victims.
+    """Written by each host when an event starts, except for the events that markets play."""
 
-    Reclaims, stockouts and API outages need none: the scenario and the audit logs describe them.
-    """
-
-    type: Literal["kill", "pause", "partition", "slow_replicas"]
+    type: Literal["kill", "pause", "throttle", "partition", "slow_replicas"]
     time: float
     end_time: float
     role: str | None = None
     names: list[str] = []
-    """The victims: instance names, or machine IDs if role is `replica`."""
+    """The affected instances' names, or machine IDs if role is `replica`."""
     targets: list[str] = []
     """For a partition by targets: the regions or REGION/ZONE names whose processes are cut off."""
     peer: str | None = None

@@ -11,6 +11,8 @@ Targets = Annotated[list[str], msgspec.Meta(min_length=1)]
 """Regions, zones (REGION/ZONE), clouds, or `all`."""
 Role = Literal["controller", "router", "replica", "store", "ledger", "ledger_store"]
 Count = Annotated[int, msgspec.Meta(gt=0, le=10**12)] | Literal["all"]
+WorkerCount = Annotated[int, msgspec.Meta(gt=0, le=10**12)] | None
+"""How many of each router's workers an event applies to. None: all."""
 
 
 class BaseEvent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
@@ -50,6 +52,17 @@ class SlowReplicasEvent(BaseEvent, frozen=True, kw_only=True, tag="slow_replicas
     speed: NonNegativeFloat
 
 
+class BootFailureEvent(BaseEvent, frozen=True, kw_only=True, tag="boot_failure"):
+    targets: Targets
+
+
+class ThrottleEvent(BaseEvent, frozen=True, kw_only=True, tag="throttle"):
+    role: Literal["router"]
+    count: Count
+    cpu_share: Annotated[float, msgspec.Meta(ge=1e-3, le=1)]
+    workers: WorkerCount = None
+
+
 class KillEvent(BaseEvent, frozen=True, kw_only=True, tag="kill"):
     role: Role
     count: Count
@@ -59,6 +72,11 @@ class KillEvent(BaseEvent, frozen=True, kw_only=True, tag="kill"):
 class PauseEvent(BaseEvent, frozen=True, kw_only=True, tag="pause"):
     role: Role
     count: Count
+    workers: WorkerCount = None
+
+    def __post_init__(self) -> None:
+        if self.workers is not None and self.role != "router":
+            raise ValueError(f"`workers` requires role `router`, not `{self.role}`")
 
 
 class PartitionEvent(BaseEvent, frozen=True, kw_only=True, tag="partition"):
@@ -79,6 +97,8 @@ Event = (
     | StockoutEvent
     | ApiOutageEvent
     | SlowReplicasEvent
+    | BootFailureEvent
+    | ThrottleEvent
     | KillEvent
     | PauseEvent
     | PartitionEvent

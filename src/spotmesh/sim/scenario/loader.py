@@ -76,7 +76,7 @@ def _get_mapping(parent: Any, key: str) -> dict[str, Any]:
 
 
 def _resolve_paths(document: dict[str, Any], base_directory: Path) -> None:
-    path_fields = [(_get_mapping(document, "traffic"), "lengths")]
+    path_fields = [(_get_mapping(document, "traffic"), key) for key in ("lengths", "conversations")]
     for region in _get_mapping(document, "regions").values():
         zones = _get_mapping(region, "zones")
         path_fields += [(_get_mapping(zones, name), "trace") for name in zones]

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from spotmesh.config.base import ConfigError
 from spotmesh.sim.scenario.events import Event, KillEvent, PartitionEvent, PauseEvent
-from spotmesh.sim.scenario.schema import RegionSpec, Scenario
+from spotmesh.sim.scenario.schema import Curve, RegionSpec, Scenario
 
 MIN_SCALE, MAX_SCALE = 1e-6, 1e3
 
@@ -25,7 +25,12 @@ def scale_scenario(scenario: Scenario, fleet_scale: float, stream_scale: float) 
         scale_count(service.min_ready_replicas, fleet_scale),
         min(service.min_regions, service.min_ready_replicas),
     )
-    rates = [(time_s, rate * fleet_scale * stream_scale) for time_s, rate in traffic.requests_per_s]
+    if traffic.conversations is not None and stream_scale != 1:
+        raise ConfigError("--stream-scale does not apply to traffic.conversations; use --fleet-scale")
+
+    def scale_rates(curve: Curve) -> Curve:
+        return [(time_s, rate * fleet_scale * stream_scale) for time_s, rate in curve]
+
     return replace(
         scenario,
         fleet_scale=float(fleet_scale),
@@ -41,7 +46,11 @@ def scale_scenario(scenario: Scenario, fleet_scale: float, stream_scale: float) 
             prefill_tokens_per_s=replica.prefill_tokens_per_s * stream_scale,
         ),
         regions={name: _scale_region(region, fleet_scale) for name, region in scenario.regions.items()},
-        traffic=replace(traffic, requests_per_s=rates),
+        traffic=replace(
+            traffic,
+            requests_per_s=scale_rates(traffic.requests_per_s),
+            flex_requests_per_s=scale_rates(traffic.flex_requests_per_s),
+        ),
         events=[_scale_event(event, fleet_scale) for event in scenario.events],
     )
 

@@ -3,7 +3,7 @@
 import bisect
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -19,6 +19,7 @@ PositiveCount = Annotated[int, msgspec.Meta(gt=0, le=10**12)]
 TokenRate = Annotated[float, msgspec.Meta(ge=1e-9, le=1e15)]
 Curve = Annotated[list[tuple[NonNegativeFloat, NonNegativeFloat]], msgspec.Meta(min_length=1)]
 """[time_s, value] points joined by straight lines, and constant before the first and after the last."""
+RequestKind = Literal["text", "stop", "tools", "reasoning"]
 
 
 class Spec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -41,6 +42,8 @@ class ReplicaSpec(Spec, frozen=True, kw_only=True):
     tokens_per_s: TokenRate
     first_token_s: NonNegativeFloat
     prefill_tokens_per_s: TokenRate
+    cache_tokens: NonNegativeCount = 0
+    """The size of the engine's prefix cache."""
 
 
 class CloudSpec(Spec, frozen=True, kw_only=True):
@@ -71,9 +74,14 @@ class RegionSpec(CloudSpec, frozen=True, kw_only=True):
 
 class TrafficSpec(Spec, frozen=True, kw_only=True):
     requests_per_s: Curve
+    flex_requests_per_s: Curve = msgspec.field(default_factory=lambda: [(0.0, 0.0)])
     rate_noise: Share = 0.0
     origins: dict[Name, NonNegativeFloat | Curve]
+    kinds: dict[RequestKind, NonNegativeFloat] = msgspec.field(default_factory=lambda: {"text": 1.0})
     lengths: str | None = None
+    conversations: str | None = None
+    """Replaces lengths."""
+    prompt_scale: Annotated[float, msgspec.Meta(ge=1e-6, le=1e3)] = 1.0
     mean_output_tokens: Annotated[float, msgspec.Meta(ge=1, le=1e6)] | None = None
     """None keeps the answers' own lengths."""
     tenant_count: Annotated[int, msgspec.Meta(gt=0, le=10_000_000)] = 1
@@ -86,13 +94,16 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         curves = {f"origins.{name}": curve for name, curve in self.get_origin_curves().items()}
-        for name, curve in {"requests_per_s": self.requests_per_s, **curves}.items():
+        rates = {"requests_per_s": self.requests_per_s, "flex_requests_per_s": self.flex_requests_per_s}
+        for name, curve in (rates | curves).items():
             for (previous_s, _), (time_s, _) in pairwise(curve):
                 if time_s < previous_s:
                     raise ValueError(f"{name} has time {time_s:g} after time {previous_s:g}")
         for time_s in {0.0, *(time_s for curve in curves.values() for time_s, _ in curve)}:
             if not any(interpolate_curve(curve, time_s) for curve in curves.values()):
                 raise ValueError(f"origins has no positive weight at time {time_s:g}")
+        if not any(self.kinds.values()):
+            raise ValueError("kinds has no positive weight")
 
     def get_origin_curves(self) -> dict[str, Curve]:
         return {
@@ -103,6 +114,10 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
     def get_request_rate(self, time_s: float) -> float:
         """Return requests per second, without the noise."""
         return interpolate_curve(self.requests_per_s, time_s)
+
+    def get_total_rate(self, time_s: float) -> float:
+        """Return standard and flex requests per second, without the noise."""
+        return self.get_request_rate(time_s) + interpolate_curve(self.flex_requests_per_s, time_s)
 
     def get_origin_shares(self, time_s: float) -> dict[str, float]:
         """Return each geography's share of the requests. The shares sum to 1."""

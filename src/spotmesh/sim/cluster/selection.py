@@ -28,7 +28,7 @@ class _LeaderStatus(msgspec.Struct):
     """From controllers."""
 
 
-def order_victims(
+def order_targets(
     names: Iterable[str], salt: str, *, leader: str | None = None, last_names: Set[str] = frozenset()
 ) -> list[str]:
     """Shuffle names by salt, with leader first and last_names last. Other names do not affect the order."""
@@ -42,7 +42,7 @@ def order_victims(
     )
 
 
-def take_victims(names: list[str], count: Count) -> list[str]:
+def take_targets(names: list[str], count: Count) -> list[str]:
     return names if count == "all" else names[:count]
 
 
