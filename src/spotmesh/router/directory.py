@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, GeographyDemand, decode_geography_demand
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
 from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
 
@@ -18,11 +19,14 @@ class ReplicaEntry(msgspec.Struct, frozen=True, array_like=True):
     slot_id: str
     region: str
     address: str
+    has_notice: bool = False
 
 
 class DirectoryUpdate(msgspec.Struct, tag=True):
     added: list[ReplicaEntry]
     removed_slot_ids: list[str]
+    demand: GeographyDemand | None = None
+    """None leaves the known demand unchanged."""
 
 
 class Directory:
@@ -32,27 +36,56 @@ class Directory:
         self.entries: dict[str, ReplicaEntry] = {}
         self.is_current = False
         self.is_loaded = False
+        self._demand: GeographyDemand | None = None
         self._store = store
         self._on_update = on_update
 
+    def build_snapshot(self) -> DirectoryUpdate:
+        """Return what a new worker needs."""
+        return DirectoryUpdate(list(self.entries.values()), [], self._demand)
+
     async def follow_store(self) -> None:
-        end_key = get_prefix_end(SLOT_PREFIX)
         while True:
             try:
-                result = await self._store.read_range(SLOT_PREFIX, end_key)
-                values: dict[str, bytes | None] = {SLOT_PREFIX + slot_id: None for slot_id in self.entries}
-                self._apply_values(values | {entry.key: entry.value for entry in result.entries})
-                self.is_current = True
-                async for changes in self._store.watch_range(SLOT_PREFIX, end_key, result.revision):
-                    self._apply_values({change.key: change.value for change in changes})
-            except StoreUnavailableError as error:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._follow_slots())
+                    tasks.create_task(self._follow_demand())
+            except* StoreUnavailableError as errors:
                 if self.is_current:
-                    logger.warning("serving from the known replicas; the control store failed: %s", error)
+                    cause = errors.exceptions[0]
+                    logger.warning("serving from the known replicas; the control store failed: %s", cause)
                 self.is_current = False
             await asyncio.sleep(RETRY_INTERVAL_S)
 
+    async def _follow_slots(self) -> None:
+        end_key = get_prefix_end(SLOT_PREFIX)
+        result = await self._store.read_range(SLOT_PREFIX, end_key)
+        values: dict[str, bytes | None] = {SLOT_PREFIX + slot_id: None for slot_id in self.entries}
+        self._apply_values(values | {entry.key: entry.value for entry in result.entries})
+        self.is_current = True
+        async for changes in self._store.watch_range(SLOT_PREFIX, end_key, result.revision):
+            self._apply_values({change.key: change.value for change in changes})
+
+    async def _follow_demand(self) -> None:
+        end_key = get_prefix_end(GEOGRAPHY_DEMAND_KEY)
+        result = await self._store.read_range(GEOGRAPHY_DEMAND_KEY, end_key)
+        for entry in result.entries:
+            self._apply_demand(entry.value)
+        async for changes in self._store.watch_range(GEOGRAPHY_DEMAND_KEY, end_key, result.revision):
+            self._apply_demand(changes[-1].value)
+
+    def _apply_demand(self, value: bytes | None) -> None:
+        if value is None:
+            return
+        try:
+            self._demand = decode_geography_demand(value)
+        except ValueError as error:
+            logger.error("ignoring %s: %s", GEOGRAPHY_DEMAND_KEY, error)
+        if self.is_loaded:
+            self._on_update(DirectoryUpdate([], [], self._demand))
+
     def _apply_values(self, values: dict[str, bytes | None]) -> None:
-        update = DirectoryUpdate([], [])
+        update = DirectoryUpdate([], [], self._demand)
         for key, value in values.items():
             slot_id = key.removeprefix(SLOT_PREFIX)
             try:
@@ -61,7 +94,8 @@ class Directory:
                 logger.error("ignoring slot record %s: %s", slot_id, error)
                 continue
             if record is not None and record.state == "ready" and record.address:
-                entry = ReplicaEntry(slot_id, record.offering.region, record.address)
+                has_notice = record.notice_deadline is not None
+                entry = ReplicaEntry(slot_id, record.offering.region, record.address, has_notice)
                 if self.entries.get(slot_id) != entry:
                     self.entries[slot_id] = entry
                     update.added.append(entry)

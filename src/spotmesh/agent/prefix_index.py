@@ -1,0 +1,70 @@
+"""Predicts how much of a prompt the engine has cached, from recent prompts and reported usage. No I/O."""
+
+import math
+import zlib
+from typing import NamedTuple
+
+MIN_BLOCK_BYTES = 256
+BLOCK_GROWTH_DIVISOR = 16
+"""A block is this fraction of the text before it, so a prompt of 1 MB has only about 100 blocks."""
+MAX_GENERATION_BLOCKS = 50_000
+"""The index keeps two generations of blocks, about 8 MB."""
+RETENTION_GROWTH = 1.5
+"""A hit lets the agent expect hits of prefixes that are this many times as old."""
+RETENTION_STEP = 0.25
+"""The share of the error by which a predicted hit that missed lowers the retention."""
+
+
+class PrefixMatch(NamedTuple):
+    block_hashes: list[int]
+    matched_share: float
+    """The part of the prompt that began an earlier prompt."""
+    age_s: float
+    """The time since that part was last sent to the engine."""
+    cached_share: float
+    """matched_share, or 0 if the engine has probably evicted it."""
+
+
+NO_MATCH = PrefixMatch([], 0.0, math.inf, 0.0)
+
+
+class PrefixIndex:
+    def __init__(self) -> None:
+        self._retention_s = 0.0
+        """How long the engine keeps an unused prefix. No cache is assumed until the engine has shown one."""
+        self._used_at: dict[int, float] = {}
+        self._previous_used_at: dict[int, float] = {}
+
+    def match_prompt(self, prompt: bytes, now: float) -> PrefixMatch:
+        view, ends, hashes = memoryview(prompt), [], []
+        start, end, checksum = 0, MIN_BLOCK_BYTES, 0
+        while end <= len(prompt):
+            checksum = zlib.crc32(view[start:end], checksum)
+            hashes.append(checksum)
+            ends.append(end)
+            start, end = end, end + max(MIN_BLOCK_BYTES, end // BLOCK_GROWTH_DIVISOR)
+        for checksum, end in zip(reversed(hashes), reversed(ends), strict=True):
+            used_at = self._used_at.get(checksum) or self._previous_used_at.get(checksum)
+            if used_at is not None:
+                share, age_s = end / len(prompt), now - used_at
+                return PrefixMatch(hashes, share, age_s, share if age_s < self._retention_s else 0.0)
+        return PrefixMatch(hashes, 0.0, math.inf, 0.0)
+
+    def add_prompt(self, match: PrefixMatch, now: float) -> None:
+        """Call once the engine has prefilled the prompt."""
+        if len(self._used_at) >= MAX_GENERATION_BLOCKS:
+            self._previous_used_at, self._used_at = self._used_at, {}
+        self._used_at.update(dict.fromkeys(match.block_hashes, now))
+
+    def record_usage(self, match: PrefixMatch, cached_share: float | None) -> None:
+        """Learn the retention. An engine that reports no cached tokens is assumed to cache, as most do."""
+        if not match.matched_share:
+            return
+        if cached_share is None or cached_share > match.matched_share / 2:
+            self._retention_s = max(self._retention_s, RETENTION_GROWTH * match.age_s)
+        elif match.age_s < self._retention_s:
+            self._retention_s += RETENTION_STEP * (match.age_s / 2 - self._retention_s)
+
+    def clear(self) -> None:
+        """Call when the engine restarts."""
+        self._used_at, self._previous_used_at = {}, {}

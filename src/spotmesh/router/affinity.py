@@ -1,0 +1,116 @@
+"""Names a request's conversation with a key, and ranks replicas for a key by rendezvous hashing. No I/O."""
+
+import functools
+import hashlib
+from collections.abc import Iterator, Sequence
+from typing import Generic, TypeVar
+
+import google_crc32c
+import numpy as np
+
+from spotmesh.protocol.openai import CompletionRequest
+
+MAX_KEY_SHARE = 0.1
+"""Of one replica's rated streams. A key's further streams are spread by a longer part of their prompts."""
+COMPLETION_OPENING_BYTES = 1024
+"""A completion has no messages, so this much of its prompt stands for its opening."""
+MIN_REUSE_SHARE = 0.05
+"""With fewer follow-up requests than this, hashing would not pay for its links and its less even load."""
+REUSE_WEIGHT = 1 / 256
+MAX_RECENT_PROMPTS = 4096
+_MASK = (1 << 64) - 1
+
+Member = TypeVar("Member")
+
+
+@functools.lru_cache(maxsize=16_384)
+def _hash_name(name: str) -> int:
+    return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=8).digest())
+
+
+def _list_prefix_parts(request: CompletionRequest) -> Iterator[bytes]:
+    """Yield ever longer parts of the prompt, of which each continues the previous one."""
+    if request.cache_key:
+        yield request.cache_key.encode()
+    segments, start = request.segments, 0
+    if end := request.opening_count:
+        step = 2
+        while end <= len(segments):
+            yield b"\0".join(segments[start:end])
+            start, end, step = end, end + step, 2 * step
+    else:
+        prompt, end = b"".join(segments), COMPLETION_OPENING_BYTES
+        while end <= len(prompt):
+            yield prompt[start:end]
+            start, end = end, 2 * end
+
+
+class ConversationKeys:
+    """A key depends on the API key, so no client can steer or crowd out another API key's conversations."""
+
+    def __init__(self, rated_streams: int, cell_worker_count: int) -> None:
+        self._max_stream_count = max(2.0, MAX_KEY_SHARE * rated_streams / cell_worker_count)
+        self._stream_counts: dict[int, int] = {}
+        self._reuse_share = 4 * MIN_REUSE_SHARE
+        """Reuse is assumed at first, so that the first conversations are not moved after their first turn."""
+        self._recent_prompt_sizes: dict[int, int] = {}
+
+    @property
+    def has_reuse(self) -> bool:
+        return self._reuse_share > MIN_REUSE_SHARE
+
+    def choose_key(self, request: CompletionRequest) -> int:
+        """Return the request's key, or 0 if it is to be placed by load."""
+        if request.opening_count or request.cache_key:
+            is_follow_up = bool(request.cache_key) or len(request.segments) > request.opening_count + 1
+            key = self._compute_key(request) if is_follow_up or self.has_reuse else 0
+        else:
+            key = self._compute_key(request)
+            is_follow_up = key != 0 and self._record_completion(key, request.prompt_token_count)
+        self._reuse_share += REUSE_WEIGHT * (is_follow_up - self._reuse_share)
+        return key if self.has_reuse else 0
+
+    def add_stream(self, key: int) -> None:
+        self._stream_counts[key] = self._stream_counts.get(key, 0) + 1
+
+    def remove_stream(self, key: int) -> None:
+        if remaining_count := self._stream_counts.pop(key, 1) - 1:
+            self._stream_counts[key] = remaining_count
+
+    def _compute_key(self, request: CompletionRequest) -> int:
+        """Hash the shortest part of the prompt that is not shared by many open streams."""
+        checksum = 0
+        for part in _list_prefix_parts(request):
+            checksum = google_crc32c.extend(checksum, part)
+            key: int = (checksum ^ request.api_key_id) * 0x9E3779B97F4A7C15 & _MASK
+            key = (key ^ key >> 32) | 1
+            if self._stream_counts.get(key, 0) < self._max_stream_count:
+                return key
+        return 0
+
+    def _record_completion(self, key: int, prompt_token_count: int) -> bool:
+        """Return whether a recent prompt began alike. One of the same size is taken for a retry."""
+        if len(self._recent_prompt_sizes) >= MAX_RECENT_PROMPTS:
+            self._recent_prompt_sizes.clear()
+        previous_count = self._recent_prompt_sizes.get(key, prompt_token_count)
+        self._recent_prompt_sizes[key] = prompt_token_count
+        return previous_count != prompt_token_count
+
+
+class RendezvousSet(Generic[Member]):
+    """Adding or removing a member changes no key's order of the other members."""
+
+    def __init__(self, members: Sequence[tuple[str, float, Member]]) -> None:
+        """Each member has a name, and a weight in (0, 1]: the share of the keys that it is ranked for."""
+        self._members = [(weight * 0x10000, member) for _, weight, member in members]
+        self._multipliers = np.array([_hash_name(name) | 1 for name, _, _ in members], np.uint64)
+
+    def rank_members(self, key: int) -> Iterator[Member]:
+        scores = self._multipliers * key
+        for _ in self._members:
+            index = scores.argmax()
+            threshold, member = self._members[index]
+            # The high bits of a score give the rank, and its middle bits are independent of them.
+            if threshold >= 0x10000 or int(scores[index]) >> 24 & 0xFFFF < threshold:
+                yield member
+            scores[index] = 0

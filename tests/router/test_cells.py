@@ -1,0 +1,112 @@
+"""The division of replicas among cells, and the demand that it is derived from."""
+
+import asyncio
+import contextlib
+import random
+from collections import Counter
+
+import pytest
+
+from spotmesh.controller.geography_demand import GeographyDemandPublisher
+from spotmesh.policy.base import Demand
+from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, decode_geography_demand
+from spotmesh.router.cells import MAX_CELL_WORKERS, Cell
+from spotmesh.router.directory import Directory, ReplicaEntry
+from spotmesh.store.base import Put
+from spotmesh.store.factory import open_store
+from tests.support.data_plane import create_config, wait_until
+
+GEOGRAPHIES = ("east", "west", "europe", "asia")
+SHARES = {"east": 0.35, "west": 0.25, "europe": 0.25, "asia": 0.15}
+
+
+def create_global_config(directory, routers_per_geography=1):
+    region = {"cloud": "c", "zones": ["a"], "spot_price": 1, "on_demand_price": 3, "notice_s": 1}
+    router = {"address": "127.0.0.1:1", "admin_address": "127.0.0.1:2", "worker_count": 8}
+    return create_config(
+        directory,
+        replica={"rated_streams": 400},
+        regions={name: {**region, "provider": "", "geography": name} for name in GEOGRAPHIES},
+        routers={
+            f"{name}-{index}": {**router, "region": name}
+            for name in GEOGRAPHIES
+            for index in range(routers_per_geography)
+        },
+        round_trip_ms={"east": {"west": 65, "europe": 80, "asia": 160}, "west": {"europe": 140, "asia": 100}},
+    )
+
+
+def create_entries(count):
+    return [ReplicaEntry(f"slot-{index}", GEOGRAPHIES[index % 4], "") for index in range(count)]
+
+
+def scale_shares(replica_count):
+    return {name: share * replica_count for name, share in SHARES.items()}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_replica_is_divided_whole_and_in_proportion_to_demand(tmp_path, seed):
+    rng, config = random.Random(seed), create_global_config(tmp_path)
+    entries = rng.sample(create_entries(400), rng.randint(1, 200))
+    demand = {name: rng.uniform(0.2, 1) * len(entries) for name in GEOGRAPHIES}
+    totals = Counter()
+    for name in GEOGRAPHIES:
+        weights = Cell(config, f"{name}-0").compute_weights(entries, demand)
+        totals.update(weights)
+        expected_count = len(entries) * demand[name] / sum(demand.values())
+        assert sum(weights.values()) == pytest.approx(expected_count, abs=0.01)
+    assert [totals[entry.slot_id] for entry in entries] == pytest.approx([1] * len(entries), abs=0.01)
+
+
+@pytest.mark.parametrize("demand", [{}, scale_shares(20)])
+def test_idle_fleet_serves_every_geography_locally(tmp_path, demand):
+    entries = create_entries(100)
+    weights = Cell(create_global_config(tmp_path), "east-0").compute_weights(entries, demand)
+    assert weights == {entry.slot_id: 1 for entry in entries if entry.region == "east"}
+
+
+def test_loss_of_one_replica_changes_few_weights(tmp_path):
+    cell, entries = Cell(create_global_config(tmp_path), "east-0"), create_entries(400)
+    before = cell.compute_weights(entries, scale_shares(350))
+    for lost_index in range(20):
+        after = cell.compute_weights(entries[:lost_index] + entries[lost_index + 1 :], scale_shares(350))
+        assert sum(abs(before.get(name, 0) - after.get(name, 0)) for name in before | after) < 3
+
+
+def test_links_are_bounded_at_2000_replicas(tmp_path):
+    config, entries = create_global_config(tmp_path, routers_per_geography=8), create_entries(2000)
+    link_counts = Counter()
+    for name, router in config.routers.items():
+        weights = Cell(config, name).compute_weights(entries, scale_shares(1800))
+        assert len(weights) < 360
+        link_counts.update(dict.fromkeys(weights, router.worker_count))
+    assert len(link_counts) == len(entries)
+    assert sum(link_counts.values()) / len(entries) < 1.01 * MAX_CELL_WORKERS
+
+
+def test_demand_is_published_for_a_shift_but_not_for_noise(tmp_path):
+    publisher, rng = GeographyDemandPublisher(create_global_config(tmp_path).replica), random.Random(1)
+    values = [
+        publisher.update_value(Demand(40_000 * rng.gauss(1, 0.005), 0, SHARES), now) for now in range(100)
+    ]
+    assert decode_geography_demand(values[0]) == pytest.approx(scale_shares(100), rel=0.02)
+    assert not any(values[1:])
+    value = publisher.update_value(Demand(40_000, 0, {"asia": 1.0}), 1000)
+    assert decode_geography_demand(value)["asia"] == pytest.approx(100)
+
+
+async def test_directory_forwards_stored_demand_and_ignores_a_corrupt_value(tmp_path):
+    config, updates = create_config(tmp_path), []
+    async with contextlib.AsyncExitStack() as stack:
+        store = open_store(config.control_store, config.security)
+        stack.push_async_callback(store.close)
+        directory = Directory(store, updates.append)
+        task = asyncio.create_task(directory.follow_store())
+        await store.commit([], [Put(GEOGRAPHY_DEMAND_KEY, b'{"g": 2}')])
+        await wait_until(lambda: updates and updates[-1].demand == {"g": 2})
+        updates.clear()
+        await store.commit([], [Put(GEOGRAPHY_DEMAND_KEY, b"?")])
+        await wait_until(lambda: updates)
+        assert directory.build_snapshot().demand == {"g": 2}
+        task.cancel()
+        await asyncio.wait([task])
