@@ -10,6 +10,8 @@ AgentState = Literal["loading", "ready", "draining"]
 
 TTFT_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0, 1.5, 2.5, 5.0, 10.0, 20.0, 60.0, 300.0)
 ID_SAMPLE_PERIOD = 16
+HUNG_SPEED = 0.1
+"""A replica whose speed is below this cannot generate, and does not count as ready."""
 
 
 class MachineIdentity(msgspec.Struct, frozen=True):
@@ -36,6 +38,8 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     """Uncached prompt tokens per second of standard requests, over prefill_tokens_per_s."""
     engine_error: str | None = None
     """Why the engine last exited or failed. None until then, and once it is ready again."""
+    is_reclaim_likely: bool = False
+    """The cloud expects to reclaim the machine, and has not yet sent a notice."""
 
 
 class DemandReport(msgspec.Struct, frozen=True, tag=True):
@@ -72,6 +76,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """refused_count by error code."""
     failure_counts: dict[str, int] = {}
     """By error code, the admitted requests that ended with an error of the service, not of the client."""
+    ready_replica_count: int | None = None
+    """The router's estimate of the ready replicas, as in its GET /status."""
     unready_reason: str | None = None
     """Why the router can serve no request, as /readyz reports it. A ledger outage is not such a reason."""
     ledger_error: str | None = None

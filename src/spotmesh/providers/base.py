@@ -1,7 +1,7 @@
 """What spotmesh needs from a cloud. Errors are named for the caller's next move."""
 
 from importlib import metadata
-from typing import Protocol, cast
+from typing import Protocol, cast, runtime_checkable
 
 import msgspec
 
@@ -73,6 +73,15 @@ class LocalMachine(Protocol):
 
     async def terminate(self) -> None:
         """End this machine and its billing, also when the cloud's API is unreachable."""
+
+
+@runtime_checkable
+class ReclaimForecast(Protocol):
+    """What a LocalMachine also offers if its cloud warns of a likely reclaim before the notice."""
+
+    @property
+    def is_reclaim_likely(self) -> bool:
+        """Updated while wait_for_notice() runs."""
 
 
 class ProviderModule(Protocol):
