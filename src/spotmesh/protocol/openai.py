@@ -14,8 +14,19 @@ MEDIA_PART_BYTES = 4096
 _MEDIA_PLACEHOLDER = bytes(MEDIA_PART_BYTES)
 
 
+_ANTHROPIC_ERROR_TYPES = {
+    401: "authentication_error",
+    403: "permission_error",
+    404: "not_found_error",
+    413: "request_too_large",
+    429: "rate_limit_error",
+    503: "overloaded_error",
+    504: "timeout_error",
+}
+
+
 class ApiError(Exception):
-    """A request fails with this HTTP status and OpenAI error object."""
+    """A request fails with this HTTP status and error object."""
 
     def __init__(self, status: int, code: str, message: str, param: str | None = None) -> None:
         super().__init__(message)
@@ -23,13 +34,32 @@ class ApiError(Exception):
         self.code = code
         self.param = param
 
-    def encode(self) -> bytes:
+    def encode(self, endpoint: str = "chat") -> bytes:
+        """Return the body of an error response, in the form of the endpoint's API."""
+        if endpoint == "messages":
+            default_type = "api_error" if self.status >= 500 else "invalid_request_error"
+            error_type = _ANTHROPIC_ERROR_TYPES.get(self.status, default_type)
+            error = {"type": error_type, "message": str(self), "code": self.code}
+            return msgspec.json.encode({"type": "error", "error": error})
+        return msgspec.json.encode({"error": self._get_openai_error()})
+
+    def format_event(self, endpoint: str) -> bytes:
+        """Return the SSE event that ends a stream which has begun."""
+        if endpoint == "responses":
+            # The API specifies the fields at the top level, and OpenAI's SDKs raise only for `error`.
+            error = self._get_openai_error()
+            return b"event: error\ndata: %b\n\n" % msgspec.json.encode(
+                error | {"type": "error", "error": error}
+            )
+        name = b"event: error\n" if endpoint == "messages" else b""
+        return b"%bdata: %b\n\n" % (name, self.encode(endpoint))
+
+    def _get_openai_error(self) -> dict[str, object]:
         if self.status == 429:
             error_type = "rate_limit_error"
         else:
             error_type = "server_error" if self.status >= 500 else "invalid_request_error"
-        error = {"message": str(self), "type": error_type, "param": self.param, "code": self.code}
-        return msgspec.json.encode({"error": error})
+        return {"message": str(self), "type": error_type, "param": self.param, "code": self.code}
 
 
 class ApiKey(msgspec.Struct, frozen=True, gc=False):

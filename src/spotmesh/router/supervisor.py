@@ -15,7 +15,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import DemandReport
 from spotmesh.router.counters import Counters
-from spotmesh.router.directory import Directory, DirectoryUpdate
+from spotmesh.router.directory import Directory
 from spotmesh.router.listener import bind_socket
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
 from spotmesh.router.metrics import collect_router_metrics
@@ -110,7 +110,7 @@ class Supervisor:
     def _get_initial_messages(self) -> list[SupervisorMessage]:
         if not self._directory.is_loaded:
             return [self._api_keys]
-        return [self._api_keys, DirectoryUpdate(list(self._directory.entries.values()), [])]
+        return [self._api_keys, self._directory.build_snapshot()]
 
     def _add_report(self, report: WorkerReport) -> None:
         self._all_counters.add(report.counters)
