@@ -1,6 +1,6 @@
-"""Download SmolLM2-135M-Instruct and write it as GGUF, without the PyTorch that llama.cpp's converter needs.
+"""Write a SmolLM2 or SmolLM3 model as Q8_0 GGUF, without the PyTorch that llama.cpp's converter needs.
 
-Usage: python convert_model.py OUTPUT_FILE
+Usage: python convert_model.py MODEL OUTPUT_FILE (MODEL is a directory, or a name on Hugging Face)
 """
 
 import json
@@ -12,8 +12,8 @@ import numpy as np
 from huggingface_hub import snapshot_download
 from safetensors import deserialize
 
-MODEL_NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"
-MODEL_FILES = ["config.json", "model.safetensors", "tokenizer.json", "tokenizer_config.json"]
+MODEL_FILES = ["config.json", "*.safetensors", "tokenizer.json", "tokenizer_config.json"]
+PRE_TOKENIZERS = {"llama": "smollm", "smollm3": "smaug-bpe"}
 
 
 def write_hyperparameters(writer, config):
@@ -28,25 +28,32 @@ def write_hyperparameters(writer, config):
     writer.add_rope_dimension_count(config["hidden_size"] // config["num_attention_heads"])
 
 
-def write_vocabulary(writer, model_directory):
+def write_vocabulary(writer, config, model_directory):
     tokenizer = json.loads((model_directory / "tokenizer.json").read_text(encoding="utf-8"))
-    token_ids = tokenizer["model"]["vocab"]
-    control_tokens = {token["content"] for token in tokenizer["added_tokens"]}
+    added_tokens = tokenizer["added_tokens"]
+    token_ids = tokenizer["model"]["vocab"] | {token["content"]: token["id"] for token in added_tokens}
+    token_types = {
+        token["content"]: gguf.TokenType.CONTROL if token["special"] else gguf.TokenType.USER_DEFINED
+        for token in added_tokens
+    }
     tokens = sorted(token_ids, key=token_ids.get)
     writer.add_tokenizer_model("gpt2")
-    writer.add_tokenizer_pre("smollm")
+    writer.add_tokenizer_pre(PRE_TOKENIZERS[config["model_type"]])
     writer.add_token_list(tokens)
-    writer.add_token_types(
-        [gguf.TokenType.CONTROL if token in control_tokens else gguf.TokenType.NORMAL for token in tokens]
-    )
+    writer.add_token_types([token_types.get(token, gguf.TokenType.NORMAL) for token in tokens])
     writer.add_add_bos_token(False)
     gguf.SpecialVocab(model_directory, load_merges=True).add_to_gguf(writer)
+
+
+def read_tensors(model_directory):
+    for shard_file in sorted(model_directory.glob("*.safetensors")):
+        yield from deserialize(shard_file.read_bytes())
 
 
 def write_tensors(writer, config, model_directory):
     tensor_names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
     head_counts = {"q_proj": config["num_attention_heads"], "k_proj": config["num_key_value_heads"]}
-    for name, tensor in deserialize((model_directory / "model.safetensors").read_bytes()):
+    for name, tensor in read_tensors(model_directory):
         # A bfloat16 is the upper half of a float32.
         bits = np.frombuffer(tensor["data"], np.uint16).astype(np.uint32) << 16
         weights = bits.view(np.float32).reshape(tensor["shape"])
@@ -54,16 +61,20 @@ def write_tensors(writer, config, model_directory):
             # llama.cpp rotates adjacent dimensions; Transformers rotates the two halves of a head.
             halves = weights.reshape(head_count, 2, -1, weights.shape[1])
             weights = halves.swapaxes(1, 2).reshape(weights.shape)
-        writer.add_tensor(tensor_names.get_name(name, try_suffixes=(".weight",)), weights)
+        data_type = gguf.GGMLQuantizationType.Q8_0 if weights.ndim == 2 else gguf.GGMLQuantizationType.F32
+        gguf_name = tensor_names.get_name(name, try_suffixes=(".weight",))
+        writer.add_tensor(gguf_name, gguf.quantize(weights, data_type), raw_dtype=data_type)
 
 
-def convert_model(output_file):
-    model_directory = Path(snapshot_download(MODEL_NAME, allow_patterns=MODEL_FILES))
+def convert_model(model, output_file):
+    model_directory = Path(model)
+    if not model_directory.is_dir():
+        model_directory = Path(snapshot_download(model, allow_patterns=MODEL_FILES))
     config = json.loads((model_directory / "config.json").read_text())
     partial_file = output_file.with_suffix(".partial")
-    writer = gguf.GGUFWriter(partial_file, "llama")
+    writer = gguf.GGUFWriter(partial_file, config["model_type"])
     write_hyperparameters(writer, config)
-    write_vocabulary(writer, model_directory)
+    write_vocabulary(writer, config, model_directory)
     write_tensors(writer, config, model_directory)
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
@@ -73,4 +84,4 @@ def convert_model(output_file):
 
 
 if __name__ == "__main__":
-    convert_model(Path(sys.argv[1]))
+    convert_model(sys.argv[1], Path(sys.argv[2]))

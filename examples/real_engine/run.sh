@@ -17,7 +17,8 @@ if [ ! -e "$cache_directory/installed" ]; then
   "$python" -m venv "$cache_directory/venv"
   "$cache_directory/venv/bin/pip" install --quiet --constraint "$example_directory/../../requirements.lock" \
     gguf huggingface_hub openai safetensors
-  "$cache_directory/venv/bin/python" "$example_directory/convert_model.py" "$cache_directory/model.gguf"
+  "$cache_directory/venv/bin/python" "$example_directory/convert_model.py" \
+    HuggingFaceTB/SmolLM2-135M-Instruct "$cache_directory/model.gguf"
   npm install --silent --prefix "$cache_directory" openai
   touch "$cache_directory/installed"
 fi
