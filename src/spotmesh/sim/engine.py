@@ -6,7 +6,6 @@ replica needs no other code. One timer serves every stream, and none runs while 
 
 import asyncio
 import math
-from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
@@ -15,6 +14,7 @@ from zlib import crc32
 from spotmesh.agent.engine import Generation
 from spotmesh.protocol.frames import CHUNK_TERMINATOR
 from spotmesh.sim.engine_request import encode_error, parse_body
+from spotmesh.sim.prefill_queue import PrefillQueue
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
 from spotmesh.sim.tokens import TOKEN_FORMAT, count_prompt_tokens, generate_tokens
 
@@ -42,12 +42,21 @@ class EngineSpec(Protocol):
 
 
 class _Stream:
-    __slots__ = ("add_chunks", "generation", "max_tokens", "prompt_tokens", "remaining_count", "state")
+    __slots__ = (
+        "add_chunks",
+        "cached_tokens",
+        "generation",
+        "max_tokens",
+        "prompt_tokens",
+        "remaining_count",
+        "state",
+    )
 
     def __init__(self, generation: Generation, prompt: bytes, max_tokens: int) -> None:
         self.generation = generation
         self.add_chunks = generation.add_chunks
         self.prompt_tokens = count_prompt_tokens(len(prompt))
+        self.cached_tokens = 0
         self.max_tokens = max_tokens
         self.state = crc32(generation.request.prefix.encode(), crc32(prompt))
         self.remaining_count = max_tokens - generation.request.prefix_token_count
@@ -59,8 +68,9 @@ class SleepingEngine:
 
     streams_every_answer = True
 
-    def __init__(self, spec: EngineSpec, log_file: Path, load_time_s: float) -> None:
+    def __init__(self, spec: EngineSpec, log_file: Path, load_time_s: float, cache_tokens: int = 0) -> None:
         self._spec = spec
+        self._cache_tokens = cache_tokens
         self._log = EngineLogWriter(log_file)
         self._load_time_s = load_time_s
         self._is_ready = False
@@ -69,10 +79,9 @@ class SleepingEngine:
         self._crashed = asyncio.Event()
         self._streams: dict[Generation, _Stream] = {}
         self._ending: set[Generation] = set()
-        self._prefilling: deque[tuple[float, _Stream]] = deque()
+        self._prefill = PrefillQueue[_Stream](spec.prefill_tokens_per_s, cache_tokens)
         self._joining: list[_Stream] = []
         self._decoding: list[_Stream] = []
-        self._prefill_end = 0.0
         self._next_step = math.inf
         self._speed = 1.0
         self._engine_time_origin = 0.0
@@ -126,15 +135,12 @@ class SleepingEngine:
             self._end_soon(generation, lambda: generation.finish("length", stream.prompt_tokens, max_tokens))
             return
         now = self._get_engine_time()
-        prefill_start = max(now, self._prefill_end)
-        prefill_tokens = count_prompt_tokens(len(prompt) + len(request.prefix.encode()))
-        self._prefill_end = prefill_start + prefill_tokens / self._spec.prefill_tokens_per_s
+        prefill = self._prefill.add_prompt(stream, prompt + request.prefix.encode(), now)
         kind = EngineEvent.RESUME if request.is_resume else EngineEvent.START
-        self._log.write(kind, compute_request_key(request.request_id), prefill_start - now)
+        self._log.write(kind, compute_request_key(request.request_id), prefill.starts_at - now)
         self._streams[generation] = stream
-        self._prefilling.append((self._prefill_end + self._spec.first_token_s, stream))
         self._update_load()
-        if len(self._prefilling) == 1:
+        if len(self._prefill.entries) == 1:
             self._schedule_timer()
 
     def cancel(self, generation: Generation) -> None:
@@ -143,7 +149,9 @@ class SleepingEngine:
         if stream is not None:
             stream.remaining_count = 0
             self._log.write(EngineEvent.CANCEL, compute_request_key(generation.request.request_id))
+            self._prefill.cancel_prompt(stream, self._get_engine_time())
             self._update_load()
+            self._schedule_timer()
 
     async def close(self) -> None:
         if not self._is_closed:
@@ -169,11 +177,15 @@ class SleepingEngine:
     def _get_step_interval(self) -> float:
         return max(1.0, len(self._streams) / self._spec.rated_streams) / self._spec.tokens_per_s
 
+    def _get_first_token_time(self) -> float:
+        entries = self._prefill.entries
+        return entries[0].ends_at + self._spec.first_token_s if entries else math.inf
+
     def _schedule_timer(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-        due = min(self._next_step, self._prefilling[0][0]) if self._prefilling else self._next_step
+        due = min(self._next_step, self._get_first_token_time())
         if due < math.inf and self._speed > 0:
             delay_s = max((due - self._get_engine_time()) / self._speed, _TIMER_RESOLUTION_S)
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._run_due_work)
@@ -183,8 +195,10 @@ class SleepingEngine:
         now = self._get_engine_time() + _TIMER_RESOLUTION_S / 2 * self._speed
         if self._next_step <= now:
             self._run_steps(now)
-        while self._prefilling and self._prefilling[0][0] <= now:
-            first_token_time, stream = self._prefilling.popleft()
+        while (first_token_time := self._get_first_token_time()) <= now:
+            prefill = self._prefill.entries.popleft()
+            stream = prefill.owner
+            stream.cached_tokens = prefill.cached_tokens
             self._emit_tokens([stream], 1)
             if not stream.remaining_count:
                 continue
@@ -251,9 +265,9 @@ class SleepingEngine:
             stream.remaining_count = 0
         self._streams.clear()
         self._ending.clear()
-        self._prefilling.clear()
+        self._prefill = PrefillQueue(self._spec.prefill_tokens_per_s, self._cache_tokens)
         self._joining, self._decoding = [], []
-        self._prefill_end, self._next_step = 0.0, math.inf
+        self._next_step = math.inf
         self._update_load()
         self._schedule_timer()
         self._log.write(cause)
