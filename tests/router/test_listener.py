@@ -79,3 +79,15 @@ async def test_a_request_that_waited_in_the_accept_queue_is_served_in_the_iterat
                 await asyncio.sleep(0)
         assert application.paths == [b"/waiting"]
     await wait_until(lambda: not application.connections)
+
+
+async def test_listener_starts_on_a_python_without_the_name_tcp_notsent_lowat(monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    address, application = reserve_address(), RecordingApplication()
+    with (
+        contextlib.closing(Listener(address, None, application)),
+        socket.create_connection(split_address(address), timeout=5) as client,
+    ):
+        client.sendall(b"GET /path HTTP/1.1\r\nHost: test\r\n\r\n")
+        await wait_until(lambda: application.paths)
+    await wait_until(lambda: not application.connections)

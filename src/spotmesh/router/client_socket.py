@@ -37,6 +37,21 @@ class ClientSocket:
     def handle_close(self) -> None:
         raise NotImplementedError
 
+    def handle_eof(self) -> None:
+        """The client has closed its side. An override must close the socket or pause reading."""
+        self.close()
+
+    def handle_write_progress(self) -> None:
+        """The kernel has taken a part of `unsent`."""
+
+    def pause_reading(self) -> None:
+        if not self.is_closed:
+            self._loop.remove_reader(self._descriptor)
+
+    def resume_reading(self) -> None:
+        if not self.is_closed:
+            self._loop.add_reader(self._descriptor, self.receive)
+
     def write(self, data: bytes) -> None:
         """Send or buffer data. A failed send closes the socket later, never during this call."""
         sent_size = 0
@@ -75,15 +90,16 @@ class ClientSocket:
 
     def receive(self) -> None:
         try:
-            data = RECEIVE_BUFFER.view[: self._socket.recv_into(RECEIVE_BUFFER.view)].tobytes()
+            size = self._socket.recv_into(RECEIVE_BUFFER.view)
         except WOULD_BLOCK:
             return
         except OSError:
-            data = b""
-        if not data:
             self.close()
+            return
+        if not size:
+            self.handle_eof()
         elif not self.is_closing:
-            self.handle_data(data)
+            self.handle_data(RECEIVE_BUFFER.view[:size].tobytes())
 
     def _send_unsent(self) -> None:
         try:
@@ -97,3 +113,4 @@ class ClientSocket:
             self._loop.remove_writer(self._descriptor)
             if self.is_closing:
                 self.close_after_writes()
+        self.handle_write_progress()

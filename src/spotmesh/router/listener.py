@@ -26,6 +26,8 @@ MIN_ABANDONED_AGE_MS = 1000
 _TCP_INFO = struct.Struct("B51xI")
 """tcpi_state and tcpi_last_data_recv of Linux's struct tcp_info."""
 _TCP_ESTABLISHED = 1
+_TCP_NOTSENT_LOWAT = 25
+"""From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the name."""
 KERNEL_UNSENT_BYTES = 64 << 10
 """Without this bound, the kernel would buffer megabytes for each client that does not read."""
 
@@ -62,7 +64,7 @@ class Listener:
         self._socket = bind_socket(address)
         # Accepted sockets inherit these options.
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
         disable_pacing(self._socket)
         self._socket.setblocking(False)
         self._socket.listen(ACCEPT_QUEUE_LENGTH)
