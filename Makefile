@@ -32,8 +32,12 @@ lock:
 	uv pip compile --quiet --all-extras --universal --python-version 3.11 --no-header --no-annotate \
 		--output-file requirements.lock pyproject.toml
 
-etcd:
-	@command -v etcd >/dev/null || scripts/fetch-etcd.sh .tools/bin
+etcd: .tools/etcd-fetched
+
+# Where the download fails, the tests use the etcd on PATH.
+.tools/etcd-fetched: scripts/fetch-etcd.sh
+	etcd --version 2>/dev/null | grep 'etcd Version: 3\.5\.' || scripts/fetch-etcd.sh .tools/bin || etcd --version
+	mkdir -p .tools && touch $@
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

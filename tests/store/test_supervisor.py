@@ -97,6 +97,15 @@ async def test_tls_admits_nodes_and_refuses_replicas_and_plaintext(tmp_path):
                 await recover_store(peers, cluster.names, None)
 
 
+async def test_untested_etcd_version_is_refused_by_name(tmp_path):
+    executable = tmp_path / "etcd"
+    executable.write_text("#!/bin/sh\necho 'etcd Version: 3.3.25'\n")
+    executable.chmod(0o755)
+    cluster = SupervisedCluster(tmp_path, executable=str(executable))
+    with pytest.raises(ConfigError, match=r"version 3\.3; the supported versions are 3\.4 and 3\.5"):
+        await supervise_member(cluster.config, cluster.security, cluster.names[0])
+
+
 async def test_missing_executable_is_named(tmp_path):
     cluster = SupervisedCluster(tmp_path, executable="no-such-etcd")
     with pytest.raises(ConfigError, match="no-such-etcd"):

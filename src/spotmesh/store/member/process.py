@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -18,6 +19,12 @@ HEARTBEAT_INTERVAL_MS = 50
 SNAPSHOT_ENTRY_COUNT = 100
 """etcd keeps this many log entries, plus 5,000, in memory; its default is 100,000. Until the first snapshot a
 learner replays the whole log, which is slow over a WAN (journal/member-supervisor.md)."""
+
+FREELIST_FLAG_BY_SERIES = {
+    "3.4": "experimental-backend-bbolt-freelist-type",
+    "3.5": "backend-bbolt-freelist-type",
+}
+"""The supported series. The supervisor edits etcd's write-ahead log, so it does not run an untested one."""
 
 
 def get_url(address: str, tls: MutualTlsConfig | None) -> str:
@@ -37,10 +44,24 @@ def _resolve_listen_address(address: str) -> str:
     return f"[{host}]:{port}" if family == socket.AF_INET6 else f"{host}:{port}"
 
 
+def read_etcd_series(executable: str) -> str:
+    """Return the executable's major and minor version. Raises ConfigError unless it is supported."""
+    try:
+        output = subprocess.run([executable, "--version"], env={}, capture_output=True, check=False).stdout
+    except OSError as error:
+        raise ConfigError(f"cannot run the etcd executable {executable}: {error.strerror}") from None
+    match = re.search(rb"etcd Version: (\d+\.\d+)", output)
+    series = match[1].decode() if match else "unknown"
+    if series not in FREELIST_FLAG_BY_SERIES:
+        supported = " and ".join(FREELIST_FLAG_BY_SERIES)
+        raise ConfigError(f"{executable} has etcd version {series}; the supported versions are {supported}")
+    return series
+
+
 def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig | None) -> list[str]:
     executable = shutil.which(config.executable)
     if executable is None:
-        raise ConfigError(f"the etcd executable {config.executable!r} was not found; install etcd 3.4")
+        raise ConfigError(f"the etcd executable {config.executable!r} was not found; install etcd 3.5")
     member = config.members[name]
     client_listen_address = _resolve_listen_address(member.client_listen_address or member.client_address)
     peer_listen_address = _resolve_listen_address(member.peer_listen_address or member.peer_address)
@@ -64,12 +85,11 @@ def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig | None) ->
         "snapshot-count": SNAPSHOT_ENTRY_COUNT,
         "max-wals": 2,
         "max-snapshots": 2,
-        "experimental-backend-bbolt-freelist-type": "map",
+        FREELIST_FLAG_BY_SERIES[read_etcd_series(executable)]: "map",
         "max-txn-ops": MAX_TRANSACTION_OPERATIONS,
         "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
         "grpc-keepalive-min-time": "1s",
         "grpc-keepalive-interval": "30s",
-        "enable-v2": "false",
         "enable-grpc-gateway": "false",
         "logger": "zap",
         "log-outputs": "stderr",
