@@ -10,9 +10,17 @@ from hypothesis import strategies as st
 from spotmesh.config.base import ConfigError
 from spotmesh.config.security import SecurityConfig
 from spotmesh.protocol.frames import AgentFrame, RouterMessage
+from spotmesh.runtime import link as link_module
 from spotmesh.runtime.certificates import create_authority
 from spotmesh.runtime.credentials import Credentials, load_credentials
-from spotmesh.runtime.link import GREETING_PREFIX, Link, accept_links, open_link, prepare_link
+from spotmesh.runtime.link import (
+    PROTOCOL_VERSION,
+    Link,
+    accept_links,
+    format_greeting,
+    open_link,
+    prepare_link,
+)
 from tests.support.data_plane import wait_until
 from tests.support.etcd import reserve_address
 
@@ -44,7 +52,7 @@ def feed_link(link, data, read_size):
     asyncio.run(feed())
 
 
-GREETING = format_frame(GREETING_PREFIX + CREDENTIALS.cluster_token)
+GREETING = format_frame(format_greeting(PROTOCOL_VERSION, CREDENTIALS.cluster_token))
 
 
 @given(st.lists(st.binary()), st.integers(1, 64))
@@ -64,12 +72,61 @@ def test_arbitrary_frame_is_a_valid_message_or_closes_the_link(payload, message_
 
 
 @pytest.mark.parametrize(
-    "greeting", [format_frame(GREETING_PREFIX + b"wrong"), format_frame(b""), b"GET / HTTP"]
+    "greeting", [format_frame(format_greeting(PROTOCOL_VERSION, b"wrong")), format_frame(b""), b"GET / HTTP"]
 )
 def test_no_message_is_accepted_without_the_cluster_token(greeting):
     link = RecordingLink()
     feed_link(link, greeting + format_frame(msgspec.msgpack.encode(b"message")), 1000)
     assert link.closed.is_set() and not link.messages
+
+
+@pytest.fixture
+def link_log(caplog, monkeypatch):
+    monkeypatch.setattr(link_module, "_next_warning_times", {})
+    return caplog
+
+
+class NewerLink(RecordingLink):
+    protocol_version = PROTOCOL_VERSION + 1
+
+
+async def dial_until_closed(address, link, credentials=CREDENTIALS):
+    await open_link(address, credentials, link)
+    link.send(b"message")
+    await link.closed.wait()
+
+
+async def test_both_ends_of_mismatched_links_log_both_versions_once(link_log):
+    address, accepted = reserve_address(), []
+    async with await accept_links(address, CREDENTIALS, lambda: accepted.append(NewerLink()) or accepted[-1]):
+        for _ in range(3):
+            await dial_until_closed(address, RecordingLink())
+    assert not any(link.messages for link in accepted)
+    old, new = PROTOCOL_VERSION, PROTOCOL_VERSION + 1
+    assert link_log.text.count(f"the peer has protocol version {old} and this process has {new}") == 1
+    assert link_log.text.count(f"the peer has protocol version {new} and this process has {old}") == 1
+    assert CREDENTIALS.cluster_token.decode() not in link_log.text
+
+
+async def test_dialer_learns_that_its_cluster_token_is_wrong(link_log):
+    class DialingLink(RecordingLink):
+        pass
+
+    address = reserve_address()
+    async with await accept_links(address, CREDENTIALS, RecordingLink):
+        await dial_until_closed(address, DialingLink(), Credentials(b"another-cluster-token"))
+    assert [message for message in link_log.messages if "DialingLink" in message and "tokens" in message]
+
+
+async def test_dialer_names_the_version_when_a_version_1_peer_closes_silently(link_log):
+    async def close_after_greeting(reader, writer):
+        await reader.read(1)
+        writer.close()
+
+    address = reserve_address()
+    async with await asyncio.start_server(close_after_greeting, *address.split(":")):
+        await dial_until_closed(address, RecordingLink())
+    assert f"protocol version below this process's {PROTOCOL_VERSION}" in link_log.text
 
 
 async def test_silent_peer_is_disconnected():

@@ -1,14 +1,17 @@
 """Authenticated connections that carry length-prefixed msgpack messages.
 
-The dialing side's first frame is the protocol version and the cluster token. An empty frame is a heartbeat.
+The dialing side's first frame is `spotmesh/VERSION TOKEN`. If either differs from its own, the accepting side
+answers `spotmesh/VERSION refused`, with its own version, and closes. An empty frame is a heartbeat.
 """
 
 import asyncio
 import hmac
 import logging
 import random
+import re
 import socket
 import struct
+import time
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar, cast
 
@@ -19,7 +22,10 @@ from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
 from spotmesh.runtime.sockets import disable_pacing
 
-GREETING_PREFIX = b"spotmesh/1 "
+PROTOCOL_VERSION = 2
+"""Raise it with each change of messages that a peer of the previous release would misread."""
+WARNING_INTERVAL_S = 10.0
+"""Refused peers dial again every second, and there may be thousands."""
 MAX_GREETING_BYTES = 1024
 MAX_FRAME_BYTES = 64 << 20
 MAX_WRITE_BUFFER_BYTES = 128 << 20
@@ -30,15 +36,22 @@ ACCEPT_QUEUE_LENGTH = 256
 
 _LENGTH = struct.Struct("<I")
 _encode_into = msgspec.msgpack.Encoder().encode_into
+_parse_greeting = re.compile(rb"spotmesh/(\d{1,3}) (.*)", re.DOTALL).fullmatch
+_next_warning_times: dict[str, float] = {}
 logger = logging.getLogger(__name__)
 
 Incoming = TypeVar("Incoming")
+
+
+def format_greeting(version: int, text: bytes) -> bytes:
+    return b"spotmesh/%d %b" % (version, text)
 
 
 class Link(SharedBufferProtocol, Generic[Incoming]):
     """Subclasses set `decoder` and override the handle_* methods."""
 
     decoder: msgspec.msgpack.Decoder[Incoming]
+    protocol_version = PROTOCOL_VERSION
     heartbeat_interval_s = 1.0
     max_silent_intervals = 4
     """Silence is counted in timer ticks, not seconds, so that a paused process does not blame its peers."""
@@ -49,7 +62,8 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         self.silent_interval_count = 0
         self._buffer = bytearray()
         self._has_sent = False
-        self._greeting = b""
+        self._has_received = False
+        self._cluster_token = b""
         self._is_dialer = False
 
     def handle_open(self) -> None:
@@ -88,25 +102,32 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         link_socket = transport.get_extra_info("socket")
         if link_socket is not None and link_socket.family != socket.AF_UNIX:
             disable_pacing(link_socket)
+        self._peer_address = transport.get_extra_info("peername")
         self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
         if self._is_dialer:
-            self._write_frame(_LENGTH.pack(len(self._greeting)) + self._greeting)
+            self._write_greeting(self._cluster_token)
             self.is_open = True
             self.handle_open()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if self.is_open and self._is_dialer and not self._has_received:
+            self._reject_peer(
+                "it closed without a reply: it is stopping, does not trust this certificate, "
+                f"or has a protocol version below this process's {self.protocol_version}"
+            )
         self.close()
 
     def data_received(self, data: bytes) -> None:
         if self.is_open:
             self.silent_interval_count = 0
+            self._has_received = True
         buffer = self._buffer
         buffer += data
         offset, size = 0, len(buffer)
         while size - offset >= 4 and not self.closed.is_set():
             length = _LENGTH.unpack_from(buffer, offset)[0]
             if length > (MAX_FRAME_BYTES if self.is_open else MAX_GREETING_BYTES):
-                self._reject_peer(f"frame of {length} bytes")
+                self._reject_peer("a frame exceeds the size limit")
                 return
             start, end = offset + 4, offset + 4 + length
             if end > size:
@@ -118,21 +139,42 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
                 try:
                     message = self.decoder.decode(buffer[start:end])
                 except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                    self._reject_peer(f"undecodable frame ({type(error).__name__})")
+                    # A refusal is not valid msgpack, so only this path needs to look for one.
+                    refusal = _parse_greeting(buffer[start:end])
+                    cause = f"undecodable frame ({type(error).__name__})"
+                    self._reject_peer(self._describe_mismatch(int(refusal[1])) if refusal else cause)
                     return
                 self.handle_message(message)
         del buffer[:offset]
 
     def _check_greeting(self, frame: bytearray) -> None:
-        if hmac.compare_digest(frame, self._greeting):
+        if hmac.compare_digest(frame, format_greeting(self.protocol_version, self._cluster_token)):
             self.is_open = True
             self.handle_open()
+        elif greeting := _parse_greeting(frame):
+            self._write_greeting(b"refused")
+            self._reject_peer(self._describe_mismatch(int(greeting[1])))
         else:
-            self._reject_peer("wrong protocol version or cluster token")
+            self._reject_peer("its first frame is not a spotmesh greeting")
+
+    def _describe_mismatch(self, peer_version: int) -> str:
+        if peer_version == self.protocol_version:
+            return "the two ends have different cluster tokens"
+        return (
+            f"the peer has protocol version {peer_version} and this process has {self.protocol_version}; "
+            "see the upgrade steps in the changelog"
+        )
 
     def _reject_peer(self, cause: str) -> None:
-        logger.warning("closing link to %s: %s", self._transport.get_extra_info("peername"), cause)
+        message = f"{type(self).__name__.lstrip('_')} to %s is closed: {cause}"
+        if (now := time.monotonic()) >= _next_warning_times.get(message, 0):
+            _next_warning_times[message] = now + WARNING_INTERVAL_S
+            logger.warning(message, self._peer_address)
         self.close()
+
+    def _write_greeting(self, text: bytes) -> None:
+        greeting = format_greeting(self.protocol_version, text)
+        self._write_frame(_LENGTH.pack(len(greeting)) + greeting)
 
     def _write_frame(self, frame: bytes | bytearray) -> None:
         if not self._transport.is_closing():
@@ -168,7 +210,7 @@ class TrackedLink(Link[Incoming]):
 
 
 def prepare_link(link: Link[Any], credentials: Credentials, *, is_dialer: bool) -> Link[Any]:
-    link._greeting = GREETING_PREFIX + credentials.cluster_token
+    link._cluster_token = credentials.cluster_token
     link._is_dialer = is_dialer
     return link
 
