@@ -6,6 +6,7 @@ Replay one seed with LEDGER_SEED=N.
 """
 
 import collections
+import contextlib
 import os
 import random
 import types
@@ -17,7 +18,7 @@ from spotmesh.ledger import log as log_module
 from spotmesh.ledger.format import HEAD_KEY, TOKEN, decode_batch
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import Checkpoint, Verdict
-from spotmesh.store.base import Put, StoreUnavailableError
+from spotmesh.store.base import Put, StoreFullError, StoreUnavailableError
 from tests.support.ledger_model import (
     FakeTime,
     MemoryStore,
@@ -91,7 +92,8 @@ class Server:
 
 
 class Simulation:
-    def __init__(self, seed, has_compare=True):
+    def __init__(self, seed, has_compare=True, may_fill=False):
+        self.may_fill = may_fill
         self.rng = random.Random(seed)
         self.time = FakeTime()
         self.store = AuditedStore(self.time)
@@ -122,7 +124,10 @@ class Simulation:
                 self.request_ids.append(rng.choice([uuid7, b"opaque-%d" % number]))
             self.attempts[len(self.attempts) + 1] = rng.choice(self.request_ids + self.request_ids[-1:] * 4)
         if self.delayed_writes and rng.random() < 0.2:
-            self.counts["late write"] += self.delayed_writes.pop(0)() is not None
+            with contextlib.suppress(StoreFullError):
+                self.counts["late write"] += self.delayed_writes.pop(0)() is not None
+        if self.may_fill and rng.random() < 0.025:
+            self.store.is_full = not self.store.is_full
         if rng.random() < 0.02:
             rng.choice(self.servers).clock.skew_s = rng.choice([0, 0, -7200, 7200])
 
@@ -156,6 +161,7 @@ class Simulation:
             # A worker sends an attempt to several servers until one of them answers.
             await self._commit(log, [token for token in self.list_open_tokens() if self.rng.random() < 0.7])
         self.checkpoint = max(self.checkpoint, log.head.get_checkpoint())
+        self.counts["missing prefix"] += log.is_prefix_missing
         self.counts["halt"] += log.halt_reason is not None
 
     async def _commit(self, log, tokens):
@@ -174,6 +180,7 @@ class Simulation:
                 self._resume(server)
             server.coroutine = self._commit(server.log, self.list_open_tokens())
         server.coroutine.close()
+        server.coroutine = None
 
     def list_double_grants(self):
         """An opaque ID may complete again once RETENTION_S has passed; a UUIDv7 never."""
@@ -219,6 +226,24 @@ def test_no_interleaving_grants_an_id_twice_or_trims_it_early(block):
         assert not simulation.store.early_trims, f"LEDGER_SEED={seed}"
         assert not simulation.list_open_tokens(), f"LEDGER_SEED={seed}"
         assert not simulation.counts["halt"], f"LEDGER_SEED={seed}"
+
+
+def test_no_interleaving_with_a_full_store_grants_an_id_twice_or_stays_blocked():
+    missing_prefix_count = 0
+    for seed in range(2 * SEEDS_PER_BLOCK):
+        simulation = Simulation(seed, may_fill=True).run()
+        simulation.store.is_full = False
+        simulation.servers = [Server(simulation)]
+        simulation.finish_without_faults()
+        simulation.time.elapsed_s += 7200 + 2 * RETENTION_S
+        simulation.finish_without_faults()
+        assert not simulation.list_double_grants(), seed
+        assert not simulation.list_unfounded_refusals(), seed
+        assert not simulation.store.early_trims, seed
+        assert not simulation.list_open_tokens(), seed
+        assert not simulation.counts["halt"], seed
+        missing_prefix_count += simulation.counts["missing prefix"] > 0
+    assert missing_prefix_count > 20
 
 
 def test_interleavings_cover_every_fault_and_verdict():

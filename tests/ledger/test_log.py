@@ -8,6 +8,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.ledger.format import HEAD_KEY, LogFormatError, get_batch_key
 from spotmesh.ledger.recovery import recover_log
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
+from spotmesh.store.base import StoreFullError
 from tests.support.ledger_model import LogFixture, format_uuid7, make_records, run_now
 
 
@@ -160,6 +161,57 @@ def test_log_with_a_gap_halts_until_it_is_discarded(shard, missing_position):
     assert shard.commit(log, b"id", 1) is Verdict.UNAVAILABLE
     recover(shard, discards_log=True)
     assert shard.commit(log, b"id", 1) is Verdict.GRANTED
+
+
+def retry_while_full(shard, log, duration_s):
+    shard.store.is_full = True
+    for _ in range(duration_s):
+        shard.time.elapsed_s += 1
+        with pytest.raises(StoreFullError):
+            run_now(log.commit_records(make_records([])))
+
+
+def test_full_store_loses_its_expired_batches_and_no_others(shard):
+    log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s())
+    shard.commit(log, uuid7, 1)
+    shard.advance(log, 80)
+    shard.commit(log, b"recent", 2)
+    retry_while_full(shard, log, 60)
+    assert len(shard.store.values) < 25
+    shard.store.is_full = False
+    assert shard.commit(log, b"new", 3) is Verdict.GRANTED
+    cold_log = shard.start_log()
+    assert shard.commit(cold_log, b"recent", 4) is Verdict.COMPLETED
+    assert shard.commit(cold_log, uuid7, 5) is Verdict.EXPIRED
+
+
+def test_server_that_starts_after_an_unrecorded_trim_waits_for_it_and_keeps_uuid7s_refused(shard):
+    log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s())
+    shard.commit(log, uuid7, 1)
+    shard.advance(log, 80)
+    retry_while_full(shard, log, 60)
+    shard.store.is_full = False
+    cold_log = shard.start_log()
+    assert shard.commit(cold_log, uuid7, 2) is Verdict.UNAVAILABLE
+    assert cold_log.is_awaiting_expiry() and not cold_log.halt_reason
+    shard.time.elapsed_s += 62
+    assert shard.commit(cold_log, uuid7, 3) is Verdict.EXPIRED
+    assert shard.commit(cold_log, b"new", 4) is Verdict.GRANTED
+
+
+def test_discarding_the_log_of_a_full_store_frees_it_first(shard):
+    log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s())
+    shard.commit(log, uuid7, 1)
+    shard.store.is_full = True
+    for discards_log, key_count in ((False, 2), (True, 1)):
+        with pytest.raises(StoreFullError):
+            recover(shard, discards_log=discards_log)
+        assert len(shard.store.values) == key_count
+    shard.store.is_full = False
+    recover(shard, discards_log=True)
+    for server in (log, shard.start_log()):
+        assert shard.commit(server, uuid7, 2) in (Verdict.COMPLETED, Verdict.EXPIRED)
+        assert shard.commit(server, b"new", 3) is Verdict.GRANTED
 
 
 def test_changed_shard_count_is_refused_until_the_log_is_discarded(shard):

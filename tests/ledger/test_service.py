@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import time
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +12,9 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger import client as client_module
+from spotmesh.ledger import server as server_module
 from spotmesh.ledger.client import LedgerClient
+from spotmesh.ledger.log import Clock, RequestLog
 from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.server import serve_ledger
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
@@ -31,6 +35,7 @@ from tests.support.store_members import wait_until
 
 class FaultyStore(MemoryStore):
     is_down = False
+    is_read_only = False
     lost_reply_count = 0
 
     async def read_range(self, *arguments):
@@ -39,7 +44,7 @@ class FaultyStore(MemoryStore):
         return await super().read_range(*arguments)
 
     async def commit(self, compares, writes):
-        if self.is_down:
+        if self.is_down or self.is_read_only:
             raise StoreUnavailableError("down")
         result = await super().commit(compares, writes)
         if self.lost_reply_count:
@@ -198,6 +203,47 @@ async def test_commit_that_timed_out_leaves_the_id_free(deployment, client, shor
     deployment.stores[0].is_down = False
     await wait_for_availability(client, True)
     assert await complete_id(client, b"id") is Verdict.GRANTED
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [("is_full", "s0-0, s0-1: the store is full"), ("is_read_only", "s0-0, s0-1: the store is unavailable")],
+)
+async def test_idle_ledger_whose_store_reads_but_does_not_write_stays_unavailable(
+    deployment, client, monkeypatch, fault, expected_reason
+):
+    # A full store must not wait for the timeout.
+    monkeypatch.setattr(client_module, "UNAVAILABLE_AFTER_TICKS", 10**6 if fault == "is_full" else 20)
+    deployment.start_servers("s0-1")
+    await deployment.wait_for_text("s0-1", "/status", '"worker_count": 1')
+    setattr(deployment.stores[0], fault, True)
+    await wait_until(lambda: asyncio.sleep(0, expected_reason in (client.unavailable_reason or "")))
+    for _ in range(30):
+        await asyncio.sleep(0.05)
+        assert not client.is_available
+    setattr(deployment.stores[0], fault, False)
+    await wait_for_availability(client, True)
+    assert client.unavailable_reason is None
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+
+
+async def test_server_whose_clock_steps_back_is_unavailable_until_a_standby_takes_over(
+    deployment, monkeypatch
+):
+    skew_s = 0
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            server_module, "RequestLog", partial(RequestLog, clock=Clock(lambda: time.time() + skew_s))
+        )
+        deployment.start_servers("s0-0")
+        client = await deployment.start_client()
+    skew_s = -120
+    claim = asyncio.create_task(claim_id(client, format_uuid7(time.time())))
+    await wait_for_availability(client, False)
+    assert "s0-0: the server's clock is over 60 s behind" in client.unavailable_reason
+    assert "s0-1: unreachable" in client.unavailable_reason
+    deployment.start_servers("s0-1")
+    assert (await claim)[0] is Verdict.GRANTED
 
 
 async def test_new_server_answers_only_after_it_has_read_the_log(deployment, client):

@@ -6,7 +6,7 @@ import uuid
 from spotmesh.ledger.format import build_records
 from spotmesh.ledger.log import Clock, RequestLog
 from spotmesh.protocol.ledger import Verdict, make_request_key
-from spotmesh.store.base import Entry, Put, RangeResult, get_delete_end, validate_transaction
+from spotmesh.store.base import Entry, Put, RangeResult, StoreFullError, get_delete_end, validate_transaction
 
 START_WALL_S = 1_800_000_000
 
@@ -16,6 +16,7 @@ class MemoryStore:
 
     def __init__(self):
         self.values = {}
+        self.is_full = False
 
     async def read_range(self, start_key, end_key, limit=0):
         keys = sorted(key for key in self.values if start_key <= key < end_key)
@@ -23,6 +24,8 @@ class MemoryStore:
 
     async def commit(self, compares, writes):
         validate_transaction(compares, writes)
+        if self.is_full and any(isinstance(write, Put) for write in writes):
+            raise StoreFullError("database space exceeded")
         if any(self.values.get(compare.key) != compare.value for compare in compares):
             return None
         for write in writes:

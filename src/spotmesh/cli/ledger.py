@@ -12,21 +12,41 @@ from spotmesh.config.base import ConfigError
 if TYPE_CHECKING:
     from spotmesh.config.service import ServiceConfig
 
+COMPACTION_TIMEOUT_S = 600
+
 
 async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log: bool) -> None:
+    import asyncio
+
     from spotmesh.ledger.format import LogFormatError
     from spotmesh.ledger.recovery import recover_log
-    from spotmesh.store.base import StoreUnavailableError
+    from spotmesh.store.base import StoreFullError, StoreUnavailableError
     from spotmesh.store.factory import open_store
 
     shards = config.ledger.shards
     store = open_store(shards[shard_index].store, config.security)
+    deadline, is_waiting = time.monotonic() + COMPACTION_TIMEOUT_S, False
     try:
-        header = await recover_log(
-            store, shard_index, len(shards), int(time.time() * 1000), discards_log=discards_log
-        )
+        while True:
+            try:
+                header = await recover_log(
+                    store, shard_index, len(shards), int(time.time() * 1000), discards_log=discards_log
+                )
+                break
+            except StoreUnavailableError as error:
+                # The store blocks every call while it defragments.
+                is_full = isinstance(error, StoreFullError)
+                if not (discards_log and (is_full or is_waiting)) or time.monotonic() > deadline:
+                    raise
+                if not is_waiting:
+                    typer.echo("The store is full. The log is deleted; waiting for the store to compact.")
+                is_waiting = True
+                await asyncio.sleep(1)
     except LogFormatError as error:
         raise ConfigError(f"the store of ledger shard {shard_index}: {error}") from None
+    except StoreFullError as error:
+        advice = "free disk space or raise quota_bytes" + ("" if discards_log else ", or add --discard-log")
+        exit_with_error(f"the store of ledger shard {shard_index} is full ({error}); {advice}")
     except StoreUnavailableError as error:
         exit_with_error(f"the store of ledger shard {shard_index} is unavailable: {error}")
     finally:
@@ -45,7 +65,7 @@ def recover_ledger(
     ] = None,
     discards_log: Annotated[
         bool,
-        typer.Option("--discard-log", help="Forget every ID: for a log with a gap, or after resharding."),
+        typer.Option("--discard-log", help="Forget every ID: for a gap, a full store or resharding."),
     ] = False,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:

@@ -10,6 +10,7 @@ import functools
 import itertools
 import logging
 import secrets
+import time
 
 import msgspec
 
@@ -17,7 +18,7 @@ from spotmesh.config.ledger import LedgerConfig
 from spotmesh.ledger.delivery import VerdictCallback, VerdictQueue
 from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, REQUEST_INTERVAL_S, SUSPICION_TICKS, TICK_S, Throttle
 from spotmesh.protocol.ledger import (
-    RECOVERY_COMMAND,
+    PROTOCOL_VERSION,
     Checkpoint,
     Request,
     RequestKey,
@@ -35,6 +36,7 @@ STALL_TOLERANCE_TICKS = 4
 """When etcd elects a leader, all servers stall and recover together, and a takeover would only add delay. So
 a worker leaves a stalled server only after a standby has been healthy for this long."""
 RECONNECT_INTERVAL_S = 0.3
+CLOCK_REPORT_TICKS = round(1 / TICK_S)
 
 _VERDICTS = tuple(Verdict)
 logger = logging.getLogger(__name__)
@@ -42,6 +44,7 @@ logger = logging.getLogger(__name__)
 
 class _ServerLink(Link[Status | Verdicts]):
     decoder = msgspec.msgpack.Decoder(Status | Verdicts)
+    protocol_version = PROTOCOL_VERSION
     heartbeat_interval_s = TICK_S
     max_silent_intervals = LINK_TIMEOUT_TICKS
 
@@ -50,11 +53,22 @@ class _ServerLink(Link[Status | Verdicts]):
         self._shard = shard
         self.server_name = server_name
         self.state = ServerState.LOADING
+        self.reason = "not answering"
+        self.is_blocked = False
         self.checkpoint = Checkpoint()
+
+    def send_request(self, request: Request) -> None:
+        request.wall_time_ms = int(time.time() * 1000)
+        self.send(request)
+
+    def describe_state(self) -> str:
+        if self.silent_interval_count >= SUSPICION_TICKS:
+            return "not answering"
+        return self.reason or self.state.value
 
     def handle_open(self) -> None:
         self._shard.links[self.server_name] = self
-        self.send(Request(self._shard.checkpoint, is_selected=False))
+        self.send_request(Request(self._shard.checkpoint, is_selected=False))
 
     def handle_message(self, message: Status | Verdicts) -> None:
         if isinstance(message, Status):
@@ -109,14 +123,15 @@ class _ShardClient:
 
     def handle_status(self, link: _ServerLink, status: Status) -> None:
         if (status.shard_index, status.shard_count) != self._layout:
-            logger.error(
-                "ignoring ledger %s: it serves shard %d of %d, but ledger.shards here makes it %d of %d",
-                *(link.server_name, status.shard_index, status.shard_count, *self._layout),
+            link.reason = (
+                f"it serves shard {status.shard_index} of {status.shard_count}, "
+                f"but the router's ledger.shards makes it {self._layout[0]} of {self._layout[1]}"
             )
+            logger.error("ignoring ledger %s: %s", link.server_name, link.reason)
             return
-        if status.state is ServerState.HALTED:
-            logger.error("ledger %s is halted; run `%s`", link.server_name, RECOVERY_COMMAND)
-        link.state = status.state
+        if status.is_blocked:
+            logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
+        link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
         self._record_checkpoint(link, status.checkpoint)
         self.select_server()
 
@@ -139,7 +154,10 @@ class _ShardClient:
             link for link in self.links.values() if link and link.silent_interval_count < SUSPICION_TICKS
         ]
         standby_links = [link for link in links if link.state is ServerState.STANDBY]
-        is_stalled = any(link is self._selected and link.state is ServerState.STALLED for link in links)
+        is_stalled = any(
+            link is self._selected and link.state is ServerState.STALLED and not link.is_blocked
+            for link in links
+        )
         if not (is_stalled and standby_links):
             self._last_tick_without_alternative = self._tick_count
         may_leave = (
@@ -152,11 +170,13 @@ class _ShardClient:
         elif standby_links and may_leave:
             selected = standby_links[0]
         else:
+            if links and all(link.is_blocked for link in links):
+                self.is_available = False
             return
         if selected is self._selected:
             return
         if self._selected:
-            self._selected.send(Request(self.checkpoint, is_selected=False))
+            self._selected.send_request(Request(self.checkpoint, is_selected=False))
         self._selected = selected
         commits = {token: commit[0] for token, commit in self._commits.items()}
         self._unsent = Request(self.checkpoint, True, claims=self._claims, commits=commits)
@@ -167,11 +187,21 @@ class _ShardClient:
         self.select_server()
         if self._tick_count - self._last_active_tick >= UNAVAILABLE_AFTER_TICKS:
             self.is_available = False
+        if self._tick_count % CLOCK_REPORT_TICKS == 0:
+            for link in filter(None, self.links.values()):
+                link.send_request(Request(self.checkpoint, is_selected=link is self._selected))
         expired = itertools.takewhile(lambda item: item[1][2] <= self._tick_count, self._commits.items())
         for token, (_, callback, _) in list(expired):
             if token in self._commits:  # An earlier callback may have released it.
                 self.release(token)
                 callback(Verdict.UNAVAILABLE)
+
+    def describe_servers(self) -> str:
+        """Return each server's state, with equal states merged."""
+        names_by_state: dict[str, list[str]] = {}
+        for name, link in self.links.items():
+            names_by_state.setdefault(link.describe_state() if link else "unreachable", []).append(name)
+        return "; ".join(f"{', '.join(names)}: {state}" for state, names in names_by_state.items())
 
     def _record_checkpoint(self, link: _ServerLink, checkpoint: Checkpoint) -> None:
         link.checkpoint = checkpoint
@@ -182,7 +212,7 @@ class _ShardClient:
         message, self._unsent = self._unsent, Request(self.checkpoint, is_selected=True)
         if self._selected:
             message.checkpoint = self.checkpoint
-            self._selected.send(message)
+            self._selected.send_request(message)
 
 
 class LedgerClient:
@@ -196,8 +226,16 @@ class LedgerClient:
 
     @property
     def is_available(self) -> bool:
-        """False until every shard has had an active server, and while one has had none for 5 s."""
+        """False until every shard has had an active server, and while one has had none for 5 s.
+
+        False at once if all servers of a shard are blocked, as by a full store.
+        """
         return all(shard.is_available for shard in self._shards)
+
+    @property
+    def unavailable_reason(self) -> str | None:
+        """For operators: the state of each server of the unavailable shards. None if is_available."""
+        return "; ".join(shard.describe_servers() for shard in self._shards if not shard.is_available) or None
 
     async def run(self) -> None:
         """Maintain the links until cancelled."""

@@ -7,6 +7,10 @@
 
 Any number of processes may append at once, and none of the three steps involves a lease or a clock. They
 assume that the store never loses a commit; where it evidently has, the log halts.
+
+A full store refuses the append that would record a trim, so expired batches are deleted without a record.
+A process that finds the oldest batches missing does not assume that cause: it appends no ID until the first
+batch that it did read has expired, and with it every earlier one.
 """
 
 import logging
@@ -34,9 +38,9 @@ from spotmesh.ledger.format import (
     get_batch_key,
 )
 from spotmesh.ledger.index import Index
-from spotmesh.ledger.retention import RetainedBatches
+from spotmesh.ledger.retention import MAX_TRIMMED_BATCHES, RetainedBatches
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
-from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, read_value
+from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, StoreUnavailableError, read_value
 
 MAX_ID_LEAD_MS = 60_000
 MAX_BATCH_RECORDS = 65_536
@@ -93,12 +97,25 @@ class RequestLog:
         """False after a conflict or a failed call, until a read has reached the head."""
         self.halt_reason: str | None = None
         self._epoch = epoch
+        self._first_undeleted_position = 0
         self._log_time_offset_ms = -self._get_monotonic_ms()
 
     @property
     def is_writer(self) -> bool:
         """Whether this process wrote the last batch that it has seen."""
         return self.head.writer_id == self._writer_id
+
+    @property
+    def is_prefix_missing(self) -> bool:
+        """Whether the head counts batches as retained that this process could not read."""
+        return self.head.first_position < self.batches.first_position
+
+    def is_awaiting_expiry(self) -> bool:
+        """Return whether missing batches may hold retained IDs, so that nothing can be appended yet."""
+        return self.is_prefix_missing and (
+            self.batches.plan_trim(self._get_log_time_ms(), self.get_wall_ms(), self._retention_ms)[0]
+            == self.batches.first_position
+        )
 
     def get_idle_s(self) -> float:
         return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
@@ -116,16 +133,18 @@ class RequestLog:
         tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
         verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         is_too_old = (times_ms > 0) & (times_ms < self.head.watermark_ms)
-        verdicts[is_too_old | (times_ms > self._get_wall_ms() + MAX_ID_LEAD_MS)] = Verdict.EXPIRED
+        verdicts[is_too_old | (times_ms > self.get_wall_ms() + MAX_ID_LEAD_MS)] = Verdict.EXPIRED
         verdicts[tokens > 0] = Verdict.COMPLETED
         verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
         return verdicts
 
     async def commit_records(self, records: Records) -> NDArray[np.uint8]:
         """Try once to append a batch, even an empty one. An UNAVAILABLE record needs a retry."""
-        if not self.is_current:
+        if not self.is_current or self.is_prefix_missing:
             await self.catch_up()
-        if self.halt_reason:
+        if self.halt_reason or self.is_prefix_missing:
+            if not self.halt_reason:
+                await self._append_batch(records[:0])
             return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         verdicts = self.get_verdicts(records)
         rows = np.flatnonzero(verdicts == Verdict.UNAVAILABLE)
@@ -152,8 +171,10 @@ class RequestLog:
             await self._persist_halt()
 
     async def _append_batch(self, records: Records) -> bool:
-        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self._get_wall_ms()
+        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self.get_wall_ms()
         first_position, watermark_ms = self.batches.plan_trim(log_time_ms, wall_time_ms, self._retention_ms)
+        if self.is_prefix_missing and first_position == self.batches.first_position:
+            return False
         if head.position == 0:
             watermark_ms = max(0, wall_time_ms - self._retention_ms)
         header = replace(
@@ -175,12 +196,27 @@ class RequestLog:
             writes.append(Delete(get_batch_key(head.first_position), get_batch_key(first_position)))
         compare = Compare(HEAD_KEY, encode_header(head) if head.position else None)
         self.is_current = False
-        if await self._store.commit([compare], writes) is None:
+        try:
+            revision = await self._store.commit([compare], writes)
+        except StoreFullError:
+            await self._delete_expired_batches(compare)
+            raise
+        if revision is None:
             self.conflict_count += 1
             return False
         self.is_current = True
         self._apply_batch(header, records)
         return True
+
+    async def _delete_expired_batches(self, compare: Compare) -> None:
+        """Keep the last expired batch, which shows a reader that the deleted ones have expired."""
+        count = self.batches.count_expired(self._get_log_time_ms(), self.get_wall_ms(), self._retention_ms)
+        start = max(self._first_undeleted_position, self.batches.first_position)
+        end = min(self.batches.first_position + count - 1, start + MAX_TRIMMED_BATCHES)
+        if start < end:
+            deletion = Delete(get_batch_key(start), get_batch_key(end))
+            if await self._store.commit([compare], [deletion]) is not None:
+                self._first_undeleted_position = end
 
     def _apply_batch(self, header: Header, records: Records) -> None:
         self.index.insert(records, header.position, header.log_time_ms)
@@ -219,6 +255,12 @@ class RequestLog:
             if stored_head.first_position > position:
                 self.batches.drop_before(stored_head.first_position)
                 continue
+            if (
+                values
+                and get_batch_key(position) not in values
+                and not await self._has_batch_before(position)
+            ):
+                self.batches.drop_before(decode_header(next(iter(values.values()))).position)
             self._apply_stored_batches(values.values())
             if is_complete and self.head == stored_head and stored_head.epoch == self._epoch:
                 self.is_loaded = self.is_current = True
@@ -229,6 +271,9 @@ class RequestLog:
                     f"is not connected to batch {self.head.position}"
                 )
             await self._read_pages(stored_head.position)
+
+    async def _has_batch_before(self, position: int) -> bool:
+        return bool((await self._store.read_range(get_batch_key(0), get_batch_key(position), 1)).entries)
 
     async def _read_pages(self, last_position: int) -> None:
         """Read up to last_position or a gap. Ranges are bounded because etcd scans all keys of a range."""
@@ -252,7 +297,7 @@ class RequestLog:
         if stored_head.epoch > self._epoch:
             self._reset(stored_head.epoch)
         elif not stored_head.is_halted:
-            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self._get_wall_ms())
+            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self.get_wall_ms())
             await self._store.commit([Compare(HEAD_KEY, value)], [Put(HEAD_KEY, encode_header(halted_head))])
 
     def _decode_head(self, value: bytes | None) -> Header:
@@ -260,7 +305,7 @@ class RequestLog:
         check_layout(head, self._empty_head.shard_index, self._empty_head.shard_count)
         return head
 
-    def _get_wall_ms(self) -> int:
+    def get_wall_ms(self) -> int:
         return int(self._clock.get_wall_s() * 1000)
 
     def _get_monotonic_ms(self) -> int:

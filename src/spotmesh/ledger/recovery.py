@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from spotmesh.ledger.format import HEAD_KEY, Header, decode_header, encode_header, get_batch_key
 from spotmesh.ledger.log import check_layout, halt_head
-from spotmesh.store.base import Compare, Delete, Put, Store, read_value
+from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
 
 
 async def recover_log(
@@ -15,6 +15,7 @@ async def recover_log(
     """Start a new epoch, which excuses every checkpoint of the earlier ones, and return its first header.
 
     UUIDv7 IDs from before the halt stay refused. Other IDs in lost or discarded batches can complete again.
+    On StoreFullError, discards_log has deleted the batches: repeat the call once the store has compacted.
     """
     while True:
         value = await read_value(store, HEAD_KEY)
@@ -42,7 +43,12 @@ async def recover_log(
             Put(get_batch_key(position), encoded_header),
             Delete(get_batch_key(position + 1), HEAD_KEY),
         ]
-        if discards_log:
-            writes.append(Delete(get_batch_key(0), get_batch_key(position)))
-        if await store.commit([Compare(HEAD_KEY, value)], writes) is not None:
-            return header
+        discards = [Delete(get_batch_key(0), get_batch_key(position))] if discards_log else []
+        compares = [Compare(HEAD_KEY, value)]
+        try:
+            if await store.commit(compares, [*writes, *discards]) is not None:
+                return header
+        except StoreFullError:
+            if discards:
+                await store.commit(compares, discards)
+            raise

@@ -47,18 +47,20 @@ class RetainedBatches:
                 del column[: position - self.first_position]
             self.first_position = position
 
+    def count_expired(self, log_time_ms: int, wall_time_ms: int, retention_ms: int) -> int:
+        """Count the first batches whose commit and whose IDs' times are all retention_ms old."""
+        return min(
+            max(0, bisect.bisect_right(self._log_times_ms, log_time_ms - retention_ms) - 1),
+            bisect.bisect_right(self._max_id_times_ms, max(0, wall_time_ms - retention_ms - 1)),
+        )
+
     def plan_trim(self, log_time_ms: int, wall_time_ms: int, retention_ms: int) -> tuple[int, int]:
         """Return the first position to keep, and a watermark above every UUIDv7 in the batches before it.
 
-        A batch is trimmed once both its commit and its IDs' times are retention_ms old. The watermark
-        derives from the trimmed IDs, so a wall clock that jumps ahead does not raise it.
+        The watermark derives from the trimmed IDs, so a wall clock that jumps ahead does not raise it.
         """
         if len(self) < 2 or self._log_times_ms[1] + retention_ms + MIN_TRIM_INTERVAL_MS > log_time_ms:
             return self.first_position, 0
-        batch_count = min(
-            bisect.bisect_right(self._log_times_ms, log_time_ms - retention_ms) - 1,
-            bisect.bisect_right(self._max_id_times_ms, max(0, wall_time_ms - retention_ms - 1)),
-            MAX_TRIMMED_BATCHES,
-        )
+        batch_count = min(self.count_expired(log_time_ms, wall_time_ms, retention_ms), MAX_TRIMMED_BATCHES)
         watermark_ms = self._max_id_times_ms[batch_count - 1] + 1 if batch_count else 0
         return self.first_position + batch_count, watermark_ms

@@ -9,13 +9,14 @@ import collections
 import contextlib
 import itertools
 import logging
+import statistics
 import time
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from spotmesh.ledger.format import Records, build_records
-from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
+from spotmesh.ledger.log import MAX_BATCH_RECORDS, MAX_ID_LEAD_MS, RequestLog
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
@@ -24,12 +25,13 @@ from spotmesh.ledger.timing import (
     TICK_S,
     Throttle,
 )
-from spotmesh.protocol.ledger import ServerState, Status, Verdict, Verdicts
-from spotmesh.store.base import StoreUnavailableError
+from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, ServerState, Status, Verdict, Verdicts
+from spotmesh.store.base import StoreFullError, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.15
+FULL_STORE_RETRY_INTERVAL_S = 0.5
 IDLE_APPEND_INTERVAL_S = 2.0
-"""Only appends trim, so an idle writer appends empty batches."""
+"""An idle writer appends empty batches, to trim and to notice a store that refuses writes."""
 STALL_MARGIN_S = 0.2
 """A server is stalled once the store is silent for this long, plus 1.5 times its usual latency."""
 BURST_STALL_MARGIN_S = 1.5
@@ -70,6 +72,11 @@ class LedgerService:
         self._stall_margin_s = STALL_MARGIN_S
         self._last_record_count = 0
         self._last_store_error = ""
+        self._is_store_full = False
+        self._failed_append_head: Checkpoint | None = None
+        """Until an append extends this head, successful reads do not show that the store works."""
+        self._reason = "loading the log"
+        self._is_blocked = False
         self._has_work = asyncio.Event()
         self._claim_throttle = Throttle(self._answer_claims, CLAIM_REPLY_INTERVAL_S)
 
@@ -77,11 +84,7 @@ class LedgerService:
         return Session(self.claim_owners, self._handle_session_change)
 
     def get_unready_reason(self) -> str | None:
-        if self.state is ServerState.LOADING:
-            return self._last_store_error or f"loading the log, at position {self.log.head.position}"
-        if self.state is ServerState.STALLED:
-            return self._last_store_error or "the store is not answering"
-        return self.log.halt_reason
+        return self._reason or None
 
     async def run(self) -> None:
         """Serve until cancelled."""
@@ -93,7 +96,8 @@ class LedgerService:
                 is_success = await self._run_store_step()
                 self._update_state()
                 self._claim_throttle.schedule()
-                await asyncio.sleep(start_time + APPEND_INTERVAL_S - time.monotonic())
+                interval_s = FULL_STORE_RETRY_INTERVAL_S if self._is_store_full else APPEND_INTERVAL_S
+                await asyncio.sleep(start_time + interval_s - time.monotonic())
                 if is_success and not self._has_pending_write():
                     with contextlib.suppress(TimeoutError):
                         async with asyncio.timeout(POLL_INTERVAL_S):
@@ -114,28 +118,59 @@ class LedgerService:
         log, was_writer = self.log, self.log.is_writer
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
         unverified = [session.checkpoint for session in self.sessions if not log.contains(session.checkpoint)]
+        is_append = not unverified and log.is_current and self._has_pending_write()
         try:
             self._stall_margin_s = STALL_MARGIN_S
-            if unverified or not log.is_current or not self._has_pending_write():
+            if is_append:
+                await self._commit_attempts()
+            else:
                 self._last_record_count = 0
                 await log.catch_up(unverified)
-            else:
-                await self._commit_attempts()
         except StoreUnavailableError as error:
-            self.store_error_count += 1
-            if not self._last_store_error:
-                logger.warning("the store is unavailable: %s", error)
-            self._last_store_error = f"the store is unavailable: {error}"
+            self._record_store_error(error, is_append)
             return False
+        if self._failed_append_head == log.head.get_checkpoint():
+            return True
         latency_s = min(time.monotonic() - start_time, MAX_LATENCY_SAMPLE_S)
         self.store_latency_s += (latency_s - self.store_latency_s) * 0.2
-        self._store_wait_start_time, self._last_store_error = None, ""
+        self._store_wait_start_time = self._failed_append_head = None
+        self._last_store_error, self._is_store_full = "", False
         self.takeover_count += log.is_writer and not was_writer
         return True
 
-    def _has_pending_write(self) -> bool:
+    def _record_store_error(self, error: StoreUnavailableError, is_append: bool) -> None:
+        self.store_error_count += 1
+        if is_append:
+            self._failed_append_head = self.log.head.get_checkpoint()
+        is_first = not self._last_store_error
+        self._is_store_full = isinstance(error, StoreFullError)
+        self._last_store_error = f"the store is {'full' if self._is_store_full else 'unavailable'}: {error}"
+        if is_first:
+            logger.warning("%s", self._last_store_error)
+
+    def _find_append_obstacle(self) -> str | None:
+        """Return why this server must not append, even if the store would accept it."""
         if self.log.halt_reason:
+            return self.log.halt_reason
+        if self.log.is_awaiting_expiry():
+            return (
+                f"the batches before {self.log.batches.first_position} are missing; this server resumes once "
+                f"ledger.retention_s has passed for them, or after `{RECOVERY_COMMAND} --discard-log`"
+            )
+        if self.sessions:
+            offset_s = statistics.median_low([session.clock_offset_s for session in self.sessions])
+            if (time.monotonic() + offset_s) * 1000 - self.log.get_wall_ms() > MAX_ID_LEAD_MS:
+                return (
+                    f"the server's clock is over {MAX_ID_LEAD_MS // 1000} s behind that of most routers, "
+                    "so it would refuse current UUIDv7 IDs"
+                )
+        return None
+
+    def _has_pending_write(self) -> bool:
+        if self._find_append_obstacle():
             return False
+        if self._failed_append_head:
+            return True
         if self.log.is_writer:
             is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
             has_commits = any(session.unanswered_commits for session in self.sessions)
@@ -174,7 +209,7 @@ class LedgerService:
 
     def _answer_claims(self) -> None:
         """Claims wait while the index may lag: until a takeover, or while their worker knows a later head."""
-        if not self.log.is_writer or self.log.halt_reason:
+        if not self.log.is_writer or self._find_append_obstacle():
             return
         attempts = [
             (session, session.unanswered_claims)
@@ -213,25 +248,38 @@ class LedgerService:
         if session.unanswered_commits or (session.is_selected and not self.log.is_writer):
             self._has_work.set()
 
-    def _compute_state(self) -> ServerState:
+    def _compute_state(self) -> tuple[ServerState, str, bool]:
+        """Return the state, Status.reason and Status.is_blocked."""
         if self.log.halt_reason:
-            return ServerState.HALTED
+            return ServerState.HALTED, self.log.halt_reason, True
         if not self.log.is_loaded:
-            return ServerState.LOADING
+            return ServerState.LOADING, self._last_store_error or "loading the log", False
+        if obstacle := self._find_append_obstacle():
+            return ServerState.STALLED, obstacle, True
+        if self._is_store_full:
+            return ServerState.STALLED, self._last_store_error, True
         start_time = self._store_wait_start_time
         if start_time and time.monotonic() - start_time > self._stall_margin_s + 1.5 * self.store_latency_s:
-            return ServerState.STALLED
-        return ServerState.ACTIVE if self.log.is_writer else ServerState.STANDBY
+            return ServerState.STALLED, self._last_store_error or "the store is not answering", False
+        return ServerState.ACTIVE if self.log.is_writer else ServerState.STANDBY, "", False
 
     def _update_state(self) -> None:
-        state = self._compute_state()
-        if state is not self.state:
-            logger.info("the ledger is %s at position %d", state.value, self.log.head.position)
-            self.state = state
+        state, reason, is_blocked = self._compute_state()
+        if (state, reason) != (self.state, self._reason):
+            message = f"the ledger is {state.value} at position {self.log.head.position}"
+            logger.info("%s", f"{message}: {reason}" if reason else message)
+            self.state, self._reason, self._is_blocked = state, reason, is_blocked
             self._send_status(self.sessions)
 
     def _send_status(self, sessions: Iterable[Session]) -> None:
         head = self.log.head
-        status = Status(self.state, head.get_checkpoint(), head.shard_index, head.shard_count)
+        status = Status(
+            self.state,
+            head.get_checkpoint(),
+            head.shard_index,
+            head.shard_count,
+            self._reason,
+            self._is_blocked,
+        )
         for session in sessions:
             session.send(status)

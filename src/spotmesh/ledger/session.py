@@ -1,11 +1,12 @@
 """A server's link to one router worker, with that worker's open attempts."""
 
+import time
 from collections.abc import Callable
 
 import msgspec
 
 from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, TICK_S
-from spotmesh.protocol.ledger import Checkpoint, Request
+from spotmesh.protocol.ledger import PROTOCOL_VERSION, Checkpoint, Request
 from spotmesh.runtime.link import Link
 
 
@@ -13,6 +14,7 @@ class Session(Link[Request]):
     """Attempts are dictionaries from token to encoded key."""
 
     decoder = msgspec.msgpack.Decoder(Request)
+    protocol_version = PROTOCOL_VERSION
     heartbeat_interval_s = TICK_S
     max_silent_intervals = LINK_TIMEOUT_TICKS
 
@@ -21,6 +23,8 @@ class Session(Link[Request]):
         super().__init__()
         self.checkpoint = Checkpoint()
         self.is_selected = False
+        self.clock_offset_s = -time.monotonic()
+        """The worker's wall clock less this process's monotonic clock. A delayed message lowers it."""
         self.unanswered_claims: dict[int, bytes] = {}
         self.unanswered_commits: dict[int, bytes] = {}
         self._held_claims: dict[int, bytes] = {}
@@ -33,6 +37,7 @@ class Session(Link[Request]):
     def handle_message(self, message: Request) -> None:
         self.checkpoint = message.checkpoint
         self.is_selected = message.is_selected
+        self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
         if message.is_selected:
             self.end_attempts(message.releases)
             self.unanswered_claims.update(message.claims)

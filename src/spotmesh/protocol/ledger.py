@@ -1,6 +1,9 @@
 """Messages between a router worker and a ledger server.
 
 An *attempt* is one try to answer a request ID. Its *token* is a number that no other attempt has.
+
+Decoders ignore trailing fields, so a new field with a default keeps PROTOCOL_VERSION. An upgrade relies on
+that: routers of two releases share one ledger.
 """
 
 import enum
@@ -10,13 +13,16 @@ from typing import Annotated
 
 import msgspec
 
+PROTOCOL_VERSION = 1
 DIGEST_BYTES = 16
 KEY_BYTES = DIGEST_BYTES + 8
 RECOVERY_COMMAND = "spotmesh recover-ledger"
 
 _UUID7 = re.compile(
-    rb"([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}", re.IGNORECASE
+    rb'"?(?:urn:uuid:|\{)?([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}\}?"?',
+    re.IGNORECASE,
 )
+"""Bare, as a URN or in braces, each optionally quoted as the IETF draft on Idempotency-Key writes it."""
 
 Token = Annotated[int, msgspec.Meta(ge=1, le=2**63 - 1)]
 EncodedKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
@@ -39,7 +45,7 @@ class ServerState(enum.StrEnum):
     STANDBY = "standby"
     ACTIVE = "active"
     STALLED = "stalled"
-    """The store is not answering."""
+    """The server cannot append. Status.reason says why."""
     HALTED = "halted"
     """The log lost a commit. Nothing is granted until an operator runs RECOVERY_COMMAND."""
 
@@ -62,7 +68,10 @@ class RequestKey(msgspec.Struct, frozen=True, gc=False):
 
 
 def make_request_key(api_key: bytes, request_id: bytes) -> RequestKey:
-    """Return the ledger's key for request_id, scoped to api_key."""
+    """Return the ledger's key for request_id, scoped to api_key.
+
+    The digest covers request_id as sent, quotes included, because stored logs hold such digests.
+    """
     digest = hashlib.blake2b(b"%d:%b%b" % (len(api_key), api_key, request_id), digest_size=DIGEST_BYTES)
     match = _UUID7.fullmatch(request_id)
     time_ms = max(1, int(match[1] + match[2], 16)) if match else 0
@@ -87,15 +96,21 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     releases: list[Token] = []
     claims: dict[Token, EncodedKey] = {}
     commits: dict[Token, EncodedKey] = {}
+    wall_time_ms: int = 0
+    """The worker's clock, against which the server checks its own."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
-    """A server's first message; repeated when the state changes."""
+    """A server's first message; repeated when the state or the reason changes."""
 
     state: ServerState
     checkpoint: Checkpoint
     shard_index: int
     shard_count: int
+    reason: str = ""
+    """Why the server is neither active nor a standby."""
+    is_blocked: bool = False
+    """The cause outlasts a failover, so workers do not wait for this server."""
 
 
 class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):

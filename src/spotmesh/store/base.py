@@ -10,6 +10,10 @@ class StoreUnavailableError(Exception):
     """The call failed or timed out. A write may still have taken effect."""
 
 
+class StoreFullError(StoreUnavailableError):
+    """The quota or the disk has no room for a Put. Transactions that only delete may still succeed."""
+
+
 class WatchInterruptedError(StoreUnavailableError):
     """The watch cannot continue without a gap: read the range again, then start a new watch."""
 

@@ -23,6 +23,7 @@ from spotmesh.store.base import (
     Entry,
     Put,
     RangeResult,
+    StoreFullError,
     StoreUnavailableError,
     WatchInterruptedError,
     get_delete_end,
@@ -40,6 +41,7 @@ FOLLOWER_ROUTE_TTL_S = 5.0
 WATCH_PING_INTERVAL_S = 0.5
 WATCH_TIMEOUT_S = 4.0
 
+_NO_SPACE_MESSAGE = "database space exceeded"
 _REQUIRE_LEADER = (("hasleader", "true"),)
 """Makes a member without a leader reject calls and cancel watches, instead of holding them."""
 
@@ -231,7 +233,8 @@ class EtcdStore:
         except (grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
             self._route = None
             reason = str(error.details() if isinstance(error, grpc.aio.AioRpcError) else error)
-            raise StoreUnavailableError(f"{route.endpoint.address}: {reason}") from None
+            error_type = StoreFullError if _NO_SPACE_MESSAGE in reason else StoreUnavailableError
+            raise error_type(f"{route.endpoint.address}: {reason}") from None
         finally:
             response.cancel()
             failover.cancel()

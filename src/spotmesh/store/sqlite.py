@@ -12,6 +12,7 @@ from spotmesh.store.base import (
     Delete,
     Put,
     RangeResult,
+    StoreFullError,
     StoreUnavailableError,
     WatchInterruptedError,
     validate_transaction,
@@ -43,7 +44,9 @@ class _DatabaseThread:
             async with asyncio.timeout(CALL_TIMEOUT_S):
                 return await asyncio.wrap_future(self._executor.submit(self._execute, operation))
         except (sqlite3.Error, OSError) as error:
-            raise StoreUnavailableError(f"{self._database_file}: {str(error) or 'timeout'}") from None
+            is_full = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
+            error_type = StoreFullError if is_full else StoreUnavailableError
+            raise error_type(f"{self._database_file}: {str(error) or 'timeout'}") from None
 
     async def close(self) -> None:
         if not self._is_closed:
