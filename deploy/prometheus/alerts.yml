@@ -125,3 +125,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "etcd member {{ $labels.instance }} has used 80% of quota_bytes."
+      - alert: SpotmeshCertificateExpiring
+        expr: spotmesh_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.file }} of {{ $labels.instance }} expires within 30 days."

@@ -36,6 +36,7 @@ HEALTHY_SERIES = {
     "spotmesh_store_ready{}": 1,
     "spotmesh_store_database_bytes{}": 70,
     "spotmesh_store_quota_bytes{}": 100,
+    "spotmesh_certificate_expiry_timestamp_seconds{}": 31 * 86400,
 }
 FAULTS = {
     "SpotmeshRequestsRefused": {"spotmesh_router_refused_total{}": "0+20x300"},
@@ -55,6 +56,7 @@ FAULTS = {
     "SpotmeshLedgerHalted": {'spotmesh_ledger_state{state="halted"}': 1},
     "SpotmeshStoreMemberNotReady": {"spotmesh_store_ready{}": 0},
     "SpotmeshStoreNearQuota": {"spotmesh_store_database_bytes{}": 90},
+    "SpotmeshCertificateExpiring": {"spotmesh_certificate_expiry_timestamp_seconds{}": 29 * 86400},
 }
 
 

@@ -3,6 +3,7 @@ import re
 from pathlib import Path
 
 import msgspec
+import pytest
 import yaml
 from msgspec import inspect
 
@@ -66,6 +67,12 @@ def test_configuration_reference_lists_every_key_with_its_default():
         for key, default in re.findall(r"^\| ([a-z_]+) \| (.*?) \|", chapter, re.MULTILINE)
     }
     assert documented == set(collect_defaults(inspect.type_info(ServiceConfig)))
+
+
+@pytest.mark.parametrize("role", ["router", "store"])
+def test_unit_with_child_processes_survives_an_oom_kill_of_one(role):
+    unit = (REPOSITORY_DIRECTORY / f"deploy/systemd/spotmesh-{role}@.service").read_text()
+    assert "\nOOMPolicy=continue\n" in unit
 
 
 def test_example_configuration_is_valid_and_prometheus_scrapes_all_its_processes():

@@ -1,4 +1,5 @@
 import contextlib
+import re
 import socket
 import ssl
 import stat
@@ -175,3 +176,7 @@ def test_replica_certificate_lacks_the_name_that_etcd_requires(tmp_path):
     assert x509.DNSName(STORE_ACCESS_NAME) not in get_names(issue_certificate(tmp_path, "replica"))
     with pytest.raises(ConfigError, match="exists"):
         issue_certificate(tmp_path, "replica")
+
+
+def test_version_names_the_release_and_the_link_protocol():
+    assert re.fullmatch(r"spotmesh \d\S+ \(link protocol \d+\)\n", run_command("--version"))

@@ -1,6 +1,8 @@
 """Builds the command line. Command modules import their dependencies lazily, to keep `--help` fast."""
 
 import sys
+from importlib import metadata
+from typing import Annotated
 
 import typer
 
@@ -16,10 +18,27 @@ MODULES_BY_HELP_PANEL = {
 }
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        from spotmesh.runtime.link import PROTOCOL_VERSION
+
+        typer.echo(f"spotmesh {metadata.version('spotmesh')} (link protocol {PROTOCOL_VERSION})")
+        raise typer.Exit
+
+
+def accept_global_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    """Each option acts in its callback."""
+
+
 def create_app() -> typer.Typer:
     app = typer.Typer(
         name="spotmesh",
         help="Serve an LLM on spot machines across regions and clouds.",
+        callback=accept_global_options,
         no_args_is_help=True,
         add_completion=False,
         pretty_exceptions_enable=False,

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import hmac
 from collections.abc import AsyncIterator, Callable, Iterable
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -12,6 +13,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
     CollectorRegistry,
+    Gauge,
     Metric,
     ProcessCollector,
     generate_latest,
@@ -51,6 +53,18 @@ def _extract_token(request: web.Request) -> bytes:
     return b""
 
 
+def _register_certificate_expiry(registry: CollectorRegistry, certificate_files: Iterable[str]) -> None:
+    """Read the files once, as the TLS contexts do, so that a renewal counts only after the restart."""
+    # cryptography adds about 10 MB, which a process without TLS does not need.
+    from cryptography import x509
+
+    name = "spotmesh_certificate_expiry_timestamp_seconds"
+    gauge = Gauge(name, "When a certificate that this process loaded expires.", ["file"], registry=registry)
+    for file in certificate_files:
+        certificates = x509.load_pem_x509_certificates(Path(file).read_bytes())
+        gauge.labels(file).set(min(item.not_valid_after_utc for item in certificates).timestamp())
+
+
 @contextlib.asynccontextmanager
 async def serve_admin(
     address: str,
@@ -60,8 +74,12 @@ async def serve_admin(
     collect_metrics: Callable[[], Iterable[Metric]],
     routes: Iterable[web.AbstractRouteDef] = (),
     reuse_port: bool = False,
+    client_port_tls: CertificateConfig | None = None,
 ) -> AsyncIterator[None]:
-    """Serve /healthz, /readyz, /metrics and routes. All but the two probes require the admin token."""
+    """Serve /healthz, /readyz, /metrics and routes. All but the two probes require the admin token.
+
+    /metrics includes the expiry of the certificates in security.tls and client_port_tls.
+    """
     token = read_secrets(security.admin_token_file)[0].encode()
     registry = CollectorRegistry()
     registry.register(_FunctionCollector(collect_metrics))
@@ -96,10 +114,14 @@ async def serve_admin(
     )
     application.add_routes(routes)
     context = None
+    certificate_files = [client_port_tls.certificate_file] if client_port_tls else []
     if security.tls:
         # Browsers and probes have no client certificate, so the token authenticates the client.
         certificate = CertificateConfig(security.tls.certificate_file, security.tls.key_file)
         context = create_tls_context(certificate, is_server=True)
+        certificate_files += [security.tls.certificate_file, security.tls.ca_file]
+    if certificate_files:
+        _register_certificate_expiry(registry, certificate_files)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:
