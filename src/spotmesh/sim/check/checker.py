@@ -76,16 +76,19 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
 
 
 def _scan_engine_logs(run: Run, machines: list[Machine], fault_index: FaultIndex) -> ReportFields:
-    token_count = crash_count = health_failure_count = 0
+    token_count = prompt_tokens = cached_tokens = crash_count = health_failure_count = 0
     max_wait_s = 0.0
     for log in read_engine_logs(run, machines):
         fault_index.add_engine_log(log)
         token_count += log.token_count
+        prompt_tokens += log.prompt_tokens
+        cached_tokens += log.cached_tokens
         max_wait_s = float(log.records.queue_wait_s.max(initial=max_wait_s))
         crash_count += int(np.count_nonzero(log.records.kind == EngineEvent.CRASH))
         health_failure_count += int(np.count_nonzero(log.records.kind == EngineEvent.UNHEALTHY))
     return {
         "generated_tokens": token_count,
+        "cached_token_share": compute_ratio(cached_tokens, prompt_tokens),
         "engine_crashes": crash_count,
         "engine_health_failures": health_failure_count,
         "max_prefill_wait_s": round(max_wait_s, 5),

@@ -52,6 +52,8 @@ class Machine:
 class EngineLog(NamedTuple):
     machine: Machine
     token_count: int
+    prompt_tokens: int
+    cached_tokens: int
     records: RecordArray
     """Its times count from time 0."""
 
@@ -129,12 +131,12 @@ def _read_engine_log(run: Run, machine: Machine, path: Path) -> EngineLog:
     if 0 < len(data) < HEADER.size:
         run.problems.append(f"{path} is truncated inside its header")
     data = data.ljust(HEADER.size, b"\0")
-    token_count, record_count = HEADER.unpack_from(data)
+    token_count, record_count, prompt_tokens, cached_tokens = HEADER.unpack_from(data)
     records = parse_binary_records(data, RECORD_FIELDS, HEADER.size).copy()
     if len(records) < record_count:
         run.problems.append(f"{path} is truncated: it has {len(records)} of {record_count} records")
     records["time"] -= run.metadata.start_time
-    return EngineLog(machine, token_count, records)
+    return EngineLog(machine, token_count, prompt_tokens, cached_tokens, records)
 
 
 def _find_ready_intervals(machine: Machine, logs: list[EngineLog]) -> list[Interval]:

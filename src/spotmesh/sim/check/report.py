@@ -119,6 +119,8 @@ class Report(msgspec.Struct, kw_only=True):
     work_amplification: float | None
     generated_tokens: int
     received_tokens: int
+    cached_token_share: float | None
+    """Of all prompt tokens that engines took, those of resumes and of cache warming included."""
 
     ttft_p99_s: float | None
     ttft_s: Distribution

@@ -11,11 +11,12 @@ import struct
 import time
 from pathlib import Path
 
-HEADER = struct.Struct("<QQ")
-"""Tokens generated, records written."""
+HEADER = struct.Struct("<QQQQ")
+"""Tokens generated, records written, prompt tokens, and how many of those were cached."""
 RECORD = struct.Struct("<BdQf")
 RECORD_FIELDS = [("kind", "u1"), ("time", "<f8"), ("request_key", "<u8"), ("queue_wait_s", "<f4")]
 _COUNTER = struct.Struct("<Q")
+_PROMPT_COUNTERS = struct.Struct("<QQ")
 
 
 class EngineEvent(enum.IntEnum):
@@ -30,6 +31,8 @@ class EngineEvent(enum.IntEnum):
     RESUME = 8
     """Like START, for a request that the router says it had admitted earlier."""
     CANCEL = 9
+    CALL = 10
+    """The request's first token inside a tool call."""
 
 
 def compute_request_key(request_id: str) -> int:
@@ -41,10 +44,12 @@ class EngineLogWriter:
     def __init__(self, path: Path) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o644)
-        os.write(self._descriptor, HEADER.pack(0, 0))
+        os.write(self._descriptor, bytes(HEADER.size))
         self._header = mmap.mmap(self._descriptor, HEADER.size)
         self._token_count = 0
         self._record_count = 0
+        self._prompt_tokens = 0
+        self._cached_tokens = 0
 
     def write(
         self, kind: EngineEvent, request_key: int = 0, queue_wait_s: float = 0.0, *, at: float | None = None
@@ -58,6 +63,12 @@ class EngineLogWriter:
     def add_tokens(self, token_count: int) -> None:
         self._token_count += token_count
         _COUNTER.pack_into(self._header, 0, self._token_count)
+
+    def add_prompt_tokens(self, prompt_tokens: int, cached_tokens: int) -> None:
+        """Call once per prefill. prompt_tokens includes cached_tokens."""
+        self._prompt_tokens += prompt_tokens
+        self._cached_tokens += cached_tokens
+        _PROMPT_COUNTERS.pack_into(self._header, 2 * _COUNTER.size, self._prompt_tokens, self._cached_tokens)
 
     def close(self) -> None:
         self._header.close()
