@@ -1,5 +1,6 @@
 """Runs a program that the kernel kills when its parent dies, even by SIGKILL.
 
+A program that leads its process group takes the group with it, so that its children do not outlive it.
 This is a separate program because Popen's preexec_fn can deadlock in a process with threads.
 """
 
@@ -21,8 +22,23 @@ def bind_command_to_parent(command: Sequence[str]) -> list[str]:
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), executable, *command[1:]]
 
 
-if __name__ == "__main__":
-    if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)) != 0:
+def _set_parent_death_signal(signal_number: int) -> None:
+    if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal_number)) != 0:
         sys.exit("prctl(PR_SET_PDEATHSIG) failed")
+
+
+def _kill_group_after_leader() -> None:
+    """Run in a member of the group. It outlasts the signals that ask the group to stop."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP, signal.SIGINT, signal.SIGTERM})
+    _set_parent_death_signal(signal.SIGHUP)
+    while os.getppid() == os.getpgrp():
+        signal.sigwait({signal.SIGHUP})
+    os.killpg(0, signal.SIGKILL)
+
+
+if __name__ == "__main__":
+    _set_parent_death_signal(signal.SIGKILL)
+    if os.getpid() == os.getpgrp() and os.fork() == 0:
+        _kill_group_after_leader()
     if os.getppid() == int(sys.argv[1]):
         os.execv(sys.argv[2], sys.argv[2:])
