@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import deque
 from pathlib import Path
 
 import httptools
@@ -22,26 +23,33 @@ import psutil
 import uvloop
 
 from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
-from spotmesh.sim.records.history import RECORD_FIELDS, Flag
+from spotmesh.sim.records.history import RECORD_FIELDS, WRONG_FLAGS
 from spotmesh.sim.scenario import write_scenario
-from spotmesh.sim.tokens import TOKEN_BYTES, generate_answer
 from spotmesh.sim.traffic import read_progress
 from tests.support.recorded_run import create_scenario
-from tests.support.scripted_router import FINAL_CHUNK, STREAM_HEAD, create_events, encode_http_chunk
+from tests.support.scripted_router import (
+    FINAL_CHUNK,
+    STREAM_HEAD,
+    create_events,
+    encode_http_chunk,
+    get_kind,
+    get_prompt,
+)
 
 TOKENS_PER_S = 30
 OUTPUT_TOKENS = 234
 PHASE_COUNT = 8
 """Streams are served in this many groups per interval, as if from replicas that are out of step."""
 WARM_UP_S = 20
-EVENT_START = b'data: {"id":"chatcmpl-0123456789abcdef01234567","object":"chat.completion.chunk",'
-EVENT_START += b'"created":1800000000,"model":"model","choices":[{"index":0,'
+EVENT_FIELDS = b'"id":"chatcmpl-0123456789abcdef01234567","object":"chat.completion.chunk",'
+EVENT_FIELDS += b'"created":1800000000,"model":"model"'
 
 
 class AnswerProtocol(asyncio.Protocol):
-    def __init__(self, streams, tokens_per_read):
+    def __init__(self, streams, arguments):
         self._streams = streams
-        self._read_bytes = tokens_per_read * TOKEN_BYTES
+        self._tokens_per_read = arguments.tokens_per_read
+        self._merges_tokens = not arguments.unmerged
         self._parser = httptools.HttpRequestParser(self)
         self._body = b""
 
@@ -59,46 +67,42 @@ class AnswerProtocol(asyncio.Protocol):
 
     def on_message_complete(self):
         body, self._body = json.loads(self._body), b""
-        is_chat = "messages" in body
-        prompt = body["messages"][0]["content"] if is_chat else body["prompt"]
-        content = b'"delta":{"content":"%b"}' if is_chat else b'"text":"%b"'
-        self._event_format = EVENT_START + content + b',"finish_reason":null}]}\n\n'
-        self._answer, self._offset = generate_answer(prompt.encode(), body["max_tokens"]), 0
-        self._marker = b"".join(create_events(prompt, 0, is_chat)[1])
+        tokens_per_event = self._tokens_per_read if self._merges_tokens else 1
+        events, marker = create_events(
+            get_prompt(body), body["max_tokens"], "messages" in body, get_kind(body), tokens_per_event
+        )
+        events = [event.replace(b'"id":"c"', EVENT_FIELDS) for event in events]
+        step = self._tokens_per_read // tokens_per_event
+        self._reads = deque(b"".join(events[index : index + step]) for index in range(0, len(events), step))
+        self._marker = b"".join(marker)
         self._transport.write(STREAM_HEAD)
         self._streams.add(self)
 
     def send_tokens(self):
-        start, self._offset = self._offset, min(self._offset + self._read_bytes, len(self._answer))
-        tokens = [
-            self._answer[index : index + TOKEN_BYTES] for index in range(start, self._offset, TOKEN_BYTES)
-        ]
-        if tokens:
-            self._transport.write(
-                encode_http_chunk(b"".join([self._event_format % token for token in tokens]))
-            )
+        if self._reads:
+            self._transport.write(encode_http_chunk(self._reads.popleft()))
         else:
             self._transport.write(encode_http_chunk(self._marker) + FINAL_CHUNK)
             self._streams.discard(self)
 
 
-async def serve_answers(port, tokens_per_read):
+async def serve_answers(port, arguments):
     phases = [set() for _ in range(PHASE_COUNT)]
     loop = asyncio.get_running_loop()
     await loop.create_server(
-        lambda: AnswerProtocol(min(phases, key=len), tokens_per_read), "127.0.0.1", port, reuse_port=True
+        lambda: AnswerProtocol(min(phases, key=len), arguments), "127.0.0.1", port, reuse_port=True
     )
     due_time = time.monotonic()
     while True:
         for streams in phases:
-            due_time += tokens_per_read / TOKENS_PER_S / PHASE_COUNT
+            due_time += arguments.tokens_per_read / TOKENS_PER_S / PHASE_COUNT
             await asyncio.sleep(max(0.0, due_time - time.monotonic()))
             for stream in list(streams):
                 stream.send_tokens()
 
 
-def run_server(port, tokens_per_read):
-    uvloop.run(serve_answers(port, tokens_per_read))
+def run_server(port, arguments):
+    uvloop.run(serve_answers(port, arguments))
 
 
 def measure_generator(directory, port, arguments):
@@ -107,6 +111,7 @@ def measure_generator(directory, port, arguments):
         requests_per_s=[[0, arguments.streams * TOKENS_PER_S / OUTPUT_TOKENS]],
         mean_output_tokens=OUTPUT_TOKENS,
         disconnect_share=0.02,
+        **json.loads(arguments.traffic),
     )
     router = RouterEndpoint(name="router", url=f"http://127.0.0.1:{port}", region="east")
     start_time = time.time() + 3
@@ -126,14 +131,14 @@ def measure_generator(directory, port, arguments):
         generator.terminate()
     attempts = np.fromfile(directory.get_history_file(0), RECORD_FIELDS)
     lags_ms = np.percentile(attempts["send_s"], [50, 99, 100]) * 1000
-    wrong_count = np.count_nonzero(attempts["flag_bits"] & int(Flag.WRONG_TEXT))
+    wrong_count = np.count_nonzero(attempts["flag_bits"] & WRONG_FLAGS)
     first_token_ms = np.nanpercentile(attempts["first_content_s"], 99) * 1000
     print(
         f"{progress.open_stream_count} open streams, {arguments.tokens_per_read} tokens per read: "
         f"CPU {(times.user - user_s) / arguments.duration_s:.0%} user + "
         f"{(times.system - system_s) / arguments.duration_s:.0%} system, {memory >> 20} MiB, "
         f"lag p50 {lags_ms[0]:.1f} p99 {lags_ms[1]:.1f} max {lags_ms[2]:.1f} ms, "
-        f"{progress.good_count} good, {progress.bad_count} bad ({wrong_count} with wrong text), "
+        f"{progress.good_count} good, {progress.bad_count} bad ({wrong_count} wrong), "
         f"p99 first token {first_token_ms:.0f} ms, stalled {progress.stalled_s:.1f} s"
     )
 
@@ -142,6 +147,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--streams", type=int, default=2500)
     parser.add_argument("--tokens-per-read", type=int, default=1)
+    parser.add_argument("--unmerged", action="store_true", help="one event per token, not per read")
+    parser.add_argument("--traffic", default="{}", help="further keys of a scenario's traffic, as JSON")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=15)
     arguments = parser.parse_args()
@@ -150,9 +157,7 @@ def main():
         reserved.bind(("127.0.0.1", 0))
         port = reserved.getsockname()[1]
         for _ in range(arguments.servers):
-            multiprocessing.Process(
-                target=run_server, args=(port, arguments.tokens_per_read), daemon=True
-            ).start()
+            multiprocessing.Process(target=run_server, args=(port, arguments), daemon=True).start()
         measure_generator(RunDirectory(Path(path)), port, arguments)
 
 

@@ -142,17 +142,6 @@ def test_ledger_fault_does_not_exempt_a_slow_refusal(run):
     assert_violated(run.check(), "fast_refusal", "over 200 ms")
 
 
-def test_replica_failed_code_exempts_only_while_a_replica_has_a_fault(run):
-    flag_bits = Flag.HAS_RETRY_AFTER | Flag.REPLICA_FAILED
-    run.add_fault("pause", 99, 103, role="replica", names=["west-0"])
-    run.add_refusal(end_s=1.0, flag_bits=flag_bits)
-    run.add_refusal(due_s=200.0, end_s=1.0, flag_bits=flag_bits)
-    report = run.check()
-    assert_violated(report, "fast_refusal", "over 200 ms")
-    assert report.violations[0].count == 1
-    assert "sent at 200.0" in report.violations[0].examples[0]
-
-
 def test_long_wait_for_first_content_breaks_fast_refusal(run):
     run.add_attempt(**LATE_START)
     assert_violated(run.check(), "fast_refusal", "waited past")

@@ -31,21 +31,53 @@ def encode_http_chunk(data):
 
 
 def create_usage(prompt, max_tokens):
-    return {"prompt_tokens": math.ceil(len(prompt.encode()) / 4), "completion_tokens": max_tokens}
+    prompt_tokens = math.ceil(len(prompt.encode()) / 4)
+    total_tokens = prompt_tokens + max_tokens
+    return {"prompt_tokens": prompt_tokens, "completion_tokens": max_tokens, "total_tokens": total_tokens}
 
 
-def create_events(prompt, max_tokens, is_chat=True):
+def get_kind(body):
+    kinds = {"tools": "tools", "reasoning_effort": "reasoning", "stop": "stop"}
+    return next((kind for field, kind in kinds.items() if field in body), "text")
+
+
+def get_prompt(body):
+    return "".join(item["content"] for item in body["messages"]) if "messages" in body else body["prompt"]
+
+
+def create_deltas(tokens, kind, tokens_per_event=1):
+    def merge_tokens(run):
+        return [
+            "".join(run[index : index + tokens_per_event]) for index in range(0, len(run), tokens_per_event)
+        ]
+
+    first_half, second_half = (
+        merge_tokens(tokens[: len(tokens) // 2]),
+        merge_tokens(tokens[len(tokens) // 2 :]),
+    )
+    deltas = [{"reasoning_content" if kind == "reasoning" else "content": text} for text in first_half]
+    if kind == "tools":
+        second_half[0] = '{"text":"' + second_half[0]
+        second_half[-1] += '"}'
+        calls = [{"index": 0, "function": {"arguments": text}} for text in second_half]
+        calls[0] |= {"id": "call-1", "type": "function"}
+        calls[0]["function"]["name"] = "write_file"
+        return deltas + [{"tool_calls": [call]} for call in calls]
+    return deltas + [{"content": text} for text in second_half]
+
+
+def create_events(prompt, max_tokens, is_chat=True, kind="text", tokens_per_event=1):
     """Return the token events, and the three events of the marker."""
 
-    def encode_choice(text, finish_reason):
-        content = {"delta": {"content": text}} if is_chat else {"text": text}
+    def encode_choice(delta, finish_reason):
+        content = {"delta": delta} if is_chat else {"text": delta.get("content", "")}
         return encode_event({"id": "c", "choices": [{"index": 0, **content, "finish_reason": finish_reason}]})
 
-    usage_event = encode_event({"choices": [], "usage": create_usage(prompt, max_tokens)})
-    tokens = generate_reference_tokens(prompt, max_tokens)
-    return [encode_choice(token, None) for token in tokens], [
-        encode_choice("", "length"),
-        usage_event,
+    deltas = create_deltas(list(generate_reference_tokens(prompt, max_tokens)), kind, tokens_per_event)
+    deltas[0] = {"role": "assistant", **deltas[0]}
+    return [encode_choice(delta, None) for delta in deltas], [
+        encode_choice({}, "tool_calls" if kind == "tools" else "length"),
+        encode_event({"choices": [], "usage": create_usage(prompt, max_tokens)}),
         DONE_EVENT,
     ]
 
@@ -60,10 +92,13 @@ class Call:
 
     @property
     def prompt(self):
-        return self.body["messages"][0]["content"] if "messages" in self.body else self.body["prompt"]
+        return get_prompt(self.body)
 
-    def create_events(self):
-        return create_events(self.prompt, self.body["max_tokens"], "messages" in self.body)
+    def create_events(self, tokens_per_event=1):
+        is_chat = "messages" in self.body
+        return create_events(
+            self.prompt, self.body["max_tokens"], is_chat, get_kind(self.body), tokens_per_event
+        )
 
     def send_events(self, events):
         self.writer.write(encode_http_chunk(b"".join(events)))

@@ -4,6 +4,7 @@ from collections import Counter
 import pytest
 
 from spotmesh.sim.records import RouterEndpoint, RunMetadata
+from spotmesh.sim.records.history import Kind
 from spotmesh.sim.traffic import count_generators
 from spotmesh.sim.traffic.arrivals import ArrivalSchedule, GeneratorShare
 from spotmesh.sim.traffic.requests import create_request_id
@@ -83,6 +84,16 @@ def test_rate_and_origins_follow_their_curves():
     )
     counts = Counter((item.due_s >= 5, item.geography) for item in arrivals)
     assert counts == pytest.approx({(False, "america"): 2500, (True, "europe"): 7500}, rel=0.06)
+
+
+def test_kinds_follow_their_weights_and_flex_leaves_standard_arrivals_alone():
+    traffic = TRAFFIC | {"kinds": {"tools": 3, "stop": 1}}
+    [standard] = draw_arrivals(create_scenario(duration_s=5, **traffic))
+    [arrivals] = draw_arrivals(create_scenario(duration_s=5, flex_requests_per_s=[[0, 1000]], **traffic))
+    assert arrivals == sorted(arrivals)
+    assert [item for item in arrivals if not item.is_flex] == standard
+    counts = Counter((item.kind, item.is_chat) for item in arrivals)
+    assert counts == pytest.approx({(Kind.TOOLS, True): 11_250, (Kind.STOP, False): 3750}, rel=0.05)
 
 
 def test_request_id_is_a_uuid_v7_with_the_due_time():

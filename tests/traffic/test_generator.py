@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
-from spotmesh.sim.records.history import RECORD, AttemptRecord, Flag, Outcome
+from spotmesh.sim.records.history import RECORD, AttemptRecord, Flag, Kind, Outcome
 from spotmesh.sim.scenario import write_scenario
 from spotmesh.sim.traffic import arrivals, clients, deferred, exchange, read_progress, run_generator
 from spotmesh.sim.traffic.judge import judge_response
@@ -22,6 +22,7 @@ from tests.support.scripted_router import (
     encode_event,
     encode_http_chunk,
     generate_reference_tokens,
+    get_kind,
 )
 
 
@@ -78,6 +79,47 @@ async def test_right_answers_are_good(directory, reuses_connections):
     assert (progress.good_count, progress.bad_count, progress.is_finished) == (len(attempts), 0, True)
 
 
+async def test_each_kind_is_sent_and_verified(directory):
+    kinds = {"text": 1, "stop": 1, "tools": 1, "reasoning": 1}
+    async with ScriptedRouter() as router:
+        attempts = await play_traffic(directory, {"east": router.url}, requests_per_s=[[0, 100]], kinds=kinds)
+    assert get_endings(attempts) == {(Outcome.COMPLETE, Flag.MARKED_COMPLETE, 6)}
+    sent_kinds = Counter(get_kind(call.body) for call in router.calls)
+    assert sent_kinds == Counter(Kind(attempt.kind).name.lower() for attempt in attempts)
+    assert sent_kinds.keys() == kinds.keys()
+    assert all("prompt" in call.body for call in router.calls if "stop" in call.body)
+
+
+async def test_arguments_do_not_count_in_token_gaps(directory):
+    async def respond(call):
+        tokens, marker = call.create_events()
+        call.writer.write(STREAM_HEAD)
+        call.send_events(tokens[:3])
+        await asyncio.sleep(0.5)
+        call.send_events(tokens[3:])
+        call.send_events(marker)
+        call.writer.write(FINAL_CHUNK)
+
+    async with ScriptedRouter(respond) as router:
+        attempts = await play_traffic(directory, {"east": router.url}, kinds={"tools": 1})
+    assert {(attempt.outcome, attempt.max_gap_s) for attempt in attempts} == {(Outcome.COMPLETE, 0)}
+
+
+async def test_flex_requests_are_marked_and_never_retried(directory):
+    async def respond(call):
+        call.send_json(429, {"error": {}}, "Retry-After: 0\r\n")
+
+    async with ScriptedRouter(respond) as router:
+        attempts = await play_traffic(
+            directory, {"east": router.url}, flex_requests_per_s=[[0, 30]], max_retries=1
+        )
+    counts = Counter((call.request_id, call.body.get("service_tier")) for call in router.calls)
+    assert {(tier, count) for (_, tier), count in counts.items()} == {(None, 2), ("flex", 1)}
+    flex_count = sum(bool(attempt.flag_bits & Flag.FLEX) for attempt in attempts)
+    assert flex_count == sum(tier == "flex" for _, tier in counts)
+    assert read_progress(directory).bad_count == len(counts) - flex_count
+
+
 async def test_answer_split_at_every_byte_is_read(directory):
     async def respond(call):
         tokens, marker = call.create_events()
@@ -94,7 +136,9 @@ async def test_non_streaming_calls(directory):
     async def respond(call):
         assert "stream" not in call.body
         text = "".join(generate_reference_tokens(call.prompt, 6))
-        content = {"message": {"content": text}} if "messages" in call.body else {"text": text}
+        content = (
+            {"message": {"role": "assistant", "content": text}} if "messages" in call.body else {"text": text}
+        )
         choice = content | {"finish_reason": "length"}
         call.send_json(200, {"choices": [choice], "usage": create_usage(call.prompt, 6)})
 
@@ -249,14 +293,17 @@ async def test_duplicate_that_also_completes_makes_the_request_bad(directory, mo
     assert read_progress(directory).bad_count * 2 == len(attempts)
 
 
-async def test_hang_up_is_not_scored_or_retried(directory):
+@pytest.mark.parametrize(("kind", "event_count"), [("text", 2), ("tools", 1)])
+async def test_hang_up_in_merged_or_withheld_tokens_is_not_scored_or_retried(directory, kind, event_count):
     async def respond(call):
         call.writer.write(STREAM_HEAD)
-        call.send_events(call.create_events()[0])
+        call.send_events(call.create_events(tokens_per_event=3)[0][:event_count])
 
     async with ScriptedRouter(respond) as router:
-        attempts = await play_traffic(directory, {"east": router.url}, disconnect_share=1, max_retries=2)
-    assert get_endings(attempts) == {(Outcome.HANG_UP, 0, 6)}
+        attempts = await play_traffic(
+            directory, {"east": router.url}, disconnect_share=1, max_retries=2, kinds={kind: 1}
+        )
+    assert get_endings(attempts) == {(Outcome.HANG_UP, 0, 3 * event_count)}
     progress = read_progress(directory)
     assert (progress.request_count, progress.good_count, progress.bad_count) == (len(attempts), 0, 0)
 

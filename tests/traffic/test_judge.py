@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from spotmesh.sim.records.history import Flag, Outcome
+from spotmesh.sim.records.history import WRONG_FLAGS, Flag, Kind, Outcome
 from spotmesh.sim.traffic.judge import ExpectedAnswer, judge_response
 from spotmesh.sim.traffic.retries import compute_retry_delay
 from tests.support.scripted_router import create_events, create_usage, encode_event, generate_reference_tokens
@@ -24,7 +24,7 @@ def test_whole_answer_is_complete(is_chat):
     tokens, marker = create_events("hello", 4, is_chat)
     body = b"".join([b": comment\n\n", *tokens, *marker])
     judgement = judge_response(200, body, Outcome.CLEAN_END, EXPECTED._replace(is_chat=is_chat))
-    assert judgement == (Outcome.COMPLETE, Flag.MARKED_COMPLETE, 4)
+    assert judgement == (Outcome.COMPLETE, Flag.MARKED_COMPLETE, 4, 0)
 
 
 @pytest.mark.parametrize(
@@ -41,12 +41,12 @@ def test_whole_answer_is_complete(is_chat):
     ids=["missing", "repeated", "reordered", "other prompt", "other field", "other endpoint", "unreadable"],
 )
 def test_wrong_text_under_a_marker_is_detected(tokens):
-    assert judge_stream(tokens + MARKER).flags == WRONG_COMPLETION
+    assert judge_stream(tokens + MARKER).flags & WRONG_COMPLETION == WRONG_COMPLETION
 
 
 @pytest.mark.parametrize("event", MARKER)
 def test_any_part_of_the_marker_after_a_partial_answer_is_a_wrong_completion(event):
-    assert judge_stream([*TOKENS[:2], event]) == (Outcome.CLEAN_END, WRONG_COMPLETION, 2)
+    assert judge_stream([*TOKENS[:2], event]) == (Outcome.CLEAN_END, WRONG_COMPLETION, 2, 0)
 
 
 def test_engine_abort_that_looks_like_success_is_a_wrong_completion():
@@ -54,17 +54,91 @@ def test_engine_abort_that_looks_like_success_is_a_wrong_completion():
     assert judge_stream(events).flags & WRONG_COMPLETION == WRONG_COMPLETION
 
 
-def test_wrong_usage_is_flagged():
-    marker = create_events("a longer prompt", 4)[1]
-    assert judge_stream(TOKENS + marker).flags == Flag.MARKED_COMPLETE | Flag.WRONG_USAGE
+def judge_kind(kind, old=b"", new=b"", tokens_per_event=1):
+    """Judge a whole answer of 7 tokens, in which the last occurrence of old is replaced."""
+    tokens, marker = create_events("hello", 7, kind != "stop", kind, tokens_per_event)
+    body = b"".join(tokens + marker)
+    assert old in body
+    body = new.join(body.rsplit(old, 1)) if old else body
+    expected = ExpectedAnswer(b"hello", 7, kind != "stop", True, Kind[kind.upper()])
+    return judge_response(200, body, Outcome.CLEAN_END, expected)
+
+
+@pytest.mark.parametrize("tokens_per_event", [1, 2, 7])
+@pytest.mark.parametrize("kind", ["text", "stop", "tools", "reasoning"])
+def test_each_kind_is_complete_however_its_tokens_are_merged(kind, tokens_per_event):
+    judgement = judge_kind(kind, tokens_per_event=tokens_per_event)
+    assert judgement == (Outcome.COMPLETE, Flag.MARKED_COMPLETE, 7, 0)
+
+
+@pytest.mark.parametrize(
+    ("kind", "old", "new", "flag"),
+    [
+        ("reasoning", b'"reasoning_content"', b'"content"', Flag.WRONG_TEXT),
+        ("reasoning", b'{"content"', b'{"role":"assistant","content"', Flag.WRONG_LABELS),
+        ("text", b'"role":"assistant",', b"", Flag.WRONG_LABELS),
+        ("text", b'"length"', b'"stop"', Flag.WRONG_LABELS),
+        ("text", b'"delta":{}', b'"delta":{"tool_calls":[{"index":0}]}', Flag.WRONG_LABELS),
+        ("text", b'"index":0,"delta":{"c', b'"index":1,"delta":{"c', Flag.WRONG_TEXT),
+        ("tools", b'\\"}"', b'"', Flag.WRONG_TEXT),
+        ("tools", b'[{"index":0,"function"', b'[{"index":1,"function"', Flag.WRONG_LABELS),
+        ("tools", b'"function":{', b'"id":"call-2","function":{', Flag.WRONG_LABELS),
+        ("tools", b'"function":{', b'"function":{"name":"write_file",', Flag.WRONG_LABELS),
+        ("tools", b'"id":"call-1",', b"", Flag.WRONG_LABELS),
+        ("tools", b':"tool_calls"', b':"length"', Flag.WRONG_LABELS),
+        ("text", b'"prompt_tokens":2', b'"prompt_tokens":9', Flag.WRONG_USAGE),
+        ("tools", b'"completion_tokens":7', b'"completion_tokens":9', Flag.WRONG_USAGE),
+        ("text", b'"total_tokens":9', b'"total_tokens":7', Flag.WRONG_USAGE),
+        ("text", b'"usage":{', b'"usage":{"prompt_tokens_details":{"cached_tokens":3},', Flag.WRONG_USAGE),
+        ("text", b'"usage"', b'"other"', Flag.WRONG_USAGE),
+    ],
+)
+def test_wrong_text_labels_and_usage_are_told_apart(kind, old, new, flag):
+    assert judge_kind(kind, old, new).flags & WRONG_FLAGS == flag
+
+
+def test_cached_tokens_are_read_from_the_usage():
+    details = b'"usage":{"prompt_tokens_details":{"cached_tokens":2},'
+    assert judge_kind("text", b'"usage":{', details).cached_tokens == 2
+
+
+def test_content_after_incomplete_reasoning_is_not_a_prefix():
+    tokens = create_events("hello", 4, kind="reasoning")[0]
+    expected = EXPECTED._replace(kind=Kind.REASONING)
+    flags = [
+        judge_response(200, b"".join(events), Outcome.BROKEN, expected).flags
+        for events in (tokens[:3], [tokens[0], tokens[2]])
+    ]
+    assert flags == [0, Flag.WRONG_TEXT]
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (b"\n", b"\r\n"),
+        (b"\n", b"\r"),
+        (b"data: ", b"data:"),
+        (b"data: ", b": comment\nid: 1\nevent: message\ndata: "),
+        (b"\n\n", b"\n\n\n"),
+        (b"\n\n", b"\n\n:\n\nretry: 5\n\n"),
+        (b'"choices"', b'\ndata: "choices"'),
+    ],
+)
+def test_stream_is_read_as_the_sse_standard_defines(old, new):
+    body = b"\xef\xbb\xbf" + b"".join(TOKENS + MARKER).replace(old, new)
+    assert judge_stream([body]) == (Outcome.COMPLETE, Flag.MARKED_COMPLETE, 4, 0)
+
+
+def test_events_without_a_blank_line_between_them_are_malformed():
+    assert judge_stream([TOKENS[0][:-1], *TOKENS[1:], *MARKER]).outcome == Outcome.MALFORMED
 
 
 def test_error_event_is_an_explicit_error():
-    assert judge_stream([*TOKENS[:2], ERROR], Outcome.BROKEN) == (Outcome.ERROR_EVENT, Flag.REPLICA_FAILED, 2)
+    assert judge_stream([*TOKENS[:2], ERROR], Outcome.BROKEN) == (Outcome.ERROR_EVENT, 0, 2, 0)
 
 
 def test_wrong_prefix_is_flagged_without_a_marker():
-    assert judge_stream(TOKENS[1:], Outcome.BROKEN) == (Outcome.BROKEN, Flag.WRONG_TEXT, 3)
+    assert judge_stream(TOKENS[1:], Outcome.BROKEN) == (Outcome.BROKEN, Flag.WRONG_TEXT, 3, 0)
 
 
 def test_stream_cut_at_any_byte_is_never_complete_or_wrong():

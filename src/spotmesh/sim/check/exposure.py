@@ -9,7 +9,6 @@ from spotmesh.sim.check.fleet import EngineLog, FaultKind, Machine
 from spotmesh.sim.check.intervals import Interval, merge_intervals
 from spotmesh.sim.check.run import RecordArray, Run
 from spotmesh.sim.records.engine_log import EngineEvent
-from spotmesh.sim.records.history import Flag
 from spotmesh.sim.scenario import resolve_targets
 
 CLOCK_TOLERANCE_S = 0.1
@@ -86,7 +85,7 @@ class FaultIndex:
         is_touched |= has_visit[:_RESUME].any(axis=0)
         # A dead or frozen engine cannot log what was sent to it. There, the router's claim that a replica
         # failed counts, but only while some replica did have a fault.
-        claims_failure = has_visit[_RESUME] | (attempts.flag_bits & int(Flag.REPLICA_FAILED) != 0)
+        claims_failure = has_visit[_RESUME]
         is_touched |= claims_failure & _find_overlaps(start_s, end_s, self._replica_faults)
         by_replica_fault = dict(zip(FAULT_KINDS, has_visit[:_RESUME], strict=True))
         return Exposure(is_router_down, is_touched, has_visit[_RESUME], by_replica_fault)

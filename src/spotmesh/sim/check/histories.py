@@ -10,7 +10,7 @@ from spotmesh.sim.check.exposure import Mask
 from spotmesh.sim.check.run import RecordArray, Run, parse_binary_records
 from spotmesh.sim.records import RecordError, RunDirectory, read_json
 from spotmesh.sim.records.files import read_bytes
-from spotmesh.sim.records.history import RECORD, RECORD_FIELDS, Flag, Outcome, TrafficProgress
+from spotmesh.sim.records.history import RECORD, RECORD_FIELDS, Outcome, TrafficProgress
 
 REFUSAL_STATUSES = (429, 503)
 MAX_STALLED_SHARE = 0.05
@@ -25,7 +25,7 @@ class History:
     """For each attempt, the index of its request in request_keys."""
     cpu_s: float
 
-    def has_flag(self, flag: Flag) -> Mask:
+    def has_flag(self, flag: int) -> Mask:
         return np.asarray(self.attempts.flag_bits & int(flag) != 0)
 
     def has_outcome(self, *outcomes: Outcome) -> Mask:

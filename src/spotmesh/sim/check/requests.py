@@ -10,7 +10,7 @@ from spotmesh.sim.check.exposure import Mask
 from spotmesh.sim.check.histories import REFUSAL_STATUSES, History
 from spotmesh.sim.check.report import ReportFields, Window, compute_ratio, summarize_values
 from spotmesh.sim.check.run import RecordArray, Run
-from spotmesh.sim.records.history import Flag, Outcome
+from spotmesh.sim.records.history import WRONG_FLAGS, Flag, Outcome
 from spotmesh.sim.traffic.deadlines import check_deadlines
 
 MAX_SCHEDULE_LAG_S = 0.02
@@ -60,7 +60,7 @@ class RequestScores:
             last, scenario, is_streaming=self._run.metadata.is_streaming
         )
         is_wrong = history.count_by_request(is_marked) > 1
-        is_wrong |= history.has_flag(Flag.WRONG_TEXT)[last_indexes]
+        is_wrong |= history.has_flag(WRONG_FLAGS)[last_indexes]
         is_good = is_complete[last_indexes] & ~is_wrong & is_prompt & ends_on_time
         is_scored = last.hang_up_tokens == 0
 
@@ -120,7 +120,7 @@ class RequestScores:
         conditions = [
             is_wrong,
             ~is_sent[first_indexes],
-            is_cut | history.has_flag(Flag.REPLICA_FAILED)[first_indexes],
+            is_cut,
             np.isin(first.status, REFUSAL_STATUSES),
             first.outcome == Outcome.TIMEOUT,
             first.outcome != Outcome.COMPLETE,

@@ -97,7 +97,8 @@ def _read_recorded_scenario(directory: RunDirectory) -> Scenario:
     scenario = read_scenario(directory.scenario_file)
     if not directory.lengths_file.exists():
         return scenario
-    traffic = msgspec.structs.replace(scenario.traffic, lengths=str(directory.lengths_file))
+    key = "conversations" if scenario.traffic.conversations else "lengths"
+    traffic = msgspec.structs.replace(scenario.traffic, **{key: str(directory.lengths_file)})
     return msgspec.structs.replace(scenario, traffic=traffic)
 
 

@@ -171,12 +171,11 @@ def assign_generators(scenario: Scenario, layout: Layout, generator_count: int) 
 def _compute_peak_rates(scenario: Scenario, layout: Layout) -> dict[Instance, float]:
     """Split each geography's peak request rate over its routers, by workers_per_router where it is given."""
     traffic = scenario.traffic
-    curves = [traffic.requests_per_s, *traffic.get_origin_curves().values()]
-    times_s = {0.0, *(min(time_s, scenario.duration_s) for curve in curves for time_s, _ in curve)}
+    times_s = traffic.list_breakpoints_s(scenario.duration_s)
     rates: dict[Instance, float] = {}
     for geography in scenario.geographies:
         peak_rate = max(
-            traffic.get_request_rate(time_s) * traffic.get_origin_shares(time_s).get(geography, 0.0)
+            traffic.get_total_rate(time_s) * traffic.get_origin_shares(time_s).get(geography, 0.0)
             for time_s in times_s
         )
         weights = {

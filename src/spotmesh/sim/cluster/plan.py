@@ -153,9 +153,9 @@ def prepare_run(scenario: Scenario, options: RunOptions) -> Iterator[RunPlan]:
             cpus=cpus,
         )
         write_scenario(scenario, directory.scenario_file)
-        if scenario.traffic.lengths:
+        if scenario.traffic.requests_file:
             directory.clients_directory.mkdir(exist_ok=True)
-            shutil.copyfile(scenario.traffic.lengths, directory.lengths_file)
+            shutil.copyfile(scenario.traffic.requests_file, directory.lengths_file)
         write_config(config, plan.config_file)
         write_json(plan.state_directory.topology_file, layout.topology)
         directory.faults_file.touch()

@@ -63,7 +63,7 @@ class RunDirectory:
 
     @property
     def lengths_file(self) -> Path:
-        """A copy of the scenario's traffic.lengths, so that the run can be checked on another machine."""
+        """A copy of traffic.lengths or traffic.conversations, so that another machine can check the run."""
         return self.clients_directory / "lengths.csv"
 
     def get_audit_file(self, region: str) -> Path:

@@ -26,17 +26,30 @@ class Outcome(enum.IntEnum):
     """The bytes were not HTTP, or not events of the endpoint."""
 
 
+class Kind(enum.IntEnum):
+    """The keys of traffic.kinds."""
+
+    TEXT = 0
+    STOP = 1
+    TOOLS = 2
+    REASONING = 3
+
+
 class Flag(enum.IntEnum):
     DUPLICATE = 1
     SLOW_READER = 2
     MARKED_COMPLETE = 4
     """Some part of the marker arrived. A client may take any part as success."""
     WRONG_TEXT = 8
-    """The text is not the answer or, if the response was not marked complete, not a prefix of it."""
+    """Reasoning, content or arguments differ from the answer's or, without a marker, from a prefix of it."""
     WRONG_USAGE = 16
     HAS_RETRY_AFTER = 32
-    REPLICA_FAILED = 64
-    """The error's code was `replica_failed`."""
+    WRONG_LABELS = 64
+    """The role, the finish_reason, or a tool call's index, ID, type or name."""
+    FLEX = 128
+
+
+WRONG_FLAGS = Flag.WRONG_TEXT | Flag.WRONG_USAGE | Flag.WRONG_LABELS
 
 
 class AttemptRecord(NamedTuple):
@@ -61,9 +74,12 @@ class AttemptRecord(NamedTuple):
     """0 if no response head arrived."""
     outcome: int
     flag_bits: int
+    kind: int = Kind.TEXT
+    cached_tokens: int = 0
+    """As the response's usage says."""
 
 
-_FIELD_CODES = "QdfffffIIIIIHHBB"
+_FIELD_CODES = "QdfffffIIIIIHHBBBI"
 RECORD = struct.Struct("<" + _FIELD_CODES)
 RECORD_FIELDS = [(name, "<" + code) for name, code in zip(AttemptRecord._fields, _FIELD_CODES, strict=True)]
 
@@ -75,6 +91,7 @@ class TrafficProgress(Record, frozen=True, kw_only=True):
     attempt_count: int = 0
     """Attempts in the history."""
     good_count: int = 0
+    """Like bad_count, without flex requests."""
     bad_count: int = 0
     open_stream_count: int = 0
     local_error_count: int = 0

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.fleet import compute_mean_stream_s
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.scenario.schema import Scenario
@@ -16,23 +17,40 @@ NOISE_STREAM = 0x6E6F6973
 
 @dataclass(frozen=True)
 class OfferedLoad:
-    """Index i describes the second from time i to i + 1. Each array has ceil(duration_s) entries."""
+    """Of standard requests. Index i describes the second from time i to i + 1, up to duration_s."""
 
     requests_per_s: NDArray[np.float64]
     stream_counts: NDArray[np.float64]
     """Net of hang-ups, in the steady state: as if traffic had also run before time 0."""
     prompt_tokens_per_s: NDArray[np.float64]
+    """With conversations, only those that an infinite cache, empty at time 0, would miss."""
     needed_replicas: NDArray[np.float64]
     """The largest of the need by streams, the need by prompt tokens, and min_ready_replicas."""
 
 
 def compute_request_rates(scenario: Scenario) -> NDArray[np.float64]:
     """Return the Poisson rate of each second, including the seeded noise."""
-    midpoints_s = np.arange(math.ceil(scenario.duration_s)) + 0.5
-    times_s, rates = np.array(scenario.traffic.requests_per_s, dtype=np.float64).T
+    rates = _interpolate_rates(scenario)
     generator = np.random.default_rng([scenario.seed, NOISE_STREAM])
-    factors = generator.normal(1.0, scenario.traffic.rate_noise, len(midpoints_s))
-    return np.asarray(np.interp(midpoints_s, times_s, rates) * np.maximum(factors, 0.0))
+    factors = generator.normal(1.0, scenario.traffic.rate_noise, len(rates))
+    return np.asarray(rates * np.maximum(factors, 0.0))
+
+
+def compute_miss_shares(scenario: Scenario) -> NDArray[np.float64]:
+    """Return the expected share of each second's prompt tokens that an infinite cache would miss."""
+    rates = _interpolate_rates(scenario)
+    if scenario.traffic.conversations is None:
+        return np.ones_like(rates)
+    shares = np.array(load_conversations(scenario.traffic.conversations).miss_shares)
+    # Users begin when the rate first reaches their level, and miss more while their earlier turns are few.
+    peak_rates = np.maximum.accumulate(rates)
+    excess_rates = np.convolve(np.diff(peak_rates, prepend=0.0), shares - shares[-1])[: len(rates)]
+    return np.asarray(shares[-1] + excess_rates / np.maximum(peak_rates, 1e-12))
+
+
+def _interpolate_rates(scenario: Scenario) -> NDArray[np.float64]:
+    times_s, rates = np.array(scenario.traffic.requests_per_s, dtype=np.float64).T
+    return np.asarray(np.interp(np.arange(math.ceil(scenario.duration_s)) + 0.5, times_s, rates))
 
 
 def compute_offered_load(scenario: Scenario) -> OfferedLoad:
@@ -46,7 +64,7 @@ def compute_offered_load(scenario: Scenario) -> OfferedLoad:
     earlier_counts = np.interp(window_starts_s, boundaries_s, arrival_counts)
     earlier_counts += np.minimum(window_starts_s, 0.0) * scenario.traffic.get_request_rate(0)
     stream_counts = arrival_counts[1:] - earlier_counts
-    prompt_tokens_per_s = rates * lengths.mean_prompt_tokens
+    prompt_tokens_per_s = rates * lengths.mean_prompt_tokens * compute_miss_shares(scenario)
     needed_replicas = np.maximum(
         stream_counts / scenario.replica.rated_streams,
         prompt_tokens_per_s / scenario.replica.prefill_tokens_per_s,

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from spotmesh.config.service import FleetConfig, RegionConfig, ReplicaConfig
+from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.lengths import Lengths, load_lengths
 from spotmesh.sim.scenario.schema import Scenario
 
@@ -17,9 +18,11 @@ def derive_fleet_config(scenario: Scenario, market_addresses: Mapping[str, str] 
     """market_addresses maps each region to its market's HOST:PORT; the offline simulator has none."""
     service, replica = scenario.service, scenario.replica
     lengths = load_lengths(scenario)
+    conversations = scenario.traffic.conversations
+    miss_share = load_conversations(conversations).miss_shares[0] if conversations else 1.0
     replicas_per_request_rate = max(
         compute_mean_stream_s(scenario, lengths) / replica.rated_streams,
-        lengths.mean_prompt_tokens / replica.prefill_tokens_per_s,
+        lengths.mean_prompt_tokens * miss_share / replica.prefill_tokens_per_s,
     )
     return FleetConfig(
         ttft_target_s=service.ttft_target_s,

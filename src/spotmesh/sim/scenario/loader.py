@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from spotmesh.config.base import ConfigError
 from spotmesh.config.document import convert_document, read_document
 from spotmesh.config.validation import validate_fleet
+from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.fleet import derive_fleet_config
 from spotmesh.sim.scenario.scaling import scale_scenario
 from spotmesh.sim.scenario.schema import RegionSpec, Scenario, Spec
@@ -16,6 +17,8 @@ from spotmesh.sim.scenario.targets import resolve_targets
 from spotmesh.sim.scenario.traces import load_trace
 
 MAX_EXTENDS_DEPTH = 32
+MAX_USER_COUNT = 20_000_000
+"""Each traffic generator holds 8 bytes per user of traffic.conversations."""
 _SPEC_TYPES: list[type[Spec]] = [*Spec.__subclasses__(), RegionSpec]
 _FIELD_NAMES = {name for spec_type in _SPEC_TYPES for name in spec_type.__struct_fields__}
 
@@ -39,7 +42,16 @@ def load_scenario(
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from None
     scenario = replace(scenario, events=sorted(scenario.events, key=lambda event: event.at_s))
-    return scale_scenario(scenario, fleet_scale, stream_scale)
+    scenario = scale_scenario(scenario, fleet_scale, stream_scale)
+    if scenario.traffic.conversations is not None:
+        peak_rate = max(rate for _, rate in scenario.traffic.requests_per_s)
+        user_count = peak_rate / load_conversations(scenario.traffic.conversations).requests_per_user_s
+        if user_count > MAX_USER_COUNT:
+            raise ConfigError(
+                f"{path}: {peak_rate:g} requests/s take {user_count:,.0f} users of traffic.conversations; "
+                f"the limit is {MAX_USER_COUNT:,}"
+            )
+    return scenario
 
 
 def _read_with_bases(path: Path, descendants: list[str]) -> dict[str, Any]:

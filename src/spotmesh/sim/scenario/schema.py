@@ -1,6 +1,7 @@
 """A scenario after `extends`, the clouds' defaults and the scaling flags have been applied."""
 
 import bisect
+import math
 from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Literal
@@ -105,6 +106,10 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
         if not any(self.kinds.values()):
             raise ValueError("kinds has no positive weight")
 
+    @property
+    def requests_file(self) -> str | None:
+        return self.conversations or self.lengths
+
     def get_origin_curves(self) -> dict[str, Curve]:
         return {
             geography: weight if isinstance(weight, list) else [(0.0, weight)]
@@ -118,6 +123,12 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
     def get_total_rate(self, time_s: float) -> float:
         """Return standard and flex requests per second, without the noise."""
         return self.get_request_rate(time_s) + interpolate_curve(self.flex_requests_per_s, time_s)
+
+    def list_breakpoints_s(self, duration_s: float) -> set[float]:
+        """Return the times within the run at which a curve bends or is about to step, and its ends."""
+        curves = [self.requests_per_s, self.flex_requests_per_s, *self.get_origin_curves().values()]
+        times_s = {min(time_s, duration_s) for curve in curves for time_s, _ in curve}
+        return {0.0, duration_s, *times_s, *(math.nextafter(time_s, 0) for time_s in times_s)}
 
     def get_origin_shares(self, time_s: float) -> dict[str, float]:
         """Return each geography's share of the requests. The shares sum to 1."""

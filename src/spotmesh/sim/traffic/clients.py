@@ -10,7 +10,7 @@ from time import monotonic
 
 from spotmesh.sim.records import RunMetadata
 from spotmesh.sim.records.engine_log import compute_request_key
-from spotmesh.sim.records.history import AttemptRecord, Flag, HistoryWriter, Outcome
+from spotmesh.sim.records.history import WRONG_FLAGS, AttemptRecord, Flag, HistoryWriter, Outcome
 from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.traffic.arrivals import Arrival
 from spotmesh.sim.traffic.deadlines import check_deadlines
@@ -64,7 +64,7 @@ class Clients:
         self._history = history
         self._zero_time = zero_time
         self._loop = asyncio.get_running_loop()
-        self._encoder = RequestEncoder(metadata)
+        self._encoder = RequestEncoder(scenario, metadata)
         self._pools = [
             ConnectionPool(router.url, metadata.ca_file, reuses_connections=metadata.reuses_connections)
             for router in metadata.routers
@@ -139,12 +139,16 @@ class Clients:
         arrival, pool, now = request.arrival, self._pools[router_index], monotonic()
         round_trip_s = self._round_trips_s.get((arrival.geography, self._geographies[router_index]), 0.0)
         attempt = _Attempt(request, router_index, is_duplicate, now, round_trip_s)
+        # A router may withhold a tool call, so a position inside one is reached by time.
+        visible_count = max(1, request.answer.visible_token_count)
+        withheld_count = max(0, arrival.hang_up_tokens + arrival.pause_tokens - visible_count)
         exchange = Exchange(
-            self._encoder.encode_request(pool.authority, request.request_id, arrival.tenant, request.answer),
+            self._encoder.encode_request(pool.authority, request.request_id, arrival, request.answer.prompt),
             partial(self._end_attempt, attempt),
             self.pacer,
-            hang_up_tokens=arrival.hang_up_tokens,
-            pause_tokens=arrival.pause_tokens,
+            hang_up_tokens=min(arrival.hang_up_tokens, visible_count),
+            pause_tokens=min(arrival.pause_tokens, visible_count),
+            trigger_delay_s=withheld_count / self._scenario.replica.tokens_per_s,
         )
         if not self._metadata.is_streaming:
             exchange.last_read_time += arrival.output_tokens / self._scenario.replica.tokens_per_s
@@ -170,7 +174,7 @@ class Clients:
         request = attempt.request
         if record.flag_bits & Flag.MARKED_COMPLETE:
             request.marked_count += 1
-        if record.outcome == Outcome.COMPLETE and not record.flag_bits & Flag.WRONG_TEXT:
+        if record.outcome == Outcome.COMPLETE and not record.flag_bits & WRONG_FLAGS:
             deadlines = check_deadlines(record, self._scenario, is_streaming=self._metadata.is_streaming)
             request.has_good_response = all(deadlines)
         is_final = attempt.is_duplicate or record.outcome in (Outcome.COMPLETE, Outcome.HANG_UP)
@@ -180,11 +184,13 @@ class Clients:
     def _create_record(self, attempt: _Attempt, exchange: Exchange) -> AttemptRecord:
         assert exchange.ending is not None
         request, arrival = attempt.request, attempt.request.arrival
-        outcome, flags, received_tokens = judge_response(
+        outcome, flags, received_tokens, cached_tokens = judge_response(
             exchange.status, bytes(exchange.body), exchange.ending, request.answer
         )
         if attempt.is_duplicate:
             flags |= Flag.DUPLICATE
+        if arrival.is_flex:
+            flags |= Flag.FLEX
         if arrival.pause_tokens:
             flags |= Flag.SLOW_READER
         if exchange.status != 200 and parse_retry_after(exchange.headers) is not None:
@@ -212,6 +218,8 @@ class Clients:
             status=exchange.status,
             outcome=outcome,
             flag_bits=flags,
+            kind=arrival.kind,
+            cached_tokens=cached_tokens,
         )
 
     def _retry(self, attempt: _Attempt, exchange: Exchange, outcome: int) -> bool:
@@ -225,7 +233,8 @@ class Clients:
             if not request.arrival.retries_blindly:
                 delay_s = compute_retry_delay(exchange.status, exchange.headers, request.retry_count)
             request.retry_count += 1
-        if delay_s is None or request.retry_count > self._scenario.traffic.max_retries:
+        max_retries = 0 if request.arrival.is_flex else self._scenario.traffic.max_retries
+        if delay_s is None or request.retry_count > max_retries:
             return False
         self._schedule_attempt(request, self._choose_router(attempt), exchange.end_time + delay_s, False)
         return True
@@ -245,7 +254,7 @@ class Clients:
         if request.open_count:
             return
         self.open_request_count -= 1
-        if request.arrival.hang_up_tokens:
+        if request.arrival.hang_up_tokens or request.arrival.is_flex:
             return
         if request.has_good_response and request.marked_count == 1:
             self.good_count += 1

@@ -5,6 +5,7 @@ A read only notes the time and appends the bytes. spotmesh.sim.traffic.judge par
 
 import asyncio
 import math
+import re
 from collections.abc import Callable
 from time import monotonic
 from typing import cast
@@ -12,10 +13,12 @@ from typing import cast
 import httptools
 
 from spotmesh.sim.records.history import Outcome
+from spotmesh.sim.tokens import TOKEN_BYTES
 from spotmesh.sim.traffic.pacer import Pacer
 
-TOKEN_START = b'":" '
-"""Every token begins with a space, and no other JSON string of an event does."""
+TOKEN_START = b't":" '
+"""Ends the keys `content`, `reasoning_content` and `text`, but not `arguments`. Tokens begin with a space."""
+_TOKEN_RUN = re.compile(TOKEN_START[:-1] + rb'( [^"]*)')
 SLOW_READER_PAUSE_S = 5.0
 
 
@@ -29,6 +32,7 @@ class Exchange(asyncio.Protocol):
         "_parser",
         "_request",
         "_trigger_count",
+        "_trigger_delay_s",
         "_trigger_pauses",
         "body",
         "end_time",
@@ -52,12 +56,15 @@ class Exchange(asyncio.Protocol):
         *,
         hang_up_tokens: int = 0,
         pause_tokens: int = 0,
+        trigger_delay_s: float = 0.0,
     ) -> None:
+        """The client hangs up or pauses trigger_delay_s after that many tokens of content or reasoning."""
         self._request = request
         self._on_end = on_end
         self._pacer = pacer
         self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
         self._trigger_count = hang_up_tokens or pause_tokens
+        self._trigger_delay_s = trigger_delay_s
         self._trigger_pauses = not hang_up_tokens
         self._is_message_complete = False
         self.transport: asyncio.Transport | None = None
@@ -110,7 +117,11 @@ class Exchange(asyncio.Protocol):
         if self._is_message_complete:
             self.end(Outcome.CLEAN_END)
         elif self._trigger_count < 0:
-            self._run_trigger()
+            self._trigger_count = 0
+            if self._trigger_delay_s:
+                asyncio.get_running_loop().call_later(self._trigger_delay_s, self._run_trigger)
+            else:
+                self._run_trigger()
         if now >= self._pacer.due_time:
             self._pacer.start_due_requests()
 
@@ -134,7 +145,8 @@ class Exchange(asyncio.Protocol):
             else:
                 self.max_gap_s = gap_s
         if self._trigger_count:
-            self._trigger_count = (self._trigger_count - data.count(TOKEN_START)) or -1
+            token_count = sum(map(len, _TOKEN_RUN.findall(data))) // TOKEN_BYTES
+            self._trigger_count = (self._trigger_count - token_count) or -1
 
     def on_message_complete(self) -> None:
         assert self._parser is not None
@@ -143,7 +155,6 @@ class Exchange(asyncio.Protocol):
 
     def _run_trigger(self) -> None:
         assert self.transport is not None
-        self._trigger_count = 0
         if not self._trigger_pauses:
             self.end(Outcome.HANG_UP)
         elif self.ending is None:

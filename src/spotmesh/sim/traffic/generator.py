@@ -31,8 +31,7 @@ HOUSEKEEPING_INTERVAL_S = 0.25
 def count_generators(scenario: Scenario) -> int:
     """Return the number of processes, of one core each, that the scenario's peak rate needs."""
     traffic = scenario.traffic
-    rates = [rate for time_s, rate in traffic.requests_per_s if time_s <= scenario.duration_s]
-    peak_rate = max([*rates, traffic.get_request_rate(scenario.duration_s)])
+    peak_rate = max(map(traffic.get_total_rate, traffic.list_breakpoints_s(scenario.duration_s)))
     token_rate = peak_rate * (load_lengths(scenario).mean_output_tokens + REQUEST_COST_TOKENS)
     unmerged_count = min(math.ceil(token_rate / UNMERGED_TOKENS_PER_GENERATOR_S), MAX_UNMERGED_GENERATORS)
     return max(1, unmerged_count, math.ceil(token_rate / TOKENS_PER_GENERATOR_S))

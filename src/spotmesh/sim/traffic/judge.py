@@ -1,35 +1,58 @@
-"""Decides what a response was from its bytes alone. No I/O."""
+"""Decides what a response was from its bytes alone, assembling it as OpenAI's SDKs do. No I/O."""
 
-import re
 from typing import NamedTuple
 
 import msgspec
 
-from spotmesh.sim.records.history import Flag, Outcome
+from spotmesh.sim.records.history import Flag, Kind, Outcome
 from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens, generate_answer
+from spotmesh.sim.traffic.sse import split_events
 
+TOOL_NAME = "write_file"
+_ARGUMENTS_START, _ARGUMENTS_END = '{"text":"', '"}'
 _DONE = b"[DONE]"
-_TOKEN_EVENT = re.compile(rb'(data: .*?"(?:content|text)":") [0-9a-f]{4}(".*\n\n)')
 
 
-class _Content(msgspec.Struct, gc=False):
+class _Function(msgspec.Struct, gc=False):
+    name: str | None = None
+    arguments: str | None = None
+
+
+class _ToolCall(msgspec.Struct, gc=False):
+    index: int | None = None
+    id: str | None = None
+    type: str | None = None
+    function: _Function = msgspec.field(default_factory=_Function)
+
+
+class _Message(msgspec.Struct, gc=False):
+    role: str | None = None
     content: str | None = None
+    reasoning_content: str | None = None
+    tool_calls: tuple[_ToolCall, ...] | None = None
 
 
 class _Choice(msgspec.Struct, gc=False):
-    delta: _Content = msgspec.field(default_factory=_Content)
-    message: _Content | None = None
+    index: int = 0
+    delta: _Message | None = None
+    message: _Message | None = None
     text: str | None = None
     finish_reason: str | None = None
+
+
+class _PromptDetails(msgspec.Struct, gc=False):
+    cached_tokens: int | None = None
 
 
 class _Usage(msgspec.Struct, gc=False):
     prompt_tokens: int
     completion_tokens: int
+    total_tokens: int
+    prompt_tokens_details: _PromptDetails | None = None
 
 
 class _Error(msgspec.Struct, gc=False):
-    code: str | int | None = None
+    pass
 
 
 class _Event(msgspec.Struct, gc=False):
@@ -46,12 +69,27 @@ class ExpectedAnswer(NamedTuple):
     token_count: int
     is_chat: bool
     is_streaming: bool
+    kind: int = Kind.TEXT
+
+    @property
+    def visible_token_count(self) -> int:
+        """The tokens that arrive as content or reasoning."""
+        return self.token_count // 2 if self.kind == Kind.TOOLS else self.token_count
 
 
 class Judgement(NamedTuple):
     outcome: Outcome
     flags: int = 0
     received_tokens: int = 0
+    cached_tokens: int = 0
+
+
+class _Texts(NamedTuple):
+    """In the order of their tokens."""
+
+    reasoning: str
+    content: str
+    arguments: str
 
 
 def judge_response(status: int, body: bytes, ending: Outcome, expected: ExpectedAnswer) -> Judgement:
@@ -59,14 +97,13 @@ def judge_response(status: int, body: bytes, ending: Outcome, expected: Expected
     if status == 0:
         return Judgement(ending)
     if status != 200:
-        return Judgement(Outcome.HTTP_ERROR, _read_error_flags(body))
+        return Judgement(Outcome.HTTP_ERROR)
     if not expected.is_streaming and ending != Outcome.CLEAN_END:
         return Judgement(ending)
+    payloads = split_events(body) if expected.is_streaming else [body, _DONE]
+    has_done = payloads[-1:] == [_DONE]
     try:
-        if expected.is_streaming:
-            events, has_done = _parse_stream(body, expected.token_count)
-        else:
-            events, has_done = [_DECODER.decode(body)], True
+        events = list(map(_DECODER.decode, payloads[: len(payloads) - has_done]))
     except ValueError:
         # Text that cannot be read is wrong text, and a client that skips bad events would take the marker.
         return Judgement(Outcome.MALFORMED, Flag.WRONG_TEXT | (Flag.MARKED_COMPLETE if _DONE in body else 0))
@@ -77,79 +114,84 @@ def _judge_events(
     events: list[_Event], has_done: bool, ending: Outcome, expected: ExpectedAnswer
 ) -> Judgement:
     choices = [choice for event in events for choice in event.choices]
-    text = _join_text(choices, expected)
     finish_reasons = [choice.finish_reason for choice in choices if choice.finish_reason is not None]
     other_events = [event for event in events if event.usage is not None or event.error is not None]
     usages = [event.usage for event in other_events if event.usage is not None]
-    errors = [event.error for event in other_events if event.error is not None]
-    received_tokens = len(text) // TOKEN_BYTES
+    texts, role, calls = _assemble_answer([choice for choice in choices if not choice.index], expected)
+    argument_bytes = max(0, len(texts.arguments) - len(_ARGUMENTS_START))
+    received_tokens = (len(texts.reasoning) + len(texts.content) + argument_bytes) // TOKEN_BYTES
     is_marked = has_done or bool(finish_reasons) or bool(usages)
 
     flags = Flag.MARKED_COMPLETE if is_marked else 0
-    expected_tokens = expected.token_count if is_marked else min(received_tokens, expected.token_count)
-    if text != generate_answer(expected.prompt, expected_tokens):
+    expected_texts = _create_expected_texts(expected)
+    if texts != expected_texts and (is_marked or not _is_prefix(texts, expected_texts)):
         flags |= Flag.WRONG_TEXT
-    if errors:
-        return Judgement(Outcome.ERROR_EVENT, flags | _get_error_flags(errors[0]), received_tokens)
+    if any(event.error is not None for event in other_events):
+        return Judgement(Outcome.ERROR_EVENT, flags, received_tokens)
     if not (has_done and finish_reasons) or ending == Outcome.MALFORMED:
         return Judgement(ending, flags, received_tokens)
-    expected_usage = _Usage(count_prompt_tokens(len(expected.prompt)), expected.token_count)
-    if usages != [expected_usage] or finish_reasons != ["length"]:
+    is_call_expected = expected.kind == Kind.TOOLS
+    if (
+        role != ("assistant" if expected.is_chat else "")
+        or finish_reasons != ["tool_calls" if is_call_expected else "length"]
+        or not (_is_expected_call(calls, expected.is_streaming) if is_call_expected else not calls)
+    ):
+        flags |= Flag.WRONG_LABELS
+    cached_tokens = _get_cached_tokens(usages, expected)
+    if cached_tokens is None:
         flags |= Flag.WRONG_USAGE
-    return Judgement(Outcome.COMPLETE, flags, received_tokens)
+    return Judgement(Outcome.COMPLETE, flags, received_tokens, cached_tokens or 0)
 
 
-def _join_text(choices: list[_Choice], expected: ExpectedAnswer) -> bytes:
+def _assemble_answer(choices: list[_Choice], expected: ExpectedAnswer) -> tuple[_Texts, str, list[_ToolCall]]:
+    """Return the texts, the role, and the parts of tool calls."""
     if not expected.is_chat:
-        parts = [choice.text or "" for choice in choices]
-    elif expected.is_streaming:
-        parts = [choice.delta.content or "" for choice in choices]
+        return _Texts("", "".join([choice.text or "" for choice in choices]), ""), "", []
+    if expected.is_streaming:
+        messages = [choice.delta for choice in choices if choice.delta is not None]
     else:
-        parts = [choice.message.content or "" for choice in choices if choice.message is not None]
-    return "".join(parts).encode()
+        messages = [choice.message for choice in choices if choice.message is not None]
+    calls = [call for message in messages if message.tool_calls for call in message.tool_calls]
+    texts = _Texts(
+        "".join([message.reasoning_content for message in messages if message.reasoning_content]),
+        "".join([message.content for message in messages if message.content]),
+        "".join([call.function.arguments or "" for call in calls]),
+    )
+    return texts, "".join([message.role for message in messages if message.role]), calls
 
 
-def _parse_stream(body: bytes, token_count: int) -> tuple[list[_Event], bool]:
-    """Return the whole events, and whether [DONE] followed them. Like any SSE client, drop a partial one."""
-    blocks = _merge_token_events(body, token_count - 1).split(b"\n\n")[:-1]
-    has_done = bool(blocks) and blocks[-1] == b"data: " + _DONE
-    if has_done:
-        blocks.pop()
-    payloads = [block[5:] for block in blocks if block[:5] == b"data:"]
-    if len(payloads) != len(blocks) and not all(block.startswith((b"data:", b":")) for block in blocks):
-        raise ValueError("an event is neither data nor a comment")
-    return list(map(_DECODER.decode, payloads)), has_done
+def _create_expected_texts(expected: ExpectedAnswer) -> _Texts:
+    answer = generate_answer(expected.prompt, expected.token_count).decode()
+    middle = expected.token_count // 2 * TOKEN_BYTES
+    if expected.kind == Kind.TOOLS:
+        return _Texts("", answer[:middle], _ARGUMENTS_START + answer[middle:] + _ARGUMENTS_END)
+    if expected.kind == Kind.REASONING:
+        return _Texts(answer[:middle], answer[middle:], "")
+    return _Texts("", answer, "")
 
 
-def _merge_token_events(body: bytes, event_count: int) -> bytes:
-    """Join the event_count events after the first into one, if they differ only in their token.
-
-    That is so in a whole answer, where a few strided copies then replace parsing each event.
-    """
-    start = body.find(b"\n\n") + 2
-    match = _TOKEN_EVENT.match(body, start)
-    if match is None or not event_count:
-        return body
-    head, tail = match.groups()
-    stride = len(match[0])
-    events = body[start : start + event_count * stride]
-    if len(events) < event_count * stride:
-        return body
-    copies, text = bytearray(match[0] * event_count), bytearray(event_count * TOKEN_BYTES)
-    for index in range(TOKEN_BYTES):
-        copies[len(head) + index :: stride] = text[index::TOKEN_BYTES] = events[len(head) + index :: stride]
-    if copies != events:
-        return body
-    return b"".join((body[:start], head, text, tail, body[start + len(events) :]))
+def _is_prefix(texts: _Texts, expected_texts: _Texts) -> bool:
+    return all(map(str.startswith, expected_texts, texts)) and "".join(expected_texts).startswith(
+        "".join(texts)
+    )
 
 
-def _read_error_flags(body: bytes) -> int:
-    try:
-        error = _DECODER.decode(body).error
-    except ValueError:
-        return 0
-    return 0 if error is None else _get_error_flags(error)
+def _is_expected_call(parts: list[_ToolCall], is_streaming: bool) -> bool:
+    """Return whether parts form one call, whose ID and name each arrive once."""
+    return (
+        (all(part.index == 0 for part in parts) if is_streaming else len(parts) == 1)
+        and sum(bool(part.id) for part in parts) == 1
+        and {part.type for part in parts} - {None} == {"function"}
+        and "".join([part.function.name or "" for part in parts]) == TOOL_NAME
+    )
 
 
-def _get_error_flags(error: _Error) -> int:
-    return Flag.REPLICA_FAILED if error.code == "replica_failed" else 0
+def _get_cached_tokens(usages: list[_Usage], expected: ExpectedAnswer) -> int | None:
+    """Return None if the usage is wrong."""
+    prompt_tokens = count_prompt_tokens(len(expected.prompt))
+    counts = [(usage.prompt_tokens, usage.completion_tokens, usage.total_tokens) for usage in usages]
+    if counts != [(prompt_tokens, expected.token_count, prompt_tokens + expected.token_count)]:
+        return None
+    details = usages[0].prompt_tokens_details
+    cached_tokens = (details.cached_tokens if details else None) or 0
+    return cached_tokens if 0 <= cached_tokens <= prompt_tokens else None

@@ -1,18 +1,27 @@
 """The bytes that a client sends. No I/O."""
 
-import random
 import uuid
 
 import msgspec
 
 from spotmesh.sim.records import RunMetadata
-from spotmesh.sim.tokens import PROMPT_BYTES_PER_TOKEN
+from spotmesh.sim.records.history import Kind
+from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.traffic.arrivals import Arrival
-from spotmesh.sim.traffic.judge import ExpectedAnswer
+from spotmesh.sim.traffic.judge import TOOL_NAME, ExpectedAnswer
+from spotmesh.sim.traffic.prompts import PromptWriter
 
-_CORPUS_BYTES = 1 << 18
-_CORPUS_ALPHABET = b"abcdefghijklmnopqrstuvwxyz      "
-"""Needs no escaping in JSON."""
+_TOOL_PARAMETERS = {"type": "object", "properties": {"text": {"type": "string"}}, "required": ["text"]}
+_KIND_FIELDS: dict[int, dict[str, object]] = {
+    Kind.TEXT: {},
+    Kind.STOP: {"stop": ["\n\n###"]},
+    Kind.TOOLS: {
+        "tools": [{"type": "function", "function": {"name": TOOL_NAME, "parameters": _TOOL_PARAMETERS}}],
+        "tool_choice": "auto",
+        "parallel_tool_calls": True,
+    },
+    Kind.REASONING: {"reasoning_effort": "low"},
+}
 
 
 def create_request_id(unix_time: float, seed: int) -> str:
@@ -21,12 +30,17 @@ def create_request_id(unix_time: float, seed: int) -> str:
 
 
 class RequestEncoder:
-    def __init__(self, metadata: RunMetadata) -> None:
+    def __init__(self, scenario: Scenario, metadata: RunMetadata) -> None:
         self._is_streaming = metadata.is_streaming
-        self._corpus = random.Random(0).randbytes(_CORPUS_BYTES).translate(_CORPUS_ALPHABET * 8)
-        self._body_start = b'{"model":' + msgspec.json.encode(metadata.model)
+        self._prompts = PromptWriter(scenario)
+        common_fields: dict[str, object] = {"model": metadata.model}
         if metadata.is_streaming:
-            self._body_start += b',"stream":true,"stream_options":{"include_usage":true}'
+            common_fields |= {"stream": True, "stream_options": {"include_usage": True}}
+        self._body_starts = {
+            (kind, is_flex): msgspec.json.encode(common_fields | fields | tier_fields)[:-1]
+            for kind, fields in _KIND_FIELDS.items()
+            for is_flex, tier_fields in ((False, {}), (True, {"service_tier": "flex"}))
+        }
         self._headers = b"Authorization: Bearer %b\r\nContent-Type: application/json\r\n" % (
             metadata.api_key.encode()
         )
@@ -34,30 +48,25 @@ class RequestEncoder:
             self._headers += b"Connection: close\r\n"
 
     def create_expected_answer(self, arrival: Arrival) -> ExpectedAnswer:
-        start = arrival.seed % _CORPUS_BYTES
-        end = start + arrival.prompt_tokens * PROMPT_BYTES_PER_TOKEN
-        corpus = self._corpus if end <= _CORPUS_BYTES else self._corpus * (end // _CORPUS_BYTES + 1)
-        return ExpectedAnswer(corpus[start:end], arrival.output_tokens, arrival.is_chat, self._is_streaming)
+        prompt = self._prompts.create_prompt(arrival)
+        return ExpectedAnswer(
+            prompt, arrival.output_tokens, arrival.is_chat, self._is_streaming, arrival.kind
+        )
 
-    def encode_request(self, authority: bytes, request_id: str, tenant: int, answer: ExpectedAnswer) -> bytes:
-        if answer.is_chat:
-            path, prompt = b"chat/completions", b'"messages":[{"role":"user","content":"%b"}]' % answer.prompt
+    def encode_request(self, authority: bytes, request_id: str, arrival: Arrival, prompt: bytes) -> bytes:
+        if arrival.is_chat:
+            messages = self._prompts.split_messages(arrival, prompt)
+            items = [b'{"role":"%b","content":"%b"}' % message for message in messages]
+            path, prompt_field = b"chat/completions", b'"messages":[%b]' % b",".join(items)
         else:
-            path, prompt = b"completions", b'"prompt":"%b"' % answer.prompt
+            path, prompt_field = b"completions", b'"prompt":"%b"' % prompt
         body = b'%b,"user":"tenant-%d","max_tokens":%d,%b}' % (
-            self._body_start,
-            tenant,
-            answer.token_count,
-            prompt,
+            self._body_starts[arrival.kind, arrival.is_flex],
+            arrival.tenant,
+            arrival.output_tokens,
+            prompt_field,
         )
         return (
             b"POST /v1/%b HTTP/1.1\r\nHost: %b\r\n%bIdempotency-Key: %b\r\nContent-Length: %d\r\n\r\n%b"
-            % (
-                path,
-                authority,
-                self._headers,
-                request_id.encode(),
-                len(body),
-                body,
-            )
+            % (path, authority, self._headers, request_id.encode(), len(body), body)
         )
