@@ -52,7 +52,7 @@ def skip_adoption():
 
 def skip_replay():
     async def wait_for_observation(launcher, pending):
-        if not pending.has_unknown_outcome:
+        if pending.uncertain_at is None:
             await resolve_launch(launcher, pending)
 
     resolve_launch = Launcher._resolve_launch

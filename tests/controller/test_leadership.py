@@ -26,7 +26,7 @@ def test_leader_stays_when_no_controller_reaches_the_markets(start_world):
         controller.unreachable_peers |= set(world.markets)
     world.run_for(120)
     assert count_terms(world) == 1
-    assert world.leader.get_status().warnings == ["the API is unreachable in r0, r1, r2"]
+    assert world.leader.get_status().warnings == ["the API is unreachable in r0, r1, r2: timeout"]
 
 
 def test_standby_reports_the_leaders_plan_and_decisions(start_world):

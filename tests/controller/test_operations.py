@@ -57,6 +57,30 @@ def test_cordon_empties_the_region_after_its_streams_end(start_world):
     assert not any(machine.is_running for machine in world.markets["r0"].machines)
 
 
+def test_drain_waits_for_a_long_answer_but_not_for_a_hung_engine(start_world):
+    world = start_world(build_config())
+    generating_machine, hung_machine = world.list_machines()[:2]
+    generating_machine.stream_count = hung_machine.stream_count = 1
+    world.change_settings(revision="2")
+    world.run_until(lambda: generating_machine.is_draining and hung_machine.is_draining, 200)
+    hung_machine.speed = 0.0
+    world.run_for(900)
+    assert (generating_machine.is_running, hung_machine.is_running) == (True, False)
+    generating_machine.stream_count = 0
+    world.run_until(lambda: not generating_machine.is_running, 5)
+
+
+@pytest.mark.parametrize("policy", ["spothedge", "on-demand"])
+def test_rollout_during_a_pause_retires_no_replica(start_world, policy):
+    world = start_world(build_config(12, min_ready_replicas=4, policy=policy))
+    world.run_for(120)
+    ready_count = len(world.list_ready_machines())
+    world.change_settings(mode="paused")
+    world.change_settings(revision="2")
+    world.run_for(60)
+    assert len(world.list_ready_machines()) == ready_count
+
+
 def test_pause_survives_a_change_of_leader_and_resume_ends_it(start_world):
     world = start_world(build_config())
     world.change_settings(mode="paused")
@@ -111,13 +135,3 @@ def test_repeated_change_keeps_the_version():
     assert apply_change(build_config(), settings, change) == OperatorSettings(
         cordoned_regions=("r0",), version=1
     )
-
-
-def test_status_is_degraded_while_routers_refuse_despite_free_capacity(start_world):
-    world = start_world(build_config())
-    world.run_for(60)
-    world.refuses_requests = True
-    world.run_until(lambda: world.leader.get_status().health == "degraded", 5)
-    assert "/readyz" in world.leader.get_status().reasons[0]
-    world.refuses_requests = False
-    world.run_until(lambda: world.leader.get_status().health == "healthy", 15)

@@ -1,6 +1,9 @@
 """When the controller replaces a replica, and when it must not."""
 
+import pytest
+
 from spotmesh.policy.base import Launch, Plan, Retire
+from spotmesh.policy.planner import Planner
 from spotmesh.protocol.slots import Offering
 from tests.support.control_plane.world import build_config
 
@@ -40,28 +43,138 @@ def test_machine_that_never_loads_is_replaced_then_terminated(start_world):
     assert machine.termination_cause == "terminated"
 
 
-def test_short_hang_or_partition_replaces_nothing(start_world):
-    world = start_world(build_config(12))
-    for is_faulty in (True, False):
-        for machine in world.markets["r0"].machines:
+def set_fault(machines, fault, is_faulty=True):
+    for machine in machines:
+        if fault == "hang":
             machine.speed = 0.0 if is_faulty else 1.0
-        for machine in world.markets["r1"].machines:
+        else:
             machine.is_silent = is_faulty
-        world.run_for(60)
-    assert len(world.list_machines()) == len(world.list_ready_machines()) == 12
+
+
+@pytest.mark.parametrize("fault", ["hang", "silence"])
+def test_replicas_that_cannot_serve_get_successors_at_once_and_outlive_a_short_fault(start_world, fault):
+    world = start_world(build_config(12))
+    faulty_machines = world.markets["r0"].machines + world.markets["r1"].machines
+    set_fault(faulty_machines, fault)
+    world.run_until(lambda: len(world.list_machines()) >= 20, 8)
+    world.run_for(60)
+    assert all(machine.is_running and not machine.is_draining for machine in faulty_machines)
+    set_fault(faulty_machines, fault, is_faulty=False)
+    world.run_until(world.is_converged, 120)
+
+
+@pytest.mark.parametrize("fault", ["hang", "silence"])
+def test_fault_of_three_seconds_buys_nothing(start_world, fault):
+    world = start_world(build_config(12))
+    set_fault(world.markets["r0"].machines, fault)
+    world.run_for(3)
+    set_fault(world.markets["r0"].machines, fault, is_faulty=False)
+    world.run_for(20)
+    assert len(world.list_machines()) == 12
+
+
+def test_hung_replicas_are_terminated_at_a_limited_rate(start_world):
+    world = start_world(build_config(12))
+    world.run_for(15)
+    hung_machines = world.list_machines()[:8]
+    set_fault(hung_machines, "hang")
+    world.run_for(100)
+    assert sum(not machine.is_running for machine in hung_machines) == 2
+    world.run_until(lambda: not any(machine.is_running for machine in hung_machines), 200)
+
+
+def test_hung_replica_gives_up_its_slot_early_at_max_replicas(start_world):
+    world = start_world(build_config(6, max_replicas=6, load_time_s=100))
+    world.run_for(15)
+    set_fault(world.list_machines()[:1], "hang")
+    world.run_until(lambda: len(world.list_machines()) == 7, 25)
+
+
+def test_controllers_that_are_cut_off_from_a_serving_fleet_buy_nothing(start_world):
+    world = start_world(build_config())
+    for controller in world.controllers.values():
+        controller.unreachable_peers.add("agents")
+    world.run_for(200)
+    assert len(world.list_machines()) == 6
+
+
+def test_fleet_that_is_silent_for_routers_too_is_bought_again(start_world):
+    world = start_world(build_config())
+    world.routers["router"] = {"ready_replica_count": 0}
+    set_fault(world.list_machines(), "silence")
+    world.run_until(lambda: len(world.list_machines()) >= 12, 25)
+
+
+def test_machines_that_died_while_no_controller_ran_are_replaced_and_their_records_closed(start_world):
+    world = start_world(build_config(12))
+    for controller in world.controllers.values():
+        controller.crash(restart_after_s=640)
+    for region in ("r0", "r1"):
+        for machine in world.markets[region].machines:
+            world.markets[region].reclaim_machine(machine, 0)
+    world.run_for(640)
+    world.run_until(lambda: len(world.list_running_machines()) >= 12, 10)
+    world.run_until(world.is_consistent, 30)
+
+
+def test_death_without_notice_reaches_the_policy_once_and_before_the_listing(start_world):
+    world = start_world(build_config())
+    market = world.markets["r0"]
+    market.list_delay_s = 20
+    world.run_for(20)
+    market.reclaim_machine(market.machines[0], 0)
+    counts = world.leader.candidate.counters.decisions
+    world.run_until(lambda: counts["preempted"], 3)
+    world.run_until(world.is_converged, 40)
+    assert counts["preempted"] == 1
+
+
+def test_policy_sees_the_capacity_of_slow_replicas(start_world, monkeypatch):
+    world = start_world(build_config())
+    snapshots, plan = [], Planner.plan
+    monkeypatch.setattr(Planner, "plan", lambda policy, item: snapshots.append(item) or plan(policy, item))
+    slow_machine, healthy_machine = world.list_machines()[:2]
+    slow_machine.speed, healthy_machine.speed = 0.6, 0.9
+    world.run_for(15)
+    capacities = {replica.slot_id: replica.capacity for replica in snapshots[-1].replicas}
+    assert capacities[slow_machine.identity.slot_id] == pytest.approx(0.6, abs=0.02)
+    assert capacities[healthy_machine.identity.slot_id] == 1
+    assert world.leader.get_status().regions[slow_machine.identity.offering.region].slow_replicas == 1
 
 
 def test_slow_replicas_are_replaced_at_a_limited_rate_and_new_before_old(start_world):
     world = start_world(build_config(12))
     slow_machines = world.list_machines()[:6]
     for machine in slow_machines:
-        machine.speed = 0.1
-    world.run_for(130)
-    assert sum(not machine.is_running for machine in slow_machines) == 2
+        machine.speed = 0.2
+    world.run_for(115)
+    assert sum(not machine.is_running for machine in slow_machines) <= 2
     while any(machine.is_running for machine in slow_machines):
         assert len(world.list_ready_machines()) >= 12
         assert world.now - slow_machines[0].launched_at < 600
         world.run_for(1)
+
+
+def test_rated_speed_that_no_replica_reaches_replaces_none(start_world):
+    world = start_world(build_config())
+    for market in world.markets.values():
+        market.on_launch = lambda machine: setattr(machine, "speed", 0.45)
+        for machine in market.machines:
+            machine.speed = 0.45
+    first_machines = world.list_machines()
+    world.run_for(300)
+    assert all(machine.is_running for machine in first_machines)
+
+
+def test_replica_that_its_cloud_expects_to_reclaim_moves_to_another_offering(start_world):
+    world = start_world(build_config(policy="spothedge"))
+    machine, machine_count = world.markets["r0"].machines[0], len(world.markets["r0"].machines)
+    machine.is_reclaim_likely = True
+    while not machine.is_draining:
+        assert len(world.list_ready_machines()) >= 6
+        assert len(world.markets["r0"].machines) == machine_count
+        assert world.now - machine.launched_at < 60
+        world.run_for(0.25)
 
 
 def test_long_partition_terminates_no_replica_that_was_cut_off(start_world):

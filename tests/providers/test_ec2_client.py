@@ -2,13 +2,16 @@ import base64
 import uuid
 
 import pytest
+from msgspec.structs import replace
 
 from spotmesh.config.base import ConfigError
 from spotmesh.protocol.slots import Offering
 from spotmesh.providers.base import (
+    IncompleteListingError,
     InsufficientCapacityError,
     LaunchRefusedError,
     QuotaExceededError,
+    RequestDeniedError,
     ThrottledError,
     UnknownOutcomeError,
 )
@@ -51,7 +54,9 @@ async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_sett
         (503, "RequestLimitExceeded", ThrottledError),
         (400, "InvalidAMIID.NotFound", LaunchRefusedError),
         (500, "InternalError", UnknownOutcomeError),
-        (403, "UnauthorizedOperation", UnknownOutcomeError),
+        (403, "UnauthorizedOperation", RequestDeniedError),
+        (400, "AuthFailure.ServiceLinkedRoleCreationNotPermitted", RequestDeniedError),
+        (400, "PendingVerification", RequestDeniedError),
         (502, "<not XML", UnknownOutcomeError),
     ],
 )
@@ -87,6 +92,41 @@ async def test_instance_that_is_not_found_counts_as_gone_only_after_the_consiste
     assert not await provider.terminate_machine("i-0123456789abcdef0")
     ec2.now += CONSISTENCY_TIMEOUT_S
     assert await provider.terminate_machine("i-0123456789abcdef0")
+
+
+async def test_denied_termination_counts_as_gone_only_if_the_instance_is(ec2):
+    provider = ec2.create_provider()
+    machine_id = (await provider.launch_machine(uuid.uuid4().hex, SPOT, "1")).identity.machine_id
+    ec2.errors["TerminateInstances"] = 403, "UnauthorizedOperation"
+    with pytest.raises(RequestDeniedError):
+        await provider.terminate_machine(machine_id)
+    assert not await provider.terminate_machine("i-0123456789abcdef0")
+    ec2.now += CONSISTENCY_TIMEOUT_S
+    assert await provider.terminate_machine("i-0123456789abcdef0")
+
+
+@pytest.mark.parametrize("code", ["Client.InvalidKMSKey.InvalidState", "Server.SpotInstanceTermination"])
+async def test_instance_that_is_shutting_down_is_gone_with_ec2s_reason(ec2, code):
+    provider = ec2.create_provider()
+    machine_id = (await provider.launch_machine(uuid.uuid4().hex, SPOT, "1")).identity.machine_id
+    assert await provider.terminate_machine(machine_id)
+    ec2.body_replacements = {
+        b">terminated<": b">shutting-down<",
+        b"Client.UserInitiatedShutdown": code.encode(),
+    }
+    [machine] = await provider.list_machines()
+    assert machine.is_terminated
+    assert code in machine.failure if "KMS" in code else machine.failure is None
+
+
+async def test_outage_of_one_zone_leaves_the_others_listed(ec2):
+    ec2.options = replace(ec2.options, subnet_ids=ec2.options.subnet_ids | {"us-east-1b": "subnet-2"})
+    provider = ec2.create_provider()
+    identity = (await provider.launch_machine(uuid.uuid4().hex, SPOT, "1")).identity
+    ec2.failing_zone = "us-east-1b"
+    with pytest.raises(IncompleteListingError, match="cannot list us-east-1b") as caught:
+        await provider.list_machines()
+    assert [machine.identity for machine in caught.value.machines] == [identity]
 
 
 async def test_unreachable_endpoint_is_an_unknown_outcome(tmp_path):

@@ -16,6 +16,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.loader import load_config
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
+from spotmesh.providers.base import ReclaimForecast
 from spotmesh.providers.ec2 import bootstrap, discover_local_machine
 from spotmesh.providers.ec2.options import read_options
 from spotmesh.providers.ec2.user_data import create_user_data
@@ -90,6 +91,17 @@ async def test_notice_arrives_after_errors_a_malformed_document_and_an_expired_t
     assert 60 < await notice <= 100
 
 
+async def test_rebalance_recommendation_marks_the_machine_and_is_no_notice(metadata):
+    machine = await discover_local_machine(metadata.config, "east")
+    notice = asyncio.create_task(machine.wait_for_notice())
+    await metadata.wait_for_requests()
+    assert isinstance(machine, ReclaimForecast) and not machine.is_reclaim_likely
+    metadata.items["events/recommendations/rebalance"] = json.dumps({"noticeTime": "2027-01-08T08:22:00Z"})
+    await wait_until(lambda: machine.is_reclaim_likely)
+    assert not notice.done()
+    notice.cancel()
+
+
 def run_user_data(directory, options, systemd_exit_code):
     """Run the script with a PATH that has only stand-ins, and return the arguments that each received."""
     for name, exit_code in ("systemd-run", systemd_exit_code), ("poweroff", 0):
@@ -135,6 +147,30 @@ def test_user_data_bootstraps_an_agent_with_secrets_from_ssm(tmp_path, moto_url,
     assert security.tls.key_file == str(runtime_directory / "replica.key")
     assert stat.S_IMODE((runtime_directory / "replica.key").stat().st_mode) == 0o600
     assert load_credentials(security).cluster_token.decode() == CLUSTER_TOKEN
+
+
+async def test_boot_retries_the_instance_profiles_credentials(tmp_path, moto_url, monkeypatch):
+    options, statuses = store_parameters(moto_url, tmp_path), [500, 500]
+    credentials = {
+        "AccessKeyId": "a",
+        "SecretAccessKey": "b",
+        "Token": "c",
+        "Expiration": "2100-01-01T00:00:00Z",
+    }
+
+    async def handle_request(request):
+        if not request.path.endswith("/role"):
+            return web.Response(text="role")
+        return web.Response(status=statuses.pop()) if statuses else web.json_response(credentials)
+
+    async with serve_on_loopback(handle_request) as address:
+        monkeypatch.setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", f"http://{address}")
+        for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_EC2_METADATA_DISABLED"):
+            monkeypatch.delenv(name)
+        values = await asyncio.to_thread(
+            bootstrap.fetch_parameters, "us-east-1", options.parameter_path, moto_url
+        )
+    assert values["cluster-token"] == CLUSTER_TOKEN
 
 
 def test_missing_parameter_is_named(tmp_path, moto_url):

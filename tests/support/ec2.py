@@ -56,6 +56,9 @@ class Ec2Proxy:
         self.requests = []
         self.errors = {}
         """Maps an action to the (status, code) with which it fails."""
+        self.failing_zone = None
+        """Listings fail unless they are filtered to another zone."""
+        self.body_replacements = {}
         self.is_dropping_replies = False
         self.now = 0.0
         self.options = None
@@ -72,6 +75,8 @@ class Ec2Proxy:
         self.requests.append(dict(form))
         if form["Action"] in self.errors:
             return self._create_error(*self.errors[form["Action"]])
+        if self.failing_zone and form.get("Filter.2.Value.1", self.failing_zone) == self.failing_zone:
+            return self._create_error(503, "Unavailable")
         if form.get("Filter.1.Name") == "client-token":
             form["Filter.1.Name"] = f"tag:{SLOT_TAG}"
         if form.get("ClientToken") in self._launches:
@@ -86,6 +91,8 @@ class Ec2Proxy:
                 self._launches[form["ClientToken"]] = form, status, body
         if self.is_dropping_replies:
             request.transport.abort()
+        for old_text, new_text in self.body_replacements.items():
+            body = body.replace(old_text, new_text)
         return web.Response(status=status, body=body)
 
     def _create_error(self, status, code):

@@ -53,21 +53,31 @@ def _change_settings(config: "ServiceConfig", **fields: Any) -> "OperatorSetting
         exit_with_error(str(error))
 
 
+def _fetch_status(config: "ServiceConfig") -> "ServiceStatus":
+    import asyncio
+
+    from spotmesh.controller.client import fetch_status
+    from spotmesh.runtime.admin import AdminError
+
+    try:
+        return asyncio.run(fetch_status(config))
+    except AdminError as error:
+        exit_with_error(str(error))
+
+
 def _wait_until_complete(
     config: "ServiceConfig",
     settings: "OperatorSettings",
     get_progress: "Callable[[ServiceStatus], Progress]",
     timeout_s: float,
 ) -> None:
-    import asyncio
     import time
 
-    from spotmesh.controller.client import fetch_status
     from spotmesh.controller.progress import Progress
 
     deadline, last_text = time.monotonic() + timeout_s, None
     while True:
-        status = asyncio.run(fetch_status(config))
+        status = _fetch_status(config)
         has_change = status.source == "leader" and status.settings.version >= settings.version
         progress = get_progress(status) if has_change else Progress(False, "Waiting for a leader.")
         if progress.text != last_text:
@@ -85,14 +95,10 @@ def show_status(
     run_directory: RunDirectoryOption = None,
     is_json: Annotated[bool, typer.Option("--json", help="Print every field as JSON.")] = False,
 ) -> None:
-    """Show health, replicas, cost and recent decisions. Exit 1 if no process answers."""
-    import asyncio
-
+    """Show health, replicas, routers, cost and recent decisions. Exit 1 if no process answers."""
     import msgspec
 
-    from spotmesh.controller.client import fetch_status
-
-    status = asyncio.run(fetch_status(_load_config(config_file, run_directory)))
+    status = _fetch_status(_load_config(config_file, run_directory))
     if is_json:
         typer.echo(msgspec.json.format(msgspec.json.encode(status)))
     else:

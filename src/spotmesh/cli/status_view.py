@@ -6,8 +6,9 @@ import typing
 from rich.console import Console
 from rich.table import Table
 
+from spotmesh.controller.diagnosis import describe_causes
 from spotmesh.protocol.slots import SlotState
-from spotmesh.protocol.status import Decision, RegionStatus, ServiceStatus
+from spotmesh.protocol.status import Decision, RegionStatus, ServiceStatus, TrafficStatus
 
 MAX_SHOWN_DECISIONS = 15
 UNBOUNDED_WIDTH = 200
@@ -29,6 +30,8 @@ def print_status(status: ServiceStatus) -> None:
         console.print(_build_overview(status))
     if status.regions:
         console.print("", _build_region_table(status))
+    if status.routers:
+        console.print("", _build_router_table(status))
     if status.decisions:
         console.print("", _build_decision_table(status.decisions[-MAX_SHOWN_DECISIONS:]))
 
@@ -53,10 +56,24 @@ def _build_overview(status: ServiceStatus) -> Table:
     table.add_row(
         "Demand", f"{offered} (capacity {traffic.capacity_streams:,}, open {traffic.open_streams:,})"
     )
-    ttft = "" if traffic.ttft_p99_s is None else f", p99 TTFT {traffic.ttft_p99_s:.2f} s"
     table.add_row(
-        "Requests", f"{traffic.requests_per_s:,.1f}/s, {traffic.refusals_per_s:,.1f} refusals/s{ttft}"
+        "Requests",
+        f"{traffic.requests_per_s:,.1f}/s; with retries {traffic.attempts_per_s:,.1f} attempts/s, "
+        f"{traffic.refused_share:.1%} refused",
     )
+    for label, rates in (("Refusals", traffic.refusals_by_cause), ("Failures", traffic.failures_by_cause)):
+        if rates:
+            table.add_row(label, describe_causes(rates))
+    if ttft := _describe_ttft(traffic, status.ttft_target_s):
+        table.add_row("TTFT", f"p99 {ttft} (target {status.ttft_target_s} s), p50 {traffic.ttft_p50_s:.2f} s")
+    if traffic.cache_hit_rate is not None:
+        table.add_row("Cache", f"{traffic.cache_hit_rate:.0%} of prompt tokens hit")
+    if traffic.flex_attempts_per_s or traffic.flex_open_streams:
+        table.add_row(
+            "Flex",
+            f"{traffic.flex_open_streams:,} streams, {traffic.flex_attempts_per_s:,.1f} attempts/s, "
+            f"{traffic.flex_refusals_per_s:,.1f} refusals/s",
+        )
     ratio = "" if cost.savings is None else f" ({1 - cost.savings:.0%} of on-demand without spares)"
     table.add_row("Cost", f"{cost.hourly_cost:,.2f} per hour{ratio}")
     others = [
@@ -90,9 +107,53 @@ def _describe_region(region: RegionStatus) -> str:
         notes.append("API unreachable")
     if region.replicas_under_notice:
         notes.append(f"{region.replicas_under_notice} under notice")
+    for condition, count in (
+        ("hung", region.hung_replicas),
+        ("silent", region.silent_replicas),
+        ("slow", region.slow_replicas),
+    ):
+        if count:
+            notes.append(f"{count} {condition}")
     if region.unavailable_offerings:
         notes.append(f"{len(region.unavailable_offerings)} offerings in backoff")
     return ", ".join(notes)
+
+
+def _build_router_table(status: ServiceStatus) -> Table:
+    table = Table("router", "region", "state", box=None, pad_edge=False)
+    for heading in ("streams", "attempts/s", "refused", "p99 TTFT", "cache hits"):
+        table.add_column(heading, justify="right")
+    table.add_column("causes")
+    for name, router in status.routers.items():
+        if router.state == "silent":
+            table.add_row(name, router.region, router.state)
+            continue
+        traffic = router.traffic
+        causes = [
+            router.unready_reason,
+            router.ledger_error,
+            describe_causes(traffic.refusals_by_cause),
+            describe_causes(traffic.failures_by_cause),
+        ]
+        table.add_row(
+            name,
+            router.region,
+            router.state,
+            f"{traffic.open_streams:,}",
+            f"{traffic.attempts_per_s:,.1f}",
+            f"{traffic.refused_share:.1%}",
+            _describe_ttft(traffic, status.ttft_target_s),
+            "" if traffic.cache_hit_rate is None else f"{traffic.cache_hit_rate:.0%}",
+            "; ".join(filter(None, causes)),
+        )
+    return table
+
+
+def _describe_ttft(traffic: TrafficStatus, target_s: float | None) -> str:
+    if traffic.ttft_p99_s is None:
+        return ""
+    is_missed = target_s is not None and traffic.ttft_p99_s > target_s
+    return f"{traffic.ttft_p99_s:.2f} s{' MISSED' if is_missed else ''}"
 
 
 def _build_decision_table(decisions: list[Decision]) -> Table:

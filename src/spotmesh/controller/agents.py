@@ -1,17 +1,19 @@
 """What agents have reported to this controller, and the directives that it owes them. No I/O."""
 
+import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
 from spotmesh.controller.lifecycle import ACTIVE_STATES
-from spotmesh.protocol.control import AgentReport, MachineIdentity, SlotDirective
+from spotmesh.protocol.control import HUNG_SPEED, AgentReport, MachineIdentity, SlotDirective
 from spotmesh.protocol.slots import SlotRecord
 
 REPORT_TIMEOUT_S = 3.0
 """Three missed reports. It leaves 2 of the 5 s within which status must show a missed floor."""
-SLOW_SPEED = 0.5
-MAX_SLOW_DURATION_S = 120.0
+SPEED_SMOOTHING_S = 4.0
+MIN_FULL_SPEED = 0.85
+"""A healthy engine's smoothed speed stays above this, so the noise of the measurement buys no machines."""
 RETENTION_S = 600.0
 
 
@@ -23,19 +25,30 @@ class AgentConnection(Protocol):
 class Agent:
     report: AgentReport
     reported_at: float
+    working_at: float
+    """The time of the last report that showed no hang, or else of the first report."""
     connection: AgentConnection | None = None
     directive: SlotDirective | None = None
     """The last one sent on this connection."""
     closed_by_peer_at: float | None = None
     """When the agent's end closed the connection. Unlike silence, this shows that its process ended."""
-    slow_duration_s: float = 0.0
-    """Rises while speed is below SLOW_SPEED and falls otherwise."""
+    smoothed_speed: float = 1.0
+
+    @property
+    def is_hung(self) -> bool:
+        return self.report.state != "loading" and self.report.speed < HUNG_SPEED
+
+    @property
+    def capacity(self) -> float:
+        """The share of its rated load that the replica can serve."""
+        return 1.0 if self.smoothed_speed >= MIN_FULL_SPEED else self.smoothed_speed
 
     def is_reporting(self, now: float) -> bool:
         return self.connection is not None and now - self.reported_at <= REPORT_TIMEOUT_S
 
     def is_ready(self, now: float) -> bool:
-        return self.report.state == "ready" and self.is_reporting(now)
+        """Whether the replica can generate."""
+        return self.report.state == "ready" and not self.is_hung and self.is_reporting(now)
 
 
 class AgentRegistry:
@@ -43,7 +56,7 @@ class AgentRegistry:
         self.agents: dict[tuple[str, str | None], Agent] = {}
         """By slot ID and machine ID."""
         self.reconnected_at = 0.0
-        """When an agent last returned after closing its link."""
+        """When the agent of a loaded replica last opened its link."""
         self._get_time = get_time
         self._on_change = on_change
 
@@ -55,24 +68,26 @@ class AgentRegistry:
         key = (report.identity.slot_id, report.identity.machine_id)
         agent = self.agents.get(key)
         if agent is None:
-            agent = self.agents[key] = Agent(report, now)
+            agent = self.agents[key] = Agent(report, now, now)
         previous = agent.report
         if (
             agent.connection is not connection
             or previous.state != report.state
+            or (previous.speed < HUNG_SPEED) != (report.speed < HUNG_SPEED)
             or (previous.notice_remaining_s is None) != (report.notice_remaining_s is None)
         ):
             self._on_change()
         if agent.connection is not connection:
-            if agent.closed_by_peer_at is not None:
+            if report.state != "loading":
                 self.reconnected_at = now
             agent.connection, agent.directive, agent.closed_by_peer_at = connection, None, None
-        interval_s = min(now - agent.reported_at, REPORT_TIMEOUT_S)
-        if report.state == "ready" and report.speed < SLOW_SPEED:
-            agent.slow_duration_s = min(agent.slow_duration_s + interval_s, MAX_SLOW_DURATION_S)
-        elif agent.slow_duration_s:
-            agent.slow_duration_s = max(agent.slow_duration_s - interval_s, 0.0)
+        weight = -math.expm1(-min(now - agent.reported_at, REPORT_TIMEOUT_S) / SPEED_SMOOTHING_S)
         agent.report, agent.reported_at = report, now
+        if report.state == "loading":
+            agent.working_at, agent.smoothed_speed = now, 1.0
+        elif not agent.is_hung:
+            agent.working_at = now
+            agent.smoothed_speed += weight * (report.speed - agent.smoothed_speed)
 
     def record_close(
         self, connection: AgentConnection, identity: MachineIdentity, *, is_timeout: bool

@@ -1,10 +1,11 @@
-"""The operator endpoints: GET /status and POST /settings. Every controller serves both."""
+"""The operator endpoints: GET /status, GET /history and POST /settings. Every controller serves them."""
 
 from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
 
+from spotmesh.controller.history import StatusHistory
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.settings import InvalidChangeError, store_change
 from spotmesh.protocol.status import ServiceStatus, SettingsChange
@@ -12,12 +13,19 @@ from spotmesh.store.base import Store, StoreUnavailableError
 
 
 def create_routes(
-    observer: Observer, store: Store, get_status: Callable[[], ServiceStatus]
+    observer: Observer, store: Store, get_status: Callable[[], ServiceStatus], history: StatusHistory
 ) -> list[web.AbstractRouteDef]:
     async def serve_status(_: web.Request) -> web.Response:
         if not observer.has_agent_reports():
             raise web.HTTPServiceUnavailable(text="the controller is starting\n")
         return _create_json_response(get_status())
+
+    async def serve_history(request: web.Request) -> web.Response:
+        try:
+            after_time = float(request.query.get("after", 0))
+        except ValueError:
+            raise web.HTTPBadRequest(text="`after` must be a Unix time in seconds\n") from None
+        return _create_json_response(history.list_samples(after_time))
 
     async def change_settings(request: web.Request) -> web.Response:
         try:
@@ -30,10 +38,14 @@ def create_routes(
         observer.mirror.apply_settings(settings)
         return _create_json_response(settings)
 
-    return [web.get("/status", serve_status), web.post("/settings", change_settings)]
+    return [
+        web.get("/status", serve_status),
+        web.get("/history", serve_history),
+        web.post("/settings", change_settings),
+    ]
 
 
-def _create_json_response(value: msgspec.Struct) -> web.Response:
+def _create_json_response(value: object) -> web.Response:
     return web.Response(
         body=msgspec.json.encode(value),
         content_type="application/json",

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -11,8 +12,10 @@ from spotmesh.protocol.status import Health, OperatorSettings, ServiceStatus, Se
 from spotmesh.runtime.admin import AdminError, call_admin
 
 STATUS_TIMEOUT_S = 1.5
-LEADER_TIMEOUT_S = 0.6
-"""After this long without a reply from a leader, any other reply is accepted."""
+CONTROLLER_TIMEOUT_S = 0.6
+"""After this long without a reply from a healthy leader, any other reply is accepted."""
+MIN_REACH_RATIO = 1.1
+"""A standby's view replaces the leader's if it includes this many times the replicas and routers."""
 MAX_QUERIED_ROUTERS = 12
 SETTINGS_TIMEOUT_S = 10.0
 
@@ -25,19 +28,20 @@ class _RouterStatus(msgspec.Struct, frozen=True):
 
 
 async def fetch_status(config: ServiceConfig) -> ServiceStatus:
-    """Return the leader's status, else a standby's, else a router's, within STATUS_TIMEOUT_S.
+    """Return the status of the process that sees most of the service, within STATUS_TIMEOUT_S.
 
-    If no process answers, the result has source `none`, and its reasons name each failure.
+    If no process answers, the result has source `none`, and its reasons name each failure. Raise AdminError
+    if the processes that answer reject the admin token.
     """
     start_time = time.monotonic()
     replies: list[ServiceStatus] = []
-    failures: list[str] = []
+    failures: dict[str, Exception] = {}
 
     async def query_controller(name: str) -> None:
         try:
             replies.append(await _fetch_controller_status(config, name))
         except (AdminError, msgspec.DecodeError) as error:
-            failures.append(f"controller {name}: {error}")
+            failures[f"controller {name}"] = error
 
     async def query_router(name: str) -> None:
         try:
@@ -46,10 +50,10 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
                 _convert_router_status(config, name, msgspec.json.decode(body, type=_RouterStatus))
             )
         except (AdminError, msgspec.DecodeError) as error:
-            failures.append(f"router {name}: {error}")
+            failures[f"router {name}"] = error
 
-    async def wait_for_source(sources: tuple[str, ...], timeout_s: float) -> None:
-        while not any(reply.source in sources for reply in replies):
+    async def wait_for_reply(is_sufficient: Callable[[ServiceStatus], bool], timeout_s: float) -> None:
+        while not any(map(is_sufficient, replies)):
             pending = [task for task in tasks if not task.done()]
             remaining_s = start_time + timeout_s - time.monotonic()
             if not pending or remaining_s <= 0:
@@ -58,22 +62,59 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
 
     tasks = [asyncio.create_task(query_controller(name)) for name in config.controllers]
     try:
-        await wait_for_source(("leader",), LEADER_TIMEOUT_S)
-        if not replies:
+        await wait_for_reply(
+            lambda reply: (reply.source, reply.health) == ("leader", "healthy"), CONTROLLER_TIMEOUT_S
+        )
+        if not any(map(_has_router_reports, replies)):
             names = random.sample(list(config.routers), min(MAX_QUERIED_ROUTERS, len(config.routers)))
             tasks += [asyncio.create_task(query_router(name)) for name in names]
-            await wait_for_source(("leader", "standby"), STATUS_TIMEOUT_S)
+            await wait_for_reply(_has_router_reports, STATUS_TIMEOUT_S)
     finally:
         for task in tasks:
             task.cancel()
         for result in await asyncio.gather(*tasks, return_exceptions=True):
             if isinstance(result, Exception):
                 raise result
-    if not replies:
-        return _create_empty_status(config, ["no controller or router answered", *failures])
-    # A process counts only the replicas that it is linked to, so the highest count is the most accurate.
-    ranks = {"leader": 2, "standby": 1}
-    return max(replies, key=lambda reply: (ranks.get(reply.source, 0), reply.ready_replicas))
+    if replies:
+        return choose_status(replies)
+    for name, error in failures.items():
+        if isinstance(error, AdminError) and error.status == 401:
+            raise _create_token_error(config, name)
+    causes = [f"{name}: {error}" for name, error in failures.items()]
+    return _create_empty_status(config, ["no controller or router answered", *causes])
+
+
+def choose_status(replies: list[ServiceStatus]) -> ServiceStatus:
+    """A process sees only what it is linked to, so the reply that counts most is the most accurate."""
+    controllers = [reply for reply in replies if reply.source != "routers"]
+    routers = [reply for reply in replies if reply.source == "routers"]
+
+    def get_reach(reply: ServiceStatus) -> float:
+        reach = reply.ready_replicas + reply.traffic.reporting_routers
+        return reach * MIN_REACH_RATIO if reply.source == "leader" else reach
+
+    best = max(controllers, key=lambda reply: (get_reach(reply), reply.source == "leader"), default=None)
+    if routers:
+        router = max(routers, key=lambda reply: (reply.ready_replicas, reply.health == "degraded"))
+        if best is None or (not _has_router_reports(best) and router.ready_replicas > best.ready_replicas):
+            warning = "the controllers are cut off from the routers" if best else "no controller answered"
+            return msgspec.structs.replace(router, warnings=[warning])
+    assert best is not None
+    warnings = [
+        f"the leader {reply.source_name} reaches only {reply.ready_replicas} ready replicas and "
+        f"{reply.traffic.reporting_routers} routers"
+        for reply in controllers
+        if reply.source == "leader" and best.source != "leader"
+    ]
+    return msgspec.structs.replace(best, warnings=warnings + best.warnings)
+
+
+def _has_router_reports(status: ServiceStatus) -> bool:
+    return status.traffic.reporting_routers > 0
+
+
+def _create_token_error(config: ServiceConfig, process_name: str) -> AdminError:
+    return AdminError(f"{process_name} rejected the admin token in {config.security.admin_token_file}", 401)
 
 
 async def fetch_controller_statuses(config: ServiceConfig, names: list[str]) -> list[ServiceStatus]:
@@ -100,6 +141,8 @@ async def change_settings(config: ServiceConfig, change: SettingsChange) -> Oper
                 timeout_s=SETTINGS_TIMEOUT_S,
             )
         except AdminError as error:
+            if error.status == 401:
+                raise _create_token_error(config, f"controller {name}") from None
             if error.status is not None and error.status < 500:
                 raise
             failures.append(f"{name}: {error}")
@@ -136,7 +179,6 @@ def _convert_router_status(config: ServiceConfig, name: str, status: _RouterStat
         source="routers",
         source_name=name,
         health=status.health,
-        warnings=["no controller answered"],
         ready_replicas=status.ready_replicas,
         ready_regions=status.ready_regions,
     )

@@ -1,6 +1,7 @@
 """The recent decisions that status shows, with repeats merged."""
 
 import logging
+import re
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 
@@ -9,8 +10,12 @@ import msgspec
 from spotmesh.protocol.slots import Offering
 from spotmesh.protocol.status import Decision, DecisionAction
 
-MAX_DECISIONS = 60
-MERGE_WINDOW_S = 5.0
+MAX_DECISIONS = 200
+MERGE_WINDOW_S = 60.0
+"""From the first of a group of equal decisions. Reasons are equal if they differ only in numbers."""
+REFUSAL_MERGE_GAP_S = 300.0
+"""From the last refusal of an offering, so that a stockout of any length takes one entry."""
+NUMBER_PATTERN = re.compile(r"[0-9][0-9.,]*")
 
 logger = logging.getLogger(__name__)
 
@@ -39,8 +44,21 @@ class DecisionLog:
             "%s: %s", action, reason, extra={"action": action, "count": count, "slot_id": slot_id, **fields}
         )
         for index, decision in enumerate(self.decisions):
-            is_repeat = (decision.action, decision.reason, decision.offering) == (action, reason, offering)
-            if is_repeat and now - decision.time <= MERGE_WINDOW_S:
-                self.decisions[index] = msgspec.structs.replace(decision, count=decision.count + count)
+            if (decision.action, decision.offering) == (action, offering) and _is_repeat(
+                decision, reason, now
+            ):
+                self.decisions[index] = Decision(
+                    decision.time, action, reason, offering, decision.count + count, now
+                )
                 return
         self.decisions.append(Decision(now, action, reason, offering, count))
+
+
+def _is_repeat(decision: Decision, reason: str, now: float) -> bool:
+    if decision.action == "refused":
+        return now - (decision.repeated_at or decision.time) <= REFUSAL_MERGE_GAP_S
+    return (
+        decision.offering is not None
+        and now - decision.time <= MERGE_WINDOW_S
+        and NUMBER_PATTERN.sub("", decision.reason) == NUMBER_PATTERN.sub("", reason)
+    )

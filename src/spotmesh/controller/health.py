@@ -1,138 +1,256 @@
 """Decides which replicas no longer count, and which must be terminated. No I/O.
 
-Starting a successor is cheap to get wrong and terminating is not, so the first takes weaker evidence.
-Load is never evidence: a busy replica reports a speed near 1.
+A replica counts only while it can generate, and its successor is bought within seconds: a needless successor
+costs a few minutes of one machine. A needless termination spreads an outage, so it waits for stronger
+evidence and is rate-limited. Load is never evidence: a busy replica reports a speed near 1.
 """
 
 from collections import Counter
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
-from spotmesh.config.service import FleetConfig
-from spotmesh.controller.agents import Agent, AgentRegistry
-from spotmesh.protocol.slots import SlotRecord
+from spotmesh.controller.agents import REPORT_TIMEOUT_S, Agent
+from spotmesh.controller.boot_failures import PROVING_DURATION_S, has_never_loaded
+from spotmesh.controller.markets import MAX_LISTING_DELAY_S, Listing
+from spotmesh.controller.observer import Observer
+from spotmesh.protocol.slots import Offering, SlotRecord
 
-RECONNECT_TIMEOUT_S = 3.0
-"""A live agent whose link closed dials again within this time."""
+REDIAL_TIMEOUT_S = 1.75
+"""A live agent whose link closed dials again within 1.5 s."""
+LOSS_TIMEOUT_S = 5.0
+"""A replica that has been silent or hung for this long gets a successor."""
+MAX_SETTLING_S = 20.0
+"""The same, while the silence may be this controller's own fault."""
 MIN_REPORTING_SHARE = 0.25
-"""With fewer agents reporting, closed links more likely show a fault of this controller."""
-UNHEALTHY_DURATION_S = 90.0
-"""Silence or slowness that ends sooner is over long before a successor could load."""
+"""With fewer agents reporting, silence more likely shows a fault of this controller."""
 SILENCE_TIMEOUT_S = 300.0
 ISOLATED_SILENCE_TIMEOUT_S = 3600.0
 """Applies when no agent of the region reports, so that this controller may be the one that is cut off."""
-REPLACEMENT_SHARE = 0.05
-REPLACEMENT_PERIOD_S = 120.0
-MIN_REPLACEMENT_BURST = 2
+MIN_UNLISTED_AGE_S = 300.0
+"""A listing that omits an older machine is not merely lagging."""
+MIN_RECOVERY_TIMEOUT_S = 90.0
+FULL_FLEET_RECOVERY_TIMEOUT_S = 15.0
+"""Applies at max_replicas, where a hung replica occupies its successor's slot."""
+SLOW_SPEED_SHARE = 0.75
+"""Of the fleet's upper quartile, so that a rated speed that no replica reaches replaces none."""
+TERMINATION_SHARE = 0.1
+TERMINATION_PERIOD_S = 60.0
+MIN_TERMINATION_BURST = 2
 
 
 @dataclass(slots=True)
 class Assessment:
     missing: set[str] = field(default_factory=set)
     """Slots that the policy must not count, although their machines may still run."""
-    slow: set[str] = field(default_factory=set)
+    replaced: set[str] = field(default_factory=set)
     """Slots that serve until a successor is ready."""
+    capacities: dict[str, float] = field(default_factory=dict)
+    """For the slots that serve less than their rated load."""
+    lost: list[SlotRecord] = field(default_factory=list)
+    """Missing slots whose agents' processes have ended."""
+    failed_boots: list[tuple[SlotRecord, str]] = field(default_factory=list)
+    """Missing slots that never served, each with the cause."""
     expired: list[tuple[SlotRecord, str]] = field(default_factory=list)
     """Slots to terminate, each with the reason."""
+    offerings_at_risk: set[Offering] = field(default_factory=set)
+    """Where a replica is being replaced because its cloud expects to reclaim it."""
     regions_to_list: dict[str, None] = field(default_factory=dict)
     """Where a listing may confirm that a machine is gone."""
 
 
 class HealthMonitor:
-    def __init__(self, config: FleetConfig, registry: AgentRegistry, observed_since: float) -> None:
-        self.overdue_after_s = 1.15 * config.replica.load_time_s + 20
-        self.load_timeout_s = 1.5 * config.replica.load_time_s + 60
-        self._registry = registry
-        self._observed_since = observed_since
+    def __init__(self, observer: Observer) -> None:
+        load_time_s = observer.config.replica.load_time_s
+        self._overdue_after_s = 1.15 * load_time_s + 20
+        self._load_timeout_s = 1.5 * load_time_s + 60
+        self._recovery_timeout_s = max(MIN_RECOVERY_TIMEOUT_S, load_time_s)
+        """A hung or slow replica is kept while it may still recover before its successor is ready."""
+        self._observer = observer
+        self._previous = Assessment()
         self._reporting_since: dict[str, float] = {}
         """Per region, since when at least one of its agents has been reporting."""
         self._reachable_since: dict[str, float] = {}
         """Per region, since when its API has been reachable."""
-        self._replaced: set[str] = set()
-        self._replacement_tokens = 0.0
-        self._refilled_at = observed_since - REPLACEMENT_PERIOD_S
+        self._slow_since: dict[str, float] = {}
+        self._unlisted_since: dict[str, float] = {}
+        self._listed_ids: dict[str, tuple[Listing, set[str | None]]] = {}
+        self._token_count = 0.0
+        self._refilled_at = observer.get_time() - TERMINATION_PERIOD_S
 
     def assess_replicas(
         self, records: Mapping[str, SlotRecord], reachable_regions: Set[str], now: float
     ) -> Assessment:
-        replica_count, reporting_counts, suspects = 0, Counter[str](), []
+        reporting_counts = Counter[str]()
+        silent: list[tuple[SlotRecord, Agent | None]] = []
+        suspects: list[tuple[SlotRecord, Agent]] = []
         for record in records.values():
-            if record.state == "launching" or record.state == "terminating":
+            if record.state != "loading" and record.state != "ready":
                 continue
-            replica_count += 1
-            agent = self._registry.get_agent(record)
-            is_reporting = agent is not None and agent.is_reporting(now)
-            if is_reporting:
-                reporting_counts[record.offering.region] += 1
-            if not is_reporting or record.state != "ready" or (agent is not None and agent.slow_duration_s):
-                suspects.append((record, agent, is_reporting))
-        self._reporting_since = {
-            region: self._reporting_since.get(region, now) for region in reporting_counts
-        }
-        self._reachable_since = {
-            region: self._reachable_since.get(region, now) for region in reachable_regions
-        }
-        is_connected = reporting_counts.total() >= int(MIN_REPORTING_SHARE * replica_count)
-        # After a stall of this controller, every agent closes its link, and they return over several seconds.
-        trusts_closed_links = is_connected and now - self._registry.reconnected_at >= RECONNECT_TIMEOUT_S
-        self._refill_tokens(replica_count, now)
-        previously_replaced, self._replaced = self._replaced, set()
+            agent = self._observer.registry.get_agent(record)
+            if agent is None or not agent.is_reporting(now):
+                silent.append((record, agent))
+                continue
+            reporting_counts[record.offering.region] += 1
+            if (
+                record.state != "ready"
+                or agent.is_hung
+                or agent.capacity < 1
+                or agent.report.is_reclaim_likely
+            ):
+                suspects.append((record, agent))
+        self._reporting_since = {name: self._reporting_since.get(name, now) for name in reporting_counts}
+        self._reachable_since = {name: self._reachable_since.get(name, now) for name in reachable_regions}
+        self._refill_tokens(reporting_counts.total() + len(silent), now)
         assessment = Assessment()
-        for record, agent, is_reporting in suspects:
-            region = record.offering.region
-            silence_s = 0.0 if is_reporting else now - self._get_silence_start(record, agent)
-            if region in reachable_regions:
-                is_silence_expired = self._is_silence_expired(region, silence_s, now)
-                reason = self._get_expiry_reason(record, is_reporting, is_silence_expired, now)
-                if reason is not None:
-                    assessment.expired.append((record, reason))
-                    continue
-            if agent is not None and 0 < silence_s < UNHEALTHY_DURATION_S:
-                assessment.regions_to_list[region] = None
-            if record.state == "draining":
-                continue
-            closed_at = agent.closed_by_peer_at if agent else None
-            was_replaced = record.slot_id in previously_replaced
-            if closed_at is not None and now - closed_at >= RECONNECT_TIMEOUT_S and trusts_closed_links:
-                assessment.missing.add(record.slot_id)
-            elif self._is_unhealthy(record, agent, silence_s, now) and (was_replaced or self._take_token()):
-                self._replaced.add(record.slot_id)
-                is_serving = is_reporting and record.state == "ready"
-                (assessment.slow if is_serving else assessment.missing).add(record.slot_id)
+        self._assess_silent_replicas(silent, reporting_counts.total(), assessment, now)
+        is_fleet_full = len(records) >= self._observer.config.max_replicas
+        for record, agent in suspects:
+            if record.state == "loading":
+                self._assess_load(record, agent, is_fleet_full, assessment, now)
+            elif agent.is_hung:
+                self._assess_hang(record, agent, is_fleet_full, assessment, now)
+        self._assess_serving_replicas([item for item in suspects if item[1].is_ready(now)], assessment, now)
+        self._previous = assessment
         return assessment
 
-    def _get_silence_start(self, record: SlotRecord, agent: Agent | None) -> float:
-        return max(self._observed_since, agent.reported_at if agent else record.state_changed_at)
+    def _assess_silent_replicas(
+        self,
+        silent: list[tuple[SlotRecord, Agent | None]],
+        reporting_count: int,
+        assessment: Assessment,
+        now: float,
+    ) -> None:
+        observer, observed_since = self._observer, self._observer.get_observation_start()
+        expected_count = reporting_count + sum(
+            agent is not None or record.state == "ready" for record, agent in silent
+        )
+        min_count = MIN_REPORTING_SHARE * expected_count
+        is_minority = reporting_count < int(min_count)
+        is_cut_off = is_minority and observer.routers.count_reached_replicas(now) >= min_count
+        # After a start or a stall of this controller, agents open their links over several seconds.
+        is_settled = now - max(observer.registry.reconnected_at, observed_since) >= REPORT_TIMEOUT_S
+        unlisted_since, self._unlisted_since = self._unlisted_since, {}
+        for record, agent in silent:
+            heard_at = agent.reported_at if agent else record.state_changed_at
+            silence_s = now - max(observed_since, heard_at)
+            is_unlisted = self._track_absence(record, unlisted_since, now)
+            if record.offering.region in self._reachable_since and (
+                reason := self._get_silence_expiry_reason(record, silence_s, is_unlisted, now)
+            ):
+                assessment.expired.append((record, reason))
+                continue
+            if record.state == "loading":
+                self._assess_load(record, None, False, assessment, now)
+                if agent is None and has_never_loaded(record):
+                    continue
+            if agent is not None and silence_s < MIN_RECOVERY_TIMEOUT_S:
+                assessment.regions_to_list[record.offering.region] = None
+            closed_at = agent.closed_by_peer_at if agent else None
+            has_exited = closed_at is not None and now - max(closed_at, observed_since) >= REDIAL_TIMEOUT_S
+            is_lost = silence_s >= MAX_SETTLING_S or (
+                is_settled and not is_minority and (has_exited or silence_s >= LOSS_TIMEOUT_S)
+            )
+            if (is_lost and not is_cut_off) or record.slot_id in self._previous.missing:
+                assessment.missing.add(record.slot_id)
+                if has_exited:
+                    assessment.lost.append(record)
 
-    def _is_silence_expired(self, region: str, silence_s: float, now: float) -> bool:
+    def _track_absence(self, record: SlotRecord, unlisted_since: Mapping[str, float], now: float) -> bool:
+        """Return whether every complete listing of the last MAX_LISTING_DELAY_S has omitted the machine."""
+        region = record.offering.region
+        listing = self._observer.markets[region].listing if region in self._reachable_since else None
+        if listing is None or not listing.is_complete or now - record.created_at < MIN_UNLISTED_AGE_S:
+            return False
+        if region not in self._listed_ids or self._listed_ids[region][0] is not listing:
+            self._listed_ids[region] = (
+                listing,
+                {machine.identity.machine_id for machine in listing.machines},
+            )
+        if record.machine_id in self._listed_ids[region][1]:
+            return False
+        first_time = unlisted_since.get(record.slot_id, listing.requested_at)
+        self._unlisted_since[record.slot_id] = first_time
+        return listing.requested_at - first_time >= MAX_LISTING_DELAY_S
+
+    def _get_silence_expiry_reason(
+        self, record: SlotRecord, silence_s: float, is_unlisted: bool, now: float
+    ) -> str | None:
+        if record.notice_deadline is not None and now >= record.notice_deadline:
+            return "its preemption notice expired"
+        if is_unlisted and silence_s >= MAX_LISTING_DELAY_S:
+            return "its agent is silent, and the market no longer lists it"
+        region, timeout_s = record.offering.region, SILENCE_TIMEOUT_S
         # When a partition ends, one agent reconnects first. That is no evidence against the others.
         if region in self._reporting_since:
-            return min(silence_s, now - self._reporting_since[region]) > SILENCE_TIMEOUT_S
-        return min(silence_s, now - self._reachable_since[region]) > ISOLATED_SILENCE_TIMEOUT_S
-
-    def _get_expiry_reason(
-        self, record: SlotRecord, is_reporting: bool, is_silence_expired: bool, now: float
-    ) -> str | None:
-        if record.notice_deadline is not None and now >= record.notice_deadline and not is_reporting:
-            return "its preemption notice expired"
-        if record.state == "loading" and now - record.state_changed_at > self.load_timeout_s:
-            return f"not ready after {self.load_timeout_s:.0f} s"
-        if record.state == "ready" and is_silence_expired:
+            is_expired = min(silence_s, now - self._reporting_since[region]) > timeout_s
+        else:
+            timeout_s = max(timeout_s, ISOLATED_SILENCE_TIMEOUT_S)
+            is_expired = min(silence_s, now - self._reachable_since[region]) > timeout_s
+        if record.state == "ready" and is_expired and self._take_token():
             return "its agent stopped reporting"
         return None
 
-    def _is_unhealthy(self, record: SlotRecord, agent: Agent | None, silence_s: float, now: float) -> bool:
-        if record.state == "loading":
-            return now - record.state_changed_at > self.overdue_after_s
-        return max(silence_s, agent.slow_duration_s if agent else 0.0) >= UNHEALTHY_DURATION_S
+    def _assess_load(
+        self, record: SlotRecord, agent: Agent | None, is_fleet_full: bool, assessment: Assessment, now: float
+    ) -> None:
+        duration_s, is_first_load = now - record.state_changed_at, has_never_loaded(record)
+        if agent is not None and agent.report.engine_error and is_first_load:
+            cause = f"the engine failed at its start: {agent.report.engine_error}"
+        elif duration_s > self._overdue_after_s:
+            cause = f"not ready after {self._overdue_after_s:.0f} s"
+        else:
+            return
+        assessment.missing.add(record.slot_id)
+        if is_first_load and (agent or record.created_at >= self._observer.get_observation_start()):
+            assessment.failed_boots.append((record, cause))
+        if record.offering.region in self._reachable_since and (
+            duration_s > self._load_timeout_s or (is_fleet_full and self._take_token())
+        ):
+            assessment.expired.append((record, cause))
+
+    def _assess_hang(
+        self, record: SlotRecord, agent: Agent, is_fleet_full: bool, assessment: Assessment, now: float
+    ) -> None:
+        duration_s = now - agent.working_at
+        if duration_s < LOSS_TIMEOUT_S and record.slot_id not in self._previous.missing:
+            return
+        assessment.missing.add(record.slot_id)
+        if agent.working_at - record.state_changed_at < PROVING_DURATION_S:
+            assessment.failed_boots.append((record, "the engine hung as soon as it was ready"))
+        timeout_s = FULL_FLEET_RECOVERY_TIMEOUT_S if is_fleet_full else self._recovery_timeout_s
+        if duration_s >= timeout_s and record.offering.region in self._reachable_since and self._take_token():
+            assessment.expired.append((record, f"its engine generated nothing for {timeout_s:.0f} s"))
+
+    def _assess_serving_replicas(
+        self, suspects: list[tuple[SlotRecord, Agent]], assessment: Assessment, now: float
+    ) -> None:
+        slow_since, self._slow_since = self._slow_since, {}
+        if not suspects:
+            return
+        speeds = sorted(
+            item.capacity for item in self._observer.registry.agents.values() if item.is_ready(now)
+        )
+        slow_speed = SLOW_SPEED_SHARE * speeds[len(speeds) * 3 // 4]
+        for record, agent in suspects:
+            slot_id, is_at_risk = record.slot_id, agent.report.is_reclaim_likely
+            assessment.capacities[slot_id] = agent.capacity
+            if agent.capacity < slow_speed:
+                self._slow_since[slot_id] = slow_since.get(slot_id, now)
+            is_persistently_slow = now - self._slow_since.get(slot_id, now) >= self._recovery_timeout_s
+            if (is_at_risk or is_persistently_slow) and (
+                slot_id in self._previous.replaced or self._take_token()
+            ):
+                assessment.replaced.add(slot_id)
+                if is_at_risk:
+                    assessment.offerings_at_risk.add(record.offering)
 
     def _refill_tokens(self, replica_count: int, now: float) -> None:
-        burst = max(MIN_REPLACEMENT_BURST, REPLACEMENT_SHARE * replica_count)
-        refill = burst * (now - self._refilled_at) / REPLACEMENT_PERIOD_S
-        self._replacement_tokens, self._refilled_at = min(self._replacement_tokens + refill, burst), now
+        burst = max(MIN_TERMINATION_BURST, TERMINATION_SHARE * replica_count)
+        refill = burst * (now - self._refilled_at) / TERMINATION_PERIOD_S
+        self._token_count, self._refilled_at = min(self._token_count + refill, burst), now
 
     def _take_token(self) -> bool:
-        if self._replacement_tokens < 1:
+        if self._token_count < 1:
             return False
-        self._replacement_tokens -= 1
+        self._token_count -= 1
         return True

@@ -14,6 +14,21 @@ SEQUENCE_KEY = "leader/sequence"
 POLICY_KEY_PREFIX = "leader/policy/"
 
 
+class FailureStreak(msgspec.Struct, frozen=True):
+    """Machines of one revision that failed to become ready, with no success since."""
+
+    revision: str
+    offering: Offering | None
+    """None counts the failures in all offerings."""
+    cause: str
+    launched_at: float
+    """Of the newest machine that failed."""
+    failed_at: float
+    machine_count: int
+    round_count: int
+    """A failure starts a new round if its machine was launched after the previous failure."""
+
+
 class LeaderSummary(msgspec.Struct, frozen=True):
     """What only the leader knows. Standbys show it in their status, and the next leader continues from it."""
 
@@ -24,3 +39,5 @@ class LeaderSummary(msgspec.Struct, frozen=True):
     refusal_times: tuple[tuple[Offering, float], ...] = ()
     """The offerings whose last launch was refused, and when."""
     unavailable_offerings: tuple[Offering, ...] = ()
+    failure_streaks: tuple[FailureStreak, ...] = ()
+    warnings: tuple[str, ...] = ()

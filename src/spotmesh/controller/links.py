@@ -20,7 +20,7 @@ class ReportLink(Link[ControllerInput]):
             self._identity = message.identity
             self._observer.record_agent_report(self, message)
         else:
-            self._observer.estimator.record_report(message, self._observer.get_time())
+            self._observer.record_demand_report(message)
 
     def handle_close(self) -> None:
         if self._identity is not None:

@@ -6,11 +6,19 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from spotmesh.providers.base import CloudProvider, Machine, ProviderError, ThrottledError
+from spotmesh.providers.base import (
+    CloudProvider,
+    IncompleteListingError,
+    Machine,
+    ProviderError,
+    ThrottledError,
+)
 
 LISTING_INTERVAL_S = 10.0
 MIN_LISTING_INTERVAL_S = 2.0
 MAX_LISTING_FAILURES = 2
+MAX_LISTING_DELAY_S = 20.0
+"""A listing may omit a machine for this long after its launch."""
 
 logger = logging.getLogger(__name__)
 
@@ -19,6 +27,7 @@ logger = logging.getLogger(__name__)
 class Listing:
     requested_at: float
     machines: list[Machine]
+    is_complete: bool = True
 
 
 class Market:
@@ -34,6 +43,8 @@ class Market:
         self.provider = provider
         self.listing: Listing | None = None
         self.failing_since: float | None = None
+        self.listing_error: str | None = None
+        """Why the last listing failed or was incomplete."""
         self._region = region
         self._get_time = get_time
         self._on_change = on_change
@@ -62,15 +73,18 @@ class Market:
     async def _update_listing(self, requested_at: float) -> None:
         try:
             self.listing = Listing(requested_at, await self.provider.list_machines())
+        except IncompleteListingError as error:
+            self.listing = Listing(requested_at, error.machines, is_complete=False)
+            self._failure_count, self.failing_since, self.listing_error = 0, None, str(error)
         except ThrottledError:
             self._failure_count, self.failing_since = 0, None
             self.request_listing()
         except ProviderError as error:
             self._failure_count += 1
-            self.failing_since = self.failing_since or requested_at
+            self.failing_since, self.listing_error = self.failing_since or requested_at, str(error)
             if self._failure_count == MAX_LISTING_FAILURES:
                 logger.warning("the API of %s is unreachable: %s", self._region, error)
             self.request_listing()
         else:
-            self._failure_count, self.failing_since = 0, None
+            self._failure_count, self.failing_since, self.listing_error = 0, None, None
         self._on_change()

@@ -18,10 +18,10 @@ def collect_metrics(
 ) -> Iterator[Metric]:
     gauges: dict[str, tuple[str, float | None]] = {
         "is_leader": ("1 on the leader.", status.source == "leader"),
-        "degraded": ("1 while the floor is missed or requests are refused.", status.health == "degraded"),
+        "degraded": ("1 while the floor is missed or clients are not served.", status.health == "degraded"),
         "store_reachable": ("1 while the watch of the control store is open.", is_store_reachable),
         "launches_paused": ("1 after `pause` or `teardown`.", status.settings.mode != "running"),
-        "ready_replicas": ("Replicas whose agents report ready.", status.ready_replicas),
+        "ready_replicas": ("Replicas that can generate.", status.ready_replicas),
         "ready_regions": ("Regions with a ready replica.", status.ready_regions),
         "min_ready_replicas": ("The configured floor.", status.min_ready_replicas),
         "max_replicas": ("The configured cap.", status.max_replicas),
@@ -30,6 +30,8 @@ def collect_metrics(
         "offered_streams": ("Demand, with refusals and without retries.", status.traffic.offered_streams),
         "capacity_streams": ("Rated streams of the ready replicas.", status.traffic.capacity_streams),
         "reporting_routers": ("Routers that report demand.", status.traffic.reporting_routers),
+        "cache_hit_ratio": ("Prompt tokens found in engines' caches.", status.traffic.cache_hit_rate),
+        "warnings": ("Warnings in the status.", len(status.warnings)),
         "hourly_cost": ("Price of the running machines.", status.cost.hourly_cost),
         "on_demand_hourly_cost": (
             "On-demand price of the needed replicas.",
@@ -59,6 +61,14 @@ def collect_metrics(
         | {(name, "on-demand"): region.on_demand_replicas for name, region in regions},
     )
     yield _create_gauge_family(
+        "impaired_replicas",
+        "Loaded replicas that serve less than their rated load, or nothing.",
+        ("region", "condition"),
+        {(name, "hung"): region.hung_replicas for name, region in regions}
+        | {(name, "silent"): region.silent_replicas for name, region in regions}
+        | {(name, "slow"): region.slow_replicas for name, region in regions},
+    )
+    yield _create_gauge_family(
         "api_reachable",
         "1 while the region's API answers.",
         ("region",),
@@ -66,7 +76,7 @@ def collect_metrics(
     )
     yield _create_gauge_family(
         "offerings_in_backoff",
-        "Offerings that recently refused a launch.",
+        "Offerings that recently refused a launch or failed a boot.",
         ("region",),
         {(name,): len(region.unavailable_offerings) for name, region in regions},
     )

@@ -10,13 +10,16 @@ from spotmesh.controller.demand import DemandEstimator
 from spotmesh.controller.markets import Market
 from spotmesh.controller.mirror import StoreMirror
 from spotmesh.controller.tombstones import Tombstones
-from spotmesh.protocol.control import AgentReport
+from spotmesh.controller.traffic import RouterRegistry
+from spotmesh.protocol.control import AgentReport, DemandReport
 from spotmesh.providers.base import CloudProvider
 from spotmesh.store.base import Store
 
 UPDATE_INTERVAL_S = 1.0
 CONNECT_PERIOD_S = 3.0
 """Agents dial a restarted controller within this time."""
+STALL_DURATION_S = 2.5
+"""A longer gap between two updates means that this process was paused or starved."""
 FIRST_LISTING_TIMEOUT_S = 15.0
 CLOSED_SLOT_RETENTION_S = 35.0
 """Longer than a listing lags, and short enough to adopt a machine whose record was deleted by mistake."""
@@ -32,7 +35,7 @@ class Observer:
     ) -> None:
         self.config = config
         self.get_time = get_time
-        self.started_at = get_time()
+        self.started_at = self._observing_since = self._updated_at = get_time()
         self.changed = asyncio.Event()
         """Set by every observation that the leader should act on before its next periodic pass."""
         self.registry = AgentRegistry(get_time, self.changed.set)
@@ -42,6 +45,7 @@ class Observer:
             store, self.registry.send_directive, self.closed_slots.add_record, self.changed.set
         )
         self.estimator = DemandEstimator(config)
+        self.routers = RouterRegistry(config)
         self.markets = {
             region: Market(region, provider, get_time, self.changed.set)
             for region, provider in providers.items()
@@ -50,6 +54,13 @@ class Observer:
     @property
     def revision(self) -> str:
         return self.mirror.settings.revision or self.config.revision
+
+    def get_observation_start(self) -> float:
+        """Return when this process started or last stalled. Earlier silence says nothing about an agent."""
+        now = self.get_time()
+        if now - self._updated_at > STALL_DURATION_S:
+            self._observing_since = now
+        return self._observing_since
 
     def has_agent_reports(self) -> bool:
         return self.get_time() - self.started_at >= CONNECT_PERIOD_S
@@ -82,6 +93,10 @@ class Observer:
         if record is not None:
             self.registry.send_directive(record)
 
+    def record_demand_report(self, report: DemandReport) -> None:
+        self.estimator.record_report(report, self.get_time())
+        self.routers.record_report(report, self.get_time())
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.mirror.run())
@@ -89,6 +104,7 @@ class Observer:
                 tasks.create_task(market.run())
             while True:
                 await asyncio.sleep(UPDATE_INTERVAL_S)
+                self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()
                 self.estimator.update(self.get_time(), self._compute_fleet_utilization())
                 self.registry.remove_expired(self.mirror.records)
                 self.changed.set()

@@ -2,10 +2,8 @@
 
 from typing import NamedTuple
 
+from spotmesh.controller.markets import MAX_LISTING_DELAY_S
 from spotmesh.protocol.status import ServiceStatus
-
-MAX_LISTING_DELAY_S = 20.0
-"""A listing may omit a machine for this long after its launch."""
 
 
 class Progress(NamedTuple):
@@ -21,10 +19,8 @@ def get_cordon_progress(status: ServiceStatus, region: str) -> Progress:
 def get_rollout_progress(status: ServiceStatus, revision: str) -> Progress:
     slot_count = sum(status.replicas_by_revision.values())
     current_count = status.replicas_by_revision.get(revision, 0)
-    return Progress(
-        current_count == slot_count,
-        f"{current_count} of {slot_count} replicas have revision {revision}.",
-    )
+    text = f"{current_count} of {slot_count} replicas have revision {revision}."
+    return Progress(current_count == slot_count, " ".join([text, *(f"[{item}]" for item in status.warnings)]))
 
 
 class TeardownVerifier:

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+from spotmesh.controller.boot_failures import BootFailures, Restrictions
 from spotmesh.controller.health import Assessment, HealthMonitor
 from spotmesh.controller.launcher import Launcher
 from spotmesh.controller.observer import Observer
@@ -10,7 +11,7 @@ from spotmesh.controller.sweep import Sweeper
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
 from spotmesh.policy.base import Launch, MarketEvent, Plan, Policy, Replica, Retire, Snapshot
-from spotmesh.protocol.slots import Offering, SlotRecord
+from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 
 ROLLOUT_SURGE_SHARE = 0.25
 """The share of the fleet that a rollout replaces at a time, which bounds its cost and a bad revision's."""
@@ -23,6 +24,7 @@ class Reconciler:
         table: SlotTable,
         policy: Policy,
         events: list[MarketEvent],
+        boot_failures: BootFailures,
         launcher: Launcher,
         terminator: Terminator,
         sweeper: Sweeper,
@@ -34,26 +36,40 @@ class Reconciler:
         self._table = table
         self._policy = policy
         self._events = events
+        self._boot_failures = boot_failures
+        self._launch_revision = observer.revision
         self._launcher = launcher
         self._terminator = terminator
         self._sweeper = sweeper
-        self._health = HealthMonitor(observer.config, observer.registry, observer.get_time())
+        self._health = HealthMonitor(observer)
         self._offerings = {
             Offering(name, zone, capacity_type)
             for name, region in self._config.regions.items()
             for zone in region.zones
-            for capacity_type in ("spot", "on-demand")
+            for capacity_type in CAPACITY_TYPES
         }
+
+    def list_warnings(self) -> list[str]:
+        return [
+            *self._boot_failures.list_warnings(self._observer.revision, self._launch_revision),
+            *self._launcher.list_warnings(self._observer.get_time()),
+            *list(self._terminator.errors.values())[:1],
+        ]
 
     def run_pass(self) -> None:
         now = self._observer.get_time()
         self._sweeper.apply_observations(now)
         reachable_regions = {name for name, market in self._observer.markets.items() if market.is_reachable}
         assessment = self._health.assess_replicas(self._table.records, reachable_regions, now)
+        for record in assessment.lost:
+            self._sweeper.record_loss(record)
+        for record, cause in assessment.failed_boots:
+            self._boot_failures.record_failure(record, cause)
         for record, reason in assessment.expired:
             self._terminator.terminate_slot(record, reason)
         for region in assessment.regions_to_list:
             self._observer.markets[region].request_listing()
+        self._boot_failures.record_successes(self._table.records, self._observer.registry)
         is_teardown = self._observer.mirror.settings.mode == "teardown"
         for record in list(self._table.records.values()):
             if record.offering.region not in self._config.regions:
@@ -61,7 +77,7 @@ class Reconciler:
             if record.state == "draining":
                 self._terminator.advance_drain(record, now)
             elif is_teardown and record.state in ("loading", "ready"):
-                if self._is_reporting(record):
+                if self._is_working(record):
                     self._terminator.retire_slot(record, "teardown")
                 else:
                     self._terminator.terminate_slot(record, "teardown")
@@ -69,26 +85,64 @@ class Reconciler:
             self._events.clear()
             self.plan = Plan([], [], 0.0, 0)
         elif self._observer.has_inventory():
-            snapshot = self._build_snapshot(assessment, reachable_regions, now)
+            self._launch_revision = self._boot_failures.choose_revision(
+                self._observer.revision, self._table.records
+            )
+            snapshot, restrictions = self._build_snapshot(assessment, reachable_regions, now)
             self.plan = self._policy.plan(snapshot)
-            self._apply_launches(self.plan.launches, snapshot)
+            self._apply_launches(self.plan.launches, snapshot, restrictions)
             self._apply_retirements(self.plan.retirements, snapshot)
+            self._probe_failing_revision(snapshot)
 
-    def _build_snapshot(self, assessment: Assessment, reachable_regions: set[str], now: float) -> Snapshot:
-        settings, revision = self._observer.mirror.settings, self._observer.revision
+    def _build_snapshot(
+        self, assessment: Assessment, reachable_regions: set[str], now: float
+    ) -> tuple[Snapshot, Restrictions]:
+        settings, records = self._observer.mirror.settings, self._table.records
+        usable_regions = reachable_regions.difference(settings.cordoned_regions)
+        usable_offerings = {offering for offering in self._offerings if offering.region in usable_regions}
+        usable_offerings -= self._launcher.get_unresolved_offerings(now).keys()
+        restrictions = self._boot_failures.get_restrictions(
+            self._launch_revision, usable_offerings - self._launcher.refusal_times.keys(), records
+        )
+        replicas = self._list_replicas(assessment, restrictions, reachable_regions)
+        is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
+        self.offerings_in_backoff = (
+            self._launcher.backoff.get_unavailable(now, is_below_floor)
+            | restrictions.closed_offerings
+            | assessment.offerings_at_risk
+        )
+        events = [event for event in self._events if event.offering in self._offerings]
+        self._events.clear()
+        free_slot_count = max(self._config.max_replicas - len(records), 0)
+        snapshot = Snapshot(
+            now=now,
+            replicas=replicas,
+            demand=self._observer.estimator.demand,
+            events=events,
+            unavailable_offerings=self.offerings_in_backoff | (self._offerings - usable_offerings),
+            launch_limit=free_slot_count if settings.mode == "running" else 0,
+        )
+        return snapshot, restrictions
+
+    def _list_replicas(
+        self, assessment: Assessment, restrictions: Restrictions, reachable_regions: set[str]
+    ) -> list[Replica]:
+        cordoned_regions, revision = self._observer.mirror.settings.cordoned_regions, self._observer.revision
+        is_rollout_suspended = revision != self._launch_revision
+        uncounted_ids = assessment.missing | restrictions.probe_slot_ids
         replicas, outdated_replicas = [], []
         for record in self._table.records.values():
             offering, state = record.offering, record.state
-            if state == "draining" or state == "terminating" or record.slot_id in assessment.missing:
+            if state == "draining" or state == "terminating" or record.slot_id in uncounted_ids:
+                continue
+            if is_rollout_suspended and record.revision == revision:
                 continue
             if state == "ready" and record.address is None:
                 # Adopted from a listing. It prevents a second launch, but must not justify a retirement.
                 state = "loading"
             if state == "launching" and offering.region not in reachable_regions:
                 continue
-            needs_replacement = (
-                offering.region in settings.cordoned_regions or record.slot_id in assessment.slow
-            )
+            needs_replacement = offering.region in cordoned_regions or record.slot_id in assessment.replaced
             if offering not in self._offerings:
                 if offering.region not in self._config.regions:
                     continue
@@ -97,40 +151,38 @@ class Reconciler:
                 offering, needs_replacement = Offering(offering.region, zone, offering.capacity_type), True
             replica = Replica(record.slot_id, offering, state, record.created_at, record.notice_deadline)
             replica.needs_replacement = needs_replacement
+            replica.capacity = assessment.capacities.get(record.slot_id, 1.0)
             replicas.append(replica)
-            if record.revision != revision:
+            if record.revision != revision and not is_rollout_suspended:
                 outdated_replicas.append(replica)
         # The order is stable, so the same replicas stay selected until they are retired.
         outdated_replicas.sort(key=lambda replica: (replica.state == "ready", replica.slot_id))
         fleet_size = self.plan.target_replicas if self.plan else len(replicas)
         for replica in outdated_replicas[: max(1, math.ceil(ROLLOUT_SURGE_SHARE * fleet_size))]:
             replica.needs_replacement = True
+        return replicas
 
-        is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
-        self.offerings_in_backoff = self._launcher.backoff.get_unavailable(now, is_below_floor)
-        usable_regions = reachable_regions.difference(settings.cordoned_regions)
-        unusable_offerings = {
-            offering for offering in self._offerings if offering.region not in usable_regions
-        }
-        events = self._events.copy()
-        self._events.clear()
-        free_slot_count = max(self._config.max_replicas - len(self._table.records), 0)
-        return Snapshot(
-            now=now,
-            replicas=replicas,
-            demand=self._observer.estimator.demand,
-            events=[event for event in events if event.offering in self._offerings],
-            unavailable_offerings=self.offerings_in_backoff | unusable_offerings,
-            launch_limit=free_slot_count if settings.mode == "running" else 0,
-        )
-
-    def _apply_launches(self, launches: list[Launch], snapshot: Snapshot) -> None:
-        remaining_count = snapshot.launch_limit
+    def _apply_launches(self, launches: list[Launch], snapshot: Snapshot, restrictions: Restrictions) -> None:
+        remaining_count, closed_offerings = snapshot.launch_limit, set(snapshot.unavailable_offerings)
         for launch in launches:
-            count = min(launch.count, remaining_count)
-            if count > 0 and launch.offering not in snapshot.unavailable_offerings:
-                remaining_count -= count
-                self._launcher.launch_replicas(Launch(launch.offering, count, launch.reason))
+            offering, count = launch.offering, min(launch.count, remaining_count)
+            if count <= 0 or offering in closed_offerings:
+                continue
+            if offering in restrictions.probed_offerings:
+                closed_offerings.add(offering)
+                count = 1
+            remaining_count -= count
+            self._launcher.launch_replicas(Launch(offering, count, launch.reason), self._launch_revision)
+
+    def _probe_failing_revision(self, snapshot: Snapshot) -> None:
+        """Keep trying a suspended rollout's revision, one machine at a time."""
+        revision, records = self._observer.revision, self._table.records
+        can_launch = snapshot.launch_limit > 0 and len(records) < self._config.max_replicas
+        if can_launch and revision != self._launch_revision:
+            offerings = self._offerings - snapshot.unavailable_offerings
+            if offering := self._boot_failures.choose_probe_offering(revision, offerings, records):
+                reason = f"tests whether revision {revision} becomes ready"
+                self._launcher.launch_replicas(Launch(offering, 1, reason), revision)
 
     def _apply_retirements(self, retirements: list[Retire], snapshot: Snapshot) -> None:
         """Skip what is unsafe now. The policy asks again in a later pass."""
@@ -140,7 +192,7 @@ class Reconciler:
             [
                 replica
                 for replica in snapshot.replicas
-                if self._is_reporting(self._table.records[replica.slot_id])
+                if self._is_working(self._table.records[replica.slot_id])
             ]
         )
         # Below the floor, the oldest loading replicas are the fastest way back to it.
@@ -156,7 +208,7 @@ class Reconciler:
                 continue
             if record.state == "ready":
                 # An agent that does not report cannot be drained, and may be serving.
-                if not self._is_reporting(record):
+                if not self._is_working(record):
                     continue
                 if record.notice_deadline is None:
                     remaining_counts = ready_counts - Counter([record.offering.region])
@@ -165,9 +217,9 @@ class Reconciler:
                     ready_counts = remaining_counts
             self._terminator.retire_slot(record, retirement.reason)
 
-    def _is_reporting(self, record: SlotRecord) -> bool:
+    def _is_working(self, record: SlotRecord) -> bool:
         agent = self._observer.registry.get_agent(record)
-        return agent is not None and agent.is_reporting(self._observer.get_time())
+        return agent is not None and not agent.is_hung and agent.is_reporting(self._observer.get_time())
 
     def _holds_floor(self, ready_counts: Counter[str]) -> bool:
         floor = self._config.min_ready_replicas

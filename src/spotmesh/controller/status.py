@@ -5,13 +5,12 @@ from collections import Counter, defaultdict
 
 import msgspec
 
-from spotmesh.controller.agents import SLOW_SPEED
+from spotmesh.controller.diagnosis import list_reasons, list_traffic_warnings
 from spotmesh.controller.keys import LeaderSummary
 from spotmesh.controller.observer import Observer
 from spotmesh.protocol.slots import SlotRecord
-from spotmesh.protocol.status import CostStatus, RegionStatus, ServiceStatus, TrafficStatus
-
-MAX_HEALTHY_REFUSED_SHARE = 0.01
+from spotmesh.protocol.status import CostStatus, Health, RegionStatus, ServiceStatus
+from spotmesh.runtime.admin import get_admin_url
 
 
 def build_status(
@@ -30,18 +29,20 @@ def build_status(
         name: _build_region_status(observer, name, records_by_region[name], ready_counts[name], summary)
         for name in config.regions
     }
+    now, demand = observer.get_time(), observer.estimator.demand
+    capacity = sum(agent.capacity for agent in observer.registry.agents.values() if agent.is_ready(now))
     traffic = msgspec.structs.replace(
-        observer.estimator.traffic, capacity_streams=ready_counts.total() * config.replica.rated_streams
+        observer.routers.build_service_traffic(now),
+        offered_streams=demand.stream_count if demand else None,
+        requests_per_s=observer.estimator.traffic.requests_per_s,
+        capacity_streams=round(capacity * config.replica.rated_streams),
     )
-    reasons = _list_reasons(observer, ready_counts, traffic)
-    return ServiceStatus(
-        time=observer.get_time(),
+    status = ServiceStatus(
+        time=now,
         service=config.name,
         source="leader" if leader_summary else "standby",
         source_name=controller_name,
-        health="degraded" if reasons else "healthy",
-        reasons=reasons,
-        warnings=_list_warnings(observer, leader_name),
+        health="healthy",
         leader=leader_name,
         ready_replicas=ready_counts.total(),
         ready_regions=len(ready_counts),
@@ -53,13 +54,23 @@ def build_status(
         is_initial_fleet_ready=summary.is_initial_fleet_ready,
         replicas=dict(Counter(record.state for record in mirror.records.values())),
         regions=regions,
+        routers=observer.routers.build_router_statuses(now),
         traffic=traffic,
+        ttft_target_s=config.ttft_target_s,
         cost=_build_cost_status(observer, sum(region.hourly_cost for region in regions.values()), summary),
         decisions=list(summary.decisions),
         settings=mirror.settings,
         revision=observer.revision,
         replicas_by_revision=dict(Counter(record.revision for record in mirror.records.values())),
+        controller_urls={
+            name: get_admin_url(item.admin_address, config.security)
+            for name, item in config.controllers.items()
+        },
     )
+    reasons = list_reasons(status)
+    warnings = [*list_traffic_warnings(status), *_list_warnings(observer, status), *summary.warnings]
+    health: Health = "degraded" if reasons else "healthy"
+    return msgspec.structs.replace(status, health=health, reasons=reasons, warnings=warnings)
 
 
 def _build_region_status(
@@ -67,17 +78,22 @@ def _build_region_status(
 ) -> RegionStatus:
     region, market, now = observer.config.regions[name], observer.markets[name], observer.get_time()
     billed_counts = Counter(record.offering.capacity_type for record in records if record.machine_id)
-    agents = [agent for record in records if (agent := observer.registry.get_agent(record))]
-    listing = market.listing
+    agents = [(record.state, observer.registry.get_agent(record)) for record in records]
+    reporting = [(state, agent) for state, agent in agents if agent and agent.is_reporting(now)]
+    loaded_agents = [agent for state, agent in reporting if state == "ready"]
+    listing = market.listing if market.listing and market.listing.is_complete else None
     return RegionStatus(
         cloud=region.cloud,
         geography=region.geography,
         replicas=dict(Counter(record.state for record in records)),
         ready_replicas=ready_count,
+        hung_replicas=sum(agent.is_hung for agent in loaded_agents),
+        slow_replicas=sum(agent.is_ready(now) and agent.capacity < 1 for agent in loaded_agents),
+        silent_replicas=sum(record.state == "ready" for record in records) - len(loaded_agents),
         spot_replicas=billed_counts["spot"],
         on_demand_replicas=billed_counts["on-demand"],
         replicas_under_notice=sum(record.notice_deadline is not None for record in records),
-        stream_count=sum(agent.report.stream_count for agent in agents if agent.is_reporting(now)),
+        stream_count=sum(agent.report.stream_count for _, agent in reporting),
         hourly_cost=billed_counts["spot"] * region.spot_price
         + billed_counts["on-demand"] * region.on_demand_price,
         is_cordoned=name in observer.mirror.settings.cordoned_regions,
@@ -103,48 +119,33 @@ def _build_cost_status(observer: Observer, hourly_cost: float, summary: LeaderSu
     )
 
 
-def _list_reasons(observer: Observer, ready_counts: Counter[str], traffic: TrafficStatus) -> list[str]:
-    config = observer.config
-    reasons = []
-    if (ready_count := ready_counts.total()) < config.min_ready_replicas:
-        reasons.append(
-            f"{ready_count} replicas are ready, and min_ready_replicas is {config.min_ready_replicas}"
-        )
-    if len(ready_counts) < min(config.min_regions, config.min_ready_replicas):
-        reasons.append(
-            f"{len(ready_counts)} regions have ready replicas, and min_regions is {config.min_regions}"
-        )
-    if traffic.refused_share > MAX_HEALTHY_REFUSED_SHARE:
-        cause = "each router's /readyz names its own faults, such as an unavailable ledger"
-        if (traffic.offered_streams or 0) > traffic.capacity_streams:
-            cause = (
-                f"demand is {traffic.offered_streams:.0f} streams, and capacity is {traffic.capacity_streams}"
-            )
-        reasons.append(f"routers refuse {traffic.refused_share:.0%} of attempts; {cause}")
-    return reasons
-
-
-def _list_warnings(observer: Observer, leader_name: str | None) -> list[str]:
-    config, mirror, now = observer.config, observer.mirror, observer.get_time()
+def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
+    config, mirror = observer.config, observer.mirror
     warnings = []
     if not mirror.is_current:
         warnings.append("the control store is unreachable, so slot records may be stale")
-    elif leader_name is None:
+    elif status.leader is None:
         warnings.append("no controller leads")
     if mirror.settings.mode != "running":
         warnings.append(f"no machine is launched in mode {mirror.settings.mode}; `spotmesh resume` ends it")
     if len(mirror.records) >= config.max_replicas:
         warnings.append(f"the fleet has reached max_replicas ({config.max_replicas})")
     if unreachable_regions := [name for name, market in observer.markets.items() if not market.is_reachable]:
-        warnings.append(f"the API is unreachable in {', '.join(unreachable_regions)}")
+        error = observer.markets[unreachable_regions[0]].listing_error
+        warnings.append(f"the API is unreachable in {', '.join(unreachable_regions)}: {error}")
+    for name, market in observer.markets.items():
+        if market.is_reachable and market.listing and not market.listing.is_complete:
+            warnings.append(f"the listing of {name} is incomplete: {market.listing_error}")
     if (
         unknown_regions := {record.offering.region for record in mirror.records.values()}
         - config.regions.keys()
     ):
         warnings.append(f"machines may run in unconfigured regions: {', '.join(sorted(unknown_regions))}")
-    slow_count = sum(
-        agent.is_ready(now) and agent.report.speed < SLOW_SPEED for agent in observer.registry.agents.values()
-    )
-    if slow_count:
-        warnings.append(f"{slow_count} replicas run below {SLOW_SPEED:.0%} of their rated speed")
+    for condition, counts in (
+        ("hung", {name: region.hung_replicas for name, region in status.regions.items()}),
+        ("silent", {name: region.silent_replicas for name, region in status.regions.items()}),
+        ("slow", {name: region.slow_replicas for name, region in status.regions.items()}),
+    ):
+        if locations := ", ".join(f"{count} in {name}" for name, count in counts.items() if count):
+            warnings.append(f"{condition} replicas: {locations}")
     return warnings

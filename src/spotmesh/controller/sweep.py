@@ -1,10 +1,11 @@
 """Brings slot records in line with agents' reports and markets' listings.
 
-Both sources prove that a machine exists, and only a market proves that it is gone. Absence proves nothing.
+Both sources prove that a machine exists, and only a market proves that it is gone. Absence closes no record.
 A machine without a record is adopted, which is also how a lost or rolled-back store is rebuilt.
 """
 
 from spotmesh.controller.agents import Agent
+from spotmesh.controller.boot_failures import BootFailures
 from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.launcher import Launcher
 from spotmesh.controller.markets import Listing
@@ -26,6 +27,7 @@ class Sweeper:
         table: SlotTable,
         decisions: DecisionLog,
         events: list[MarketEvent],
+        boot_failures: BootFailures,
         launcher: Launcher,
         terminator: Terminator,
     ) -> None:
@@ -33,11 +35,21 @@ class Sweeper:
         self._table = table
         self._decisions = decisions
         self._events = events
+        self._boot_failures = boot_failures
         self._launcher = launcher
         self._terminator = terminator
         self._applied_listings: dict[str, Listing] = {}
+        self._lost_slot_ids: set[str] = set()
+        """Open slots whose loss the policy has been told of."""
+
+    def record_loss(self, record: SlotRecord) -> None:
+        """Tell the policy, once, that a machine ended without a notice."""
+        if record.notice_deadline is None and record.slot_id not in self._lost_slot_ids:
+            self._lost_slot_ids.add(record.slot_id)
+            self._record_preemption(record, "the machine ended without a notice")
 
     def apply_observations(self, now: float) -> None:
+        self._lost_slot_ids = {slot_id for slot_id in self._lost_slot_ids if slot_id in self._table.records}
         for agent in self._observer.registry.agents.values():
             if agent.is_reporting(now):
                 self._apply_report(agent)
@@ -49,7 +61,7 @@ class Sweeper:
             for machine in listing.machines:
                 # A machine stays gone, but an old listing is no evidence that one still runs.
                 if machine.is_terminated:
-                    self._apply_terminated_machine(machine.identity)
+                    self._apply_terminated_machine(machine)
                 elif now - listing.requested_at <= MAX_LISTING_AGE_S:
                     self._apply_running_machine(machine, now)
 
@@ -84,7 +96,8 @@ class Sweeper:
         has_loaded = now - machine.launched_at > self._observer.config.replica.load_time_s
         self._track_machine(machine.identity, "ready" if has_loaded else "loading", machine.launched_at)
 
-    def _apply_terminated_machine(self, identity: MachineIdentity) -> None:
+    def _apply_terminated_machine(self, machine: Machine) -> None:
+        identity = machine.identity
         record = self._table.records.get(identity.slot_id)
         if record is None or record.offering.region != identity.offering.region:
             return
@@ -92,9 +105,10 @@ class Sweeper:
             record = self._launcher.confirm_launch(record.slot_id, identity.machine_id)
         if record.machine_id == identity.machine_id:
             # A machine whose agent never reported may have been terminated by a former leader.
-            has_reported = self._observer.registry.get_agent(record) is not None
-            if record.state in ("loading", "ready") and record.notice_deadline is None and has_reported:
-                self._record_preemption(record, "the machine ended without a notice")
+            agent = self._observer.registry.get_agent(record)
+            if record.state in ("loading", "ready") and agent is not None and machine.failure is None:
+                self.record_loss(record)
+            self._boot_failures.record_end(record, machine.failure)
             self._terminator.close_slot(record)
 
     def _track_machine(

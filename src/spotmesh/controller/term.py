@@ -8,7 +8,9 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from spotmesh.controller.boot_failures import BootFailures
 from spotmesh.controller.decisions import DecisionLog
+from spotmesh.controller.geography_demand import GeographyDemandPublisher
 from spotmesh.controller.keys import POLICY_KEY_PREFIX, SUMMARY_KEY, LeaderSummary
 from spotmesh.controller.launcher import Launcher
 from spotmesh.controller.observer import Observer
@@ -18,6 +20,7 @@ from spotmesh.controller.sweep import Sweeper
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
 from spotmesh.policy.base import MarketEvent, Policy
+from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY
 from spotmesh.protocol.status import DecisionAction, OperatorSettings, SettingsChange
 from spotmesh.store.base import Compare, Store, StoreUnavailableError, read_value
 
@@ -55,6 +58,7 @@ class Term:
         self._store = store
         self._policy = policy
         self._policy_key = POLICY_KEY_PREFIX + observer.config.policy.name
+        self._demand_publisher = GeographyDemandPublisher(observer.config.replica)
         self._rng = rng
         self._counters = counters
         self._table = SlotTable(store, fence, f"{rng.getrandbits(64):016x}", observer.get_time)
@@ -68,10 +72,17 @@ class Term:
         decisions.record("lead", f"{controller_name} leads, with {len(table.records)} slot records")
         async with asyncio.TaskGroup() as tasks:
             events: list[MarketEvent] = []
-            launcher = Launcher(observer, table, decisions, events, tasks, self._rng, summary.refusal_times)
+            boot_failures = BootFailures(
+                observer.config, observer.get_time, decisions, summary.failure_streaks
+            )
+            launcher = Launcher(
+                observer, table, decisions, events, boot_failures, tasks, self._rng, summary.refusal_times
+            )
             terminator = Terminator(observer, table, decisions, tasks)
-            sweeper = Sweeper(observer, table, decisions, events, launcher, terminator)
-            reconciler = Reconciler(observer, table, self._policy, events, launcher, terminator, sweeper)
+            sweeper = Sweeper(observer, table, decisions, events, boot_failures, launcher, terminator)
+            reconciler = Reconciler(
+                observer, table, self._policy, events, boot_failures, launcher, terminator, sweeper
+            )
             for record in table.records.values():
                 if record.state == "launching" and record.offering.region in observer.markets:
                     launcher.replay_inherited(record)
@@ -87,7 +98,9 @@ class Term:
                     settings = observer.mirror.settings
                     decisions.record("operator", _describe_settings(settings, observer.revision))
                 reconciler.run_pass()
-                self.summary = summary = self._build_summary(summary, reconciler, launcher, decisions)
+                self.summary = summary = self._build_summary(
+                    summary, reconciler, launcher, boot_failures, decisions
+                )
                 duration_s = observer.get_time() - started_at
                 self._counters.pass_count += 1
                 self._counters.pass_duration_s += duration_s
@@ -119,7 +132,12 @@ class Term:
         return mirror.summary if value is None else msgspec.json.decode(value, type=LeaderSummary)
 
     def _build_summary(
-        self, previous: LeaderSummary, reconciler: Reconciler, launcher: Launcher, decisions: DecisionLog
+        self,
+        previous: LeaderSummary,
+        reconciler: Reconciler,
+        launcher: Launcher,
+        boot_failures: BootFailures,
+        decisions: DecisionLog,
     ) -> LeaderSummary:
         plan = reconciler.plan
         is_initial_fleet_ready = previous.is_initial_fleet_ready
@@ -134,6 +152,8 @@ class Term:
             decisions=tuple(decisions.decisions),
             refusal_times=tuple(launcher.refusal_times.items()),
             unavailable_offerings=tuple(sorted(reconciler.offerings_in_backoff)),
+            failure_streaks=boot_failures.export_streaks(),
+            warnings=tuple(reconciler.list_warnings()),
         )
 
     async def _store_state_periodically(self) -> None:
@@ -145,6 +165,9 @@ class Term:
             if self.summary is not None and self.summary != stored_summary:
                 stored_summary = self.summary
                 self._table.put_value(SUMMARY_KEY, msgspec.json.encode(stored_summary))
+            demand = self._observer.estimator.demand
+            if value := self._demand_publisher.update_value(demand, self._observer.get_time()):
+                self._table.put_value(GEOGRAPHY_DEMAND_KEY, value)
             if self._observer.get_time() - policy_stored_at >= POLICY_STATE_INTERVAL_S:
                 policy_stored_at = self._observer.get_time()
                 self._table.put_value(self._policy_key, self._policy.export_state())

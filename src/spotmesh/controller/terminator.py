@@ -13,7 +13,10 @@ from spotmesh.providers.base import ProviderError, ThrottledError
 
 MIN_DRAIN_DURATION_S = 2.0
 """Requests that routers admitted before they learned of the drain arrive within this time."""
-DRAIN_TIMEOUT_S = 300.0
+STALLED_DRAIN_TIMEOUT_S = 300.0
+"""A drain ends once the replica has been silent or hung for this long."""
+MAX_DRAIN_DURATION_S = 6 * 3600.0
+"""Far longer than any answer. Streams resume only within a revision, so a drain waits for them."""
 MIN_RETRY_INTERVAL_S = 0.5
 MAX_RETRY_INTERVAL_S = 10.0
 TOMBSTONE_RETENTION_S = 3600.0
@@ -30,6 +33,8 @@ class Terminator:
         self._decisions = decisions
         self._tasks = tasks
         self._pacers = {region: CallPacer(observer.get_time) for region in observer.markets}
+        self.errors: dict[str, str] = {}
+        """By slot ID, why the last call to terminate its machine failed."""
         self.gone_machines = Tombstones(observer.get_time, TOMBSTONE_RETENTION_S)
 
     def retire_slot(self, record: SlotRecord, reason: str) -> None:
@@ -47,8 +52,11 @@ class Terminator:
     def advance_drain(self, record: SlotRecord, now: float) -> None:
         agent = self._observer.registry.get_agent(record)
         duration_s = now - record.state_changed_at
-        if duration_s >= DRAIN_TIMEOUT_S:
-            self.terminate_slot(record, f"not drained after {DRAIN_TIMEOUT_S:.0f} s")
+        working_at = max(agent.working_at if agent else 0.0, self._observer.get_observation_start())
+        if min(duration_s, now - working_at) >= STALLED_DRAIN_TIMEOUT_S:
+            self.terminate_slot(record, f"its drain made no progress for {STALLED_DRAIN_TIMEOUT_S:.0f} s")
+        elif duration_s >= MAX_DRAIN_DURATION_S:
+            self.terminate_slot(record, f"not drained after {MAX_DRAIN_DURATION_S:.0f} s")
         elif (
             duration_s >= MIN_DRAIN_DURATION_S
             and agent is not None
@@ -64,6 +72,7 @@ class Terminator:
     def close_slot(self, record: SlotRecord) -> None:
         """Close the record of a machine that the market has confirmed gone."""
         self._table.close(record.slot_id)
+        self.errors.pop(record.slot_id, None)
         self.gone_machines.add_record(record)
         self._observer.changed.set()
 
@@ -89,8 +98,11 @@ class Terminator:
                 continue
             except ProviderError as error:
                 logger.warning("termination outcome unknown: %s", error, extra={"slot_id": record.slot_id})
+                if is_open():
+                    self.errors[record.slot_id] = f"a machine in {region} cannot be terminated: {error}"
             else:
                 pacer.record_accepted()
+                self.errors.pop(record.slot_id, None)
                 if is_gone and is_open():
                     self.close_slot(record)
                     return

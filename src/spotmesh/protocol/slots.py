@@ -8,6 +8,7 @@ SLOT_PREFIX = "slots/"
 SLOT_FORMAT_VERSION = 1
 
 CapacityType = Literal["spot", "on-demand"]
+CAPACITY_TYPES: tuple[CapacityType, ...] = ("spot", "on-demand")
 SlotState = Literal["launching", "loading", "ready", "draining", "terminating"]
 
 

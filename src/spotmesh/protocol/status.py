@@ -10,7 +10,9 @@ from spotmesh.protocol.slots import Offering, SlotState
 Health = Literal["healthy", "degraded"]
 StatusSource = Literal["leader", "standby", "routers", "none"]
 LaunchMode = Literal["running", "paused", "teardown"]
-DecisionAction = Literal["launch", "refused", "preempted", "retire", "terminate", "adopt", "lead", "operator"]
+DecisionAction = Literal[
+    "launch", "refused", "preempted", "failed", "retire", "terminate", "adopt", "lead", "operator"
+]
 
 
 class OperatorSettings(msgspec.Struct, frozen=True):
@@ -40,6 +42,8 @@ class Decision(msgspec.Struct, frozen=True):
     reason: str
     offering: Offering | None = None
     count: int = 1
+    """Repeats are merged. `time` is that of the first, and `reason` that of the last."""
+    repeated_at: float | None = None
 
 
 class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -48,7 +52,10 @@ class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
     replicas: dict[SlotState, int]
     """Open slot records by state."""
     ready_replicas: int
-    """Replicas whose agents report `ready` to this controller now."""
+    """Replicas whose agents report to this controller now, and can generate."""
+    hung_replicas: int = 0
+    slow_replicas: int = 0
+    silent_replicas: int = 0
     spot_replicas: int
     on_demand_replicas: int
     replicas_under_notice: int
@@ -57,27 +64,47 @@ class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_cordoned: bool
     is_api_reachable: bool
     unavailable_offerings: list[Offering]
-    """In backoff after a stockout or a quota error."""
+    """In backoff after a refused launch or a failed boot."""
     listed_machines: int | None
-    """Running machines in the market's last listing. None if this controller has no listing."""
+    """Running machines in the market's last listing. None if this controller has no complete one."""
     listed_at: float | None
     """When the request for that listing was sent."""
 
 
 class TrafficStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """Measured over the last few seconds."""
+    """Measured over the last 10 s. Flex requests are only in the fields that name them."""
 
     offered_streams: float | None = None
     """Refusals included, retries counted once. None until routers have measured it."""
     capacity_streams: int = 0
+    """The ready replicas' rated streams, less what slow ones lack."""
     open_streams: int = 0
     requests_per_s: float = 0.0
+    """For the service, retries are counted once. For a router, it equals attempts_per_s."""
+    attempts_per_s: float = 0.0
     refusals_per_s: float = 0.0
     refused_share: float = 0.0
     """Of all attempts, retries included."""
+    refusals_by_cause: dict[str, float] = {}
+    """Per second by error code, the highest first."""
+    failures_by_cause: dict[str, float] = {}
+    """The same, for admitted requests that ended with an error of the service."""
     ttft_p50_s: float | None = None
     ttft_p99_s: float | None = None
+    cache_hit_rate: float | None = None
+    """The share of prompt tokens that engines found in their caches."""
+    flex_open_streams: int = 0
+    flex_attempts_per_s: float = 0.0
+    flex_refusals_per_s: float = 0.0
     reporting_routers: int = 0
+
+
+class RouterStatus(msgspec.Struct, frozen=True, kw_only=True):
+    region: str
+    state: Literal["ready", "unready", "silent"]
+    unready_reason: str | None = None
+    ledger_error: str | None = None
+    traffic: TrafficStatus = TrafficStatus()
 
 
 class CostStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -99,7 +126,7 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     reasons: list[str] = []
     """Why health is `degraded`."""
     warnings: list[str] = []
-    """Faults that do not affect requests yet."""
+    """Faults despite which clients are served."""
     leader: str | None = None
     ready_replicas: int = 0
     ready_regions: int = 0
@@ -112,7 +139,9 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Whether the fleet that the policy first requested has become ready. It stays True afterwards."""
     replicas: dict[SlotState, int] = {}
     regions: dict[str, RegionStatus] = {}
+    routers: dict[str, RouterStatus] = {}
     traffic: TrafficStatus = TrafficStatus()
+    ttft_target_s: float | None = None
     cost: CostStatus = CostStatus()
     decisions: list[Decision] = []
     """Oldest first."""
@@ -121,3 +150,5 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The model revision of new replicas."""
     replicas_by_revision: dict[str, int] = {}
     """Open slot records by model revision."""
+    controller_urls: dict[str, str] = {}
+    """Where each controller serves the dashboard."""

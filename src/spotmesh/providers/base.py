@@ -29,6 +29,10 @@ class QuotaExceededError(LaunchRefusedError):
     """Try another region or capacity type."""
 
 
+class RequestDeniedError(ProviderError):
+    """This call had no effect, and says nothing about earlier calls. An operator must remove the cause."""
+
+
 class ThrottledError(ProviderError):
     """This call had no effect, and says nothing about earlier calls. Repeat it later."""
 
@@ -41,6 +45,17 @@ class Machine(msgspec.Struct, frozen=True):
     identity: MachineIdentity
     launched_at: float
     is_terminated: bool = False
+    """The machine can never serve again, and its billing has ended."""
+    failure: str | None = None
+    """The cloud's reason, if it ended the machine because of an error and not to reclaim it."""
+
+
+class IncompleteListingError(ProviderError):
+    """Some zones could not be listed. `machines` are those of the other zones."""
+
+    def __init__(self, message: str, machines: list[Machine]) -> None:
+        super().__init__(message)
+        self.machines = machines
 
 
 class CloudProvider(Protocol):

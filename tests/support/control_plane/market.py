@@ -12,6 +12,7 @@ from spotmesh.providers.base import (
 )
 
 CONFIRMATION_TIMEOUT_S = 45.0
+LISTING_RETENTION_S = 600.0
 SHORT_PAUSE_S = 4.0
 """An agent keeps its link through a shorter pause of the controller."""
 
@@ -26,6 +27,9 @@ class FakeMachine:
     notice_deadline: float | None = None
     speed: float = 1.0
     stream_count: int = 0
+    engine_error: str | None = None
+    failure: str | None = None
+    is_reclaim_likely: bool = False
     is_confirmed: bool = False
     is_draining: bool = False
     is_silent: bool = False
@@ -42,7 +46,14 @@ class FakeMachine:
         remaining_s = None if self.notice_deadline is None else self.notice_deadline - now
         address = f"{self.identity.machine_id}:1"
         return AgentReport(
-            self.identity, address, self.get_state(now), self.stream_count, self.speed, remaining_s
+            self.identity,
+            address,
+            self.get_state(now),
+            self.stream_count,
+            self.speed,
+            remaining_s,
+            engine_error=self.engine_error,
+            is_reclaim_likely=self.is_reclaim_likely,
         )
 
 
@@ -65,6 +76,8 @@ class FakeMarket:
         self.filter_listing = lambda machines: machines
         self.calls_per_s = self.call_burst = self._call_tokens = 1000.0
         self.fails_terminations = False
+        self.launch_error = None
+        self.on_launch = lambda machine: None
         self._world = world
         self._region = region
         self._refilled_at = world.now
@@ -81,6 +94,9 @@ class FakeMarket:
             self.launch_calls.append((now, offering, "throttled"))
             raise ThrottledError("rate limit exceeded")
         self._call_tokens -= 1
+        if self.launch_error is not None:
+            self.launch_calls.append((now, offering, "error"))
+            raise self.launch_error
         self._world.checker.check_launch(slot_id, offering)
         parameters = self._token_parameters.setdefault(slot_id, (offering, revision))
         assert parameters == (offering, revision), f"token {slot_id} was repeated with other parameters"
@@ -101,6 +117,7 @@ class FakeMarket:
         identity = MachineIdentity(slot_id, f"{self._region}-{len(self.machines)}", offering, revision)
         machine = FakeMachine(identity, world.now, world.now + world.config.replica.load_time_s)
         self.machines.append(machine)
+        self.on_launch(machine)
         world.schedule(world.rng.uniform(0.3, 1.5), self._run_agent, machine)
         return machine
 
@@ -108,9 +125,14 @@ class FakeMarket:
         visible_at = self._world.now - self.list_delay_s
         return self.filter_listing(
             [
-                Machine(machine.identity, machine.launched_at, machine.terminated_at <= visible_at)
+                Machine(
+                    machine.identity,
+                    machine.launched_at,
+                    machine.terminated_at <= visible_at,
+                    machine.failure,
+                )
                 for machine in self.machines
-                if machine.launched_at <= visible_at
+                if machine.launched_at <= visible_at < machine.terminated_at + LISTING_RETENTION_S
             ]
         )
 

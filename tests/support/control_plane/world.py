@@ -8,6 +8,8 @@ import random
 import types
 from unittest import mock
 
+from msgspec.structs import replace
+
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.security import SecurityConfig
@@ -60,7 +62,7 @@ class SimulatedController(Process):
         super().__init__()
         self.name = name
         self.unreachable_peers = set()
-        """Any of `store`, `agents` and region names."""
+        """Any of `store`, `agents`, `routers` and region names."""
         self._world = world
         self.store = world.wrap_store(StoreClient(world.store, self))
         providers = {region: MarketClient(market, region, self) for region, market in world.markets.items()}
@@ -157,7 +159,8 @@ class World:
         self.late_delivery_share = 0.0
         """The share of those that takes effect up to MAX_LATE_DELIVERY_S later."""
         self.on_checkpoint = lambda controller, kind, phase: None
-        self.refuses_requests = False
+        self.routers = {"router": {}}
+        """By name, the fields in which a router's reports differ from a healthy one's."""
         self.demand_replicas = config.initial_replicas
         self._context = contextvars.Context()
         self.schedule(1.0, self._report_demand)
@@ -212,11 +215,12 @@ class World:
     def _report_demand(self):
         stream_count = int((self.demand_replicas - 0.5) * self.config.replica.rated_streams)
         request_count = stream_count // 10
-        counts = (0, request_count) if self.refuses_requests else (request_count, 0)
-        report = DemandReport("router", "r0", 1.0, stream_count, request_count, *counts, 0, [], [])
+        report = DemandReport("router", "r0", 1.0, stream_count, request_count, request_count, 0, 0, [], [])
+        report = replace(report, ready_replica_count=len(self.list_ready_machines()))
         for controller in self.controllers.values():
-            if controller.is_running:
-                controller.observer.estimator.record_report(report, self.now)
+            if controller.is_running and controller.can_reach("routers"):
+                for name, changes in self.routers.items():
+                    controller.observer.record_demand_report(replace(report, router_name=name, **changes))
         self.schedule(1.0, self._report_demand)
 
     def _describe_records(self):

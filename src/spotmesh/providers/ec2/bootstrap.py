@@ -9,6 +9,7 @@ import zlib
 from pathlib import Path
 
 import boto3
+import botocore.session
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from msgspec.structs import replace
@@ -27,8 +28,14 @@ def fetch_parameters(aws_region: str, parameter_path: str, endpoint_url: str | N
     """Return values by base name. Retries are on: a read is harmless, and many instances boot at once."""
     names = [f"{parameter_path}/{name}" for name in (*REQUIRED_PARAMETERS, *OPTIONAL_PARAMETERS)]
     config = Config(connect_timeout=3, read_timeout=5, retries={"mode": "standard", "total_max_attempts": 6})
+    # By default the instance profile's credentials get one attempt of 1 s.
+    session = botocore.session.get_session()
+    session.set_config_variable("metadata_service_timeout", 5)
+    session.set_config_variable("metadata_service_num_attempts", 10)
     try:
-        client = boto3.client("ssm", region_name=aws_region, endpoint_url=endpoint_url, config=config)
+        client = boto3.Session(botocore_session=session).client(
+            "ssm", region_name=aws_region, endpoint_url=endpoint_url, config=config
+        )
         response = client.get_parameters(Names=names, WithDecryption=True)
     except (BotoCoreError, ClientError) as error:
         raise ConfigError(f"cannot read the SSM parameters under {parameter_path}: {error}") from None

@@ -1,6 +1,7 @@
 """The controller's client for one EC2 region."""
 
 import asyncio
+import contextlib
 import threading
 import time
 from collections.abc import Callable, Mapping
@@ -12,8 +13,16 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from botocore.parsers import ResponseParserError
 
+from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import CapacityType, Offering
-from spotmesh.providers.base import LaunchRefusedError, Machine, ProviderError, UnknownOutcomeError
+from spotmesh.providers.base import (
+    IncompleteListingError,
+    LaunchRefusedError,
+    Machine,
+    ProviderError,
+    RequestDeniedError,
+    UnknownOutcomeError,
+)
 from spotmesh.providers.ec2.errors import get_error_type
 from spotmesh.providers.ec2.options import Ec2Options
 from spotmesh.providers.ec2.user_data import create_user_data
@@ -23,11 +32,25 @@ THREAD_COUNT = 32
 PAGE_SIZE = 500
 CONSISTENCY_TIMEOUT_S = 300.0
 """EC2's reads are eventually consistent. An instance that stays absent for this long does not exist."""
+GONE_STATES = ("shutting-down", "terminated")
+"""`shutting-down` is irreversible and not billed, and lasts minutes on GPU instances."""
+EXPECTED_END_CODES = (
+    "Client.UserInitiatedShutdown",
+    "Server.SpotInstanceShutdown",
+    "Server.SpotInstanceTermination",
+)
 
 
 def _get_error_code(error: ProviderError) -> str | None:
     cause = error.__cause__
     return cause.response.get("Error", {}).get("Code") if isinstance(cause, ClientError) else None
+
+
+def _create_machine(identity: MachineIdentity, instance: Mapping[str, Any]) -> Machine:
+    is_gone, reason = instance["State"]["Name"] in GONE_STATES, instance.get("StateReason", {})
+    has_failed = is_gone and reason.get("Code") and reason["Code"] not in EXPECTED_END_CODES
+    failure = reason.get("Message") or reason["Code"] if has_failed else None
+    return Machine(identity, instance["LaunchTime"].timestamp(), is_gone, failure)
 
 
 class Ec2Provider:
@@ -57,23 +80,35 @@ class Ec2Provider:
             if _get_error_code(error) not in ("IdempotentInstanceTerminated", "IdempotentParameterMismatch"):
                 raise
             return await self._find_launched_machine(slot_id, error)
-        launched_at = response["Instances"][0]["LaunchTime"].timestamp()
-        identity = create_identity(response["Instances"][0]["InstanceId"], offering, tags)
-        return Machine(identity, launched_at, response["Instances"][0]["State"]["Name"] == "terminated")
+        [instance] = response["Instances"]
+        return _create_machine(create_identity(instance["InstanceId"], offering, tags), instance)
 
     async def list_machines(self) -> list[Machine]:
-        return await self._describe_machines(f"tag:{SERVICE_TAG}", self._service_name)
+        filters = {f"tag:{SERVICE_TAG}": self._service_name}
+        try:
+            return await self._describe_machines(filters)
+        except UnknownOutcomeError as error:
+            if len(self._options.subnet_ids) == 1:
+                raise
+            raise await self._list_by_zone(filters, error) from None
 
     async def terminate_machine(self, machine_id: str) -> bool:
         try:
             response = await self._call("terminate_instances", {"InstanceIds": [machine_id]})
-        except UnknownOutcomeError as error:
-            if _get_error_code(error) != "InvalidInstanceID.NotFound":
+        except RequestDeniedError as error:
+            if _get_error_code(error) == "InvalidInstanceID.NotFound":
+                return self._confirm_absence(machine_id)
+            # An expired instance has no tags, so a policy that requires the service's tag denies the call.
+            machines = await self._describe_machines({"instance-id": machine_id})
+            if not machines:
+                return self._confirm_absence(machine_id)
+            if not machines[0].is_terminated:
                 raise
-            return self._confirm_absence(machine_id)
+            is_gone = True
+        else:
+            is_gone = response["TerminatingInstances"][0]["CurrentState"]["Name"] in GONE_STATES
         self._absent_since.pop(machine_id, None)
-        [change] = response["TerminatingInstances"]
-        return "terminated" in (change["PreviousState"]["Name"], change["CurrentState"]["Name"])
+        return is_gone
 
     async def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -114,9 +149,26 @@ class Ec2Provider:
             }
         return request
 
+    async def _list_by_zone(self, filters: Mapping[str, str], region_error: ProviderError) -> ProviderError:
+        """One zone's outage can fail a listing of the region. Return the error, with what zones do list."""
+
+        async def list_zone(zone: str) -> list[Machine] | None:
+            with contextlib.suppress(ProviderError):
+                return await self._describe_machines({**filters, "availability-zone": zone})
+            return None
+
+        zones = list(self._options.subnet_ids)
+        listings = await asyncio.gather(*map(list_zone, zones))
+        failed_zones = [zone for zone, listing in zip(zones, listings, strict=True) if listing is None]
+        if failed_zones == zones:
+            return region_error
+        machines = [machine for listing in listings for machine in listing or ()]
+        subject = ", ".join(failed_zones) or "the region as a whole"
+        return IncompleteListingError(f"cannot list {subject}: {region_error}", machines)
+
     async def _find_launched_machine(self, slot_id: str, launch_error: ProviderError) -> Machine:
         """Resolve a token that EC2 will not replay: its instance is gone, or the options have changed."""
-        if machines := await self._describe_machines("client-token", slot_id):
+        if machines := await self._describe_machines({"client-token": slot_id}):
             self._absent_since.pop(slot_id, None)
             return machines[0]
         if self._confirm_absence(slot_id):
@@ -130,9 +182,12 @@ class Ec2Provider:
             del self._absent_since[key]
         return is_confirmed
 
-    async def _describe_machines(self, filter_name: str, value: str) -> list[Machine]:
+    async def _describe_machines(self, filters: Mapping[str, str]) -> list[Machine]:
         machines = []
-        request = {"Filters": [{"Name": filter_name, "Values": [value]}], "MaxResults": PAGE_SIZE}
+        request = {
+            "Filters": [{"Name": name, "Values": [value]} for name, value in filters.items()],
+            "MaxResults": PAGE_SIZE,
+        }
         while True:
             try:
                 response = await self._call("describe_instances", request)
@@ -149,9 +204,7 @@ class Ec2Provider:
         offering = Offering(self._region, instance["Placement"]["AvailabilityZone"], capacity_type)
         tags = {tag["Key"]: tag["Value"] for tag in instance.get("Tags", [])}
         identity = create_identity(instance["InstanceId"], offering, tags)
-        return Machine(
-            identity, instance["LaunchTime"].timestamp(), instance["State"]["Name"] == "terminated"
-        )
+        return _create_machine(identity, instance)
 
     async def _call(self, operation: str, request: Mapping[str, Any]) -> Any:
         def call_in_thread() -> Any:
@@ -161,7 +214,9 @@ class Ec2Provider:
             async with asyncio.timeout(self._options.timeout_s):
                 return await asyncio.get_running_loop().run_in_executor(self._executor, call_in_thread)
         except ClientError as error:
-            raise get_error_type(error.response.get("Error", {}).get("Code", ""))(str(error)) from error
+            code = error.response.get("Error", {}).get("Code", "")
+            http_status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
+            raise get_error_type(code, http_status)(str(error)) from error
         except (BotoCoreError, ResponseParserError, TimeoutError) as error:
             raise UnknownOutcomeError(f"{operation} in {self._region}: {str(error) or 'timeout'}") from None
 

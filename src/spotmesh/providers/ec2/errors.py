@@ -5,6 +5,7 @@ from spotmesh.providers.base import (
     LaunchRefusedError,
     ProviderError,
     QuotaExceededError,
+    RequestDeniedError,
     ThrottledError,
     UnknownOutcomeError,
 )
@@ -26,6 +27,7 @@ _CODES_BY_ERROR_TYPE: dict[type[ProviderError], set[str]] = {
         "VolumeLimitExceeded",
     },
     ThrottledError: {"RequestLimitExceeded", "RequestResourceCountExceeded", "Throttling"},
+    UnknownOutcomeError: {"IdempotentInstanceTerminated", "IdempotentParameterMismatch", "RequestTimeout"},
 }
 _INVALID_REQUEST_PREFIXES = (
     "InvalidAMIID",
@@ -37,13 +39,17 @@ _INVALID_REQUEST_PREFIXES = (
 )
 
 
-def get_error_type(code: str) -> type[ProviderError]:
-    """The HTTP status is no guide: a stockout is a 500.
+def get_error_type(code: str, http_status: int) -> type[ProviderError]:
+    """The code comes first, because a stockout has status 500.
 
-    An unlisted code is an unknown outcome. That includes authentication and permission errors, because an
-    earlier call with the same token may have succeeded.
+    Any other status from 400 to 499, such as a missing permission or an unverified account, shows that this
+    call was not executed. An earlier call with the same token may have been.
     """
     for error_type, codes in _CODES_BY_ERROR_TYPE.items():
         if code in codes:
             return error_type
-    return LaunchRefusedError if code.startswith(_INVALID_REQUEST_PREFIXES) else UnknownOutcomeError
+    if code.startswith(_INVALID_REQUEST_PREFIXES):
+        return LaunchRefusedError
+    if http_status == 429:
+        return ThrottledError
+    return RequestDeniedError if 400 <= http_status < 500 else UnknownOutcomeError

@@ -22,6 +22,7 @@ POLL_INTERVAL_S = 1.0
 DISCOVERY_ATTEMPT_COUNT = 10
 TOKEN_LIFETIME_S = 21_600
 MAX_NOTICE_S = 120.0
+REBALANCE_PATH = "events/recommendations/rebalance"
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +78,8 @@ class Ec2Machine:
     ) -> None:
         self.identity = identity
         self.address = address
+        self.is_reclaim_likely = False
+        """EC2 has sent a rebalance recommendation."""
         self._metadata = metadata
         self._exit_process = exit_process
 
@@ -86,6 +89,9 @@ class Ec2Machine:
                 if document := await self._metadata.read_item("spot/instance-action"):
                     deadline = msgspec.json.decode(document, type=InstanceAction).time.timestamp()
                     return min(max(deadline - time.time(), 0.0), MAX_NOTICE_S)
+                if not self.is_reclaim_likely and await self._metadata.read_item(REBALANCE_PATH):
+                    logger.warning("EC2 recommends replacing this instance")
+                    self.is_reclaim_likely = True
             except (OSError, msgspec.DecodeError) as error:
                 logger.debug("notice request failed: %r", error)
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -19,6 +19,7 @@ def create_user_data(region: str, options: Ec2Options) -> str:
         "RuntimeDirectoryMode": "0700",
         "LimitNOFILE": "65536",
         "KillMode": "mixed",  # Only the agent gets SIGTERM, so its model server runs while it drains.
+        "OOMPolicy": "continue",  # The agent restarts a model server that the kernel killed.
         "SuccessAction": "poweroff",
         "FailureAction": "poweroff",
     }

@@ -1,0 +1,107 @@
+"""Says why the service is degraded, and what else an operator should know. No I/O.
+
+The service is healthy only while clients can be served. Each message names where the fault is, and its cause.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+
+from spotmesh.protocol.status import RouterStatus, ServiceStatus, TrafficStatus
+
+MAX_HEALTHY_ERROR_SHARE = 0.01
+MAX_NAME_COUNT = 5
+MAX_CAUSE_COUNT = 3
+
+
+def list_reasons(status: ServiceStatus) -> list[str]:
+    reasons = []
+    if status.ready_replicas < status.min_ready_replicas:
+        floor = status.min_ready_replicas
+        reasons.append(f"{status.ready_replicas} replicas are ready, and min_ready_replicas is {floor}")
+    elif not status.ready_replicas:
+        reasons.append("no replica is ready")
+    if status.ready_regions < min(status.min_regions, status.min_ready_replicas):
+        reasons.append(
+            f"{status.ready_regions} regions have ready replicas, and min_regions is {status.min_regions}"
+        )
+    if not _has_ready_router(status):
+        reasons.append("; ".join(["no router can serve", *_describe_unready_routers(status.routers)]))
+    ledger_errors = {name: router.ledger_error for name, router in status.routers.items()}
+    for error, names in _group_names(ledger_errors).items():
+        reasons.append(f"requests with an ID cannot complete on {_name_routers(names)}: {error}")
+    return reasons + list(_describe_errors(status, is_service_wide=True))
+
+
+def list_traffic_warnings(status: ServiceStatus) -> list[str]:
+    warnings = list(_describe_unready_routers(status.routers)) if _has_ready_router(status) else []
+    warnings += _describe_errors(status, is_service_wide=False)
+    target_s = status.ttft_target_s
+    ttfts = {name: router.traffic.ttft_p99_s or 0.0 for name, router in status.routers.items()}
+    if target_s is not None and (names := [name for name, ttft_s in ttfts.items() if ttft_s > target_s]):
+        names.sort(key=lambda name: -ttfts[name])
+        warnings.append(
+            f"p99 TTFT misses the target of {target_s:g} s on {_name_routers(names)}: "
+            f"up to {ttfts[names[0]]:.1f} s"
+        )
+    return warnings
+
+
+def describe_causes(rates: Mapping[str, float]) -> str:
+    """`rates` are by error code, the highest first."""
+    return ", ".join(f"{code} {rate:,.1f}/s" for code, rate in list(rates.items())[:MAX_CAUSE_COUNT])
+
+
+def _has_ready_router(status: ServiceStatus) -> bool:
+    return any(router.state == "ready" for router in status.routers.values())
+
+
+def _describe_unready_routers(routers: Mapping[str, RouterStatus]) -> Iterator[str]:
+    if names := [name for name, router in routers.items() if router.state == "silent"]:
+        yield f"no report from {_name_routers(names)}"
+    for reason, names in _group_names({name: item.unready_reason for name, item in routers.items()}).items():
+        yield f"{_name_routers(names)} not ready: {reason}"
+
+
+def _describe_errors(status: ServiceStatus, *, is_service_wide: bool) -> Iterator[str]:
+    """Describe refusals and failures above the healthy share: the service's, or only some routers'."""
+    traffic = status.traffic
+    for verb, get_share, rates in (
+        ("refused", _get_refused_share, traffic.refusals_by_cause),
+        ("failed", _get_failed_share, traffic.failures_by_cause),
+    ):
+        shares = {name: get_share(router.traffic) for name, router in status.routers.items()}
+        names = [name for name, share in shares.items() if share > MAX_HEALTHY_ERROR_SHARE]
+        if not names or (get_share(traffic) > MAX_HEALTHY_ERROR_SHARE) != is_service_wide:
+            continue
+        names.sort(key=lambda name: -shares[name])
+        text = f"{get_share(traffic):.1%} of attempts {verb}, on "
+        text += _name_routers(f"{name} ({shares[name]:.0%})" for name in names)
+        if rates:
+            text += f": {describe_causes(rates)}"
+        if verb == "refused" and (traffic.offered_streams or 0) > traffic.capacity_streams:
+            text += f"; demand is {traffic.offered_streams:,.0f} streams"
+            text += f", and capacity is {traffic.capacity_streams:,}"
+        yield text
+
+
+def _get_refused_share(traffic: TrafficStatus) -> float:
+    return traffic.refused_share
+
+
+def _get_failed_share(traffic: TrafficStatus) -> float:
+    """A long stream may fail in a window without attempts."""
+    failure_rate = sum(traffic.failures_by_cause.values())
+    return failure_rate / max(traffic.attempts_per_s, failure_rate) if failure_rate else 0.0
+
+
+def _group_names(messages: Mapping[str, str | None]) -> dict[str, list[str]]:
+    names_by_message: dict[str, list[str]] = {}
+    for name, message in messages.items():
+        if message:
+            names_by_message.setdefault(message, []).append(name)
+    return names_by_message
+
+
+def _name_routers(labels: Iterable[str]) -> str:
+    names = list(labels)
+    text = f"router{'s' * (len(names) > 1)} {', '.join(names[:MAX_NAME_COUNT])}"
+    return f"{text} and {len(names) - MAX_NAME_COUNT} more" if len(names) > MAX_NAME_COUNT else text
