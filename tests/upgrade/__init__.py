@@ -1,0 +1,1 @@
+"""Upgrades from the previous release: a rehearsal under traffic, and the data that it stored."""
