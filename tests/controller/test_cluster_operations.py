@@ -6,8 +6,11 @@ import os
 import signal
 
 import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
 
-from spotmesh.config.loader import load_config
+from spotmesh.cli.main import create_app
+from spotmesh.config.loader import load_config, write_config
 from spotmesh.store.base import Delete
 from spotmesh.store.factory import open_store
 from tests.support.cluster import start_cluster, wait_until
@@ -45,6 +48,14 @@ def test_commands_steer_the_service_and_status_outlives_the_controllers(tmp_path
         wait_until(lambda: fetch_status(cluster)["settings"]["mode"] == "paused", "the paused mode")
         result = cluster.run_command("cordon", "mars")
         assert (result.returncode, "unknown region 'mars'" in result.stderr) == (2, True)
+        wrong_token_file, wrong_config_file = tmp_path / "wrong-token", tmp_path / "wrong.json"
+        wrong_token_file.write_text("0" * 32)
+        config = load_config(cluster.config_file)
+        security = replace(config.security, admin_token_file=str(wrong_token_file))
+        write_config(replace(config, security=security), wrong_config_file)
+        result = CliRunner().invoke(create_app(), ["status", "--config", str(wrong_config_file)])
+        assert (result.exit_code, result.stdout) == (1, "")
+        assert f"rejected the admin token in {wrong_token_file}" in result.stderr
 
         for controller in cluster.list_processes("controller"):
             os.kill(controller["pid"], signal.SIGKILL)

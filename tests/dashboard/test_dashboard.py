@@ -11,9 +11,18 @@ from aiohttp import web
 from playwright.async_api import async_playwright, expect
 
 from spotmesh.config.security import SecurityConfig
+from spotmesh.controller.api import create_history_route
 from spotmesh.controller.dashboard.routes import FILES, get_routes
+from spotmesh.controller.history import StatusHistory
 from spotmesh.protocol.slots import Offering
-from spotmesh.protocol.status import CostStatus, Decision, RegionStatus, ServiceStatus, TrafficStatus
+from spotmesh.protocol.status import (
+    CostStatus,
+    Decision,
+    RegionStatus,
+    RouterStatus,
+    ServiceStatus,
+    TrafficStatus,
+)
 from spotmesh.runtime.admin import serve_admin
 from tests.support.etcd import reserve_address
 
@@ -33,6 +42,7 @@ REGION = RegionStatus(
     geography="us",
     replicas={"ready": 5, "loading": 2, "launching": 1, "draining": 1},
     ready_replicas=5,
+    hung_replicas=1,
     spot_replicas=6,
     on_demand_replicas=3,
     replicas_under_notice=2,
@@ -44,12 +54,28 @@ REGION = RegionStatus(
     listed_machines=9,
     listed_at=0,
 )
+TRAFFIC = TrafficStatus(
+    offered_streams=1500,
+    capacity_streams=2000,
+    attempts_per_s=10,
+    refused_share=0.25,
+    refusals_by_cause={"router_overloaded": 2.5},
+    ttft_p99_s=8,
+    cache_hit_rate=0.9,
+)
 STATUS = msgspec.structs.replace(
     EMPTY_STATUS,
     health="healthy",
     ready_replicas=5,
     regions={"east": REGION},
-    traffic=TrafficStatus(offered_streams=1500, capacity_streams=2000, refusals_per_s=2.5, ttft_p99_s=0.8),
+    routers={
+        "first": RouterStatus(region="east", state="ready", traffic=TRAFFIC),
+        "second": RouterStatus(region="east", state="silent"),
+    },
+    traffic=TRAFFIC,
+    ttft_target_s=1.5,
+    source_name="own",
+    controller_urls={"own": "http://127.0.0.1:1", "other": "http://127.0.0.1:2"},
     cost=CostStatus(hourly_cost=15, on_demand_hourly_cost=40, savings=0.625),
     decisions=[
         Decision(1, "lead", "first"),
@@ -64,6 +90,9 @@ expect.set_options(timeout=30_000)
 async def controller(tmp_path):
     (tmp_path / "token").write_text(TOKEN)
     controller = SimpleNamespace(address=reserve_address(), status=STATUS)
+    history = StatusHistory()
+    for age_s in (4000, 3000, 2000, 0):
+        history.add_status(msgspec.structs.replace(STATUS, time=time.time() - age_s))
 
     async def get_status(_):
         if controller.status is None:
@@ -77,7 +106,7 @@ async def controller(tmp_path):
         SecurityConfig(*[str(tmp_path / "token")] * 3),
         get_unready_reason=lambda: None,
         collect_metrics=list,
-        routes=[web.get("/status", get_status), *get_routes()],
+        routes=[web.get("/status", get_status), create_history_route(history), *get_routes()],
     ):
         yield controller
 
@@ -111,15 +140,25 @@ async def test_every_file_requires_the_admin_token(controller, path):
 @pytest.mark.external
 async def test_page_shows_the_status(controller):
     async with open_dashboard(controller) as page:
-        figures = {"health": "healthy", "ready": "5", "load": "75%", "ttft": "0.80 s", "refusals": "2.5/s"}
-        for element_id, text in (figures | {"cost": "15.00", "savings": "63%"}).items():
+        figures = {"health": "healthy", "ready": "5", "load": "75%", "ttft": "8.00 s", "refusals": "25.0%"}
+        for element_id, text in (figures | {"cache": "90%", "cost": "15.00", "savings": "63%"}).items():
             await expect(page.locator(f"#{element_id}")).to_have_text(text)
-        for state, count in {"ready": 3, "notice": 2, "loading": 3, "draining": 1}.items():
+        for state, count in {"ready": 3, "notice": 2, "loading": 3, "hung": 1, "draining": 1}.items():
             await expect(page.locator(f".replica.{state}")).to_have_count(count)
-        await expect(page.locator("#regions .badge")).to_have_text(["cordoned", "stockout"])
-        await expect(page.locator("#regions .number")).to_have_text(["5", "6", "3", "1,234", "15.00"])
+        await expect(page.locator("#regions .badge")).to_have_text(["cordoned", "backoff"])
+        await expect(page.locator("#regions td.number")).to_have_text(["5", "6", "3", "1,234", "15.00"])
         await expect(page.locator("#decisions li").first).to_contain_text("2 spot in east/b · replaces")
-        await expect(page.locator("#streams-chart polyline.demand[points*=' ']")).to_have_count(1)
+        await expect(page.locator("#ttft-detail")).to_have_text("misses the target 1.5 s")
+        await expect(page.locator("#routers .missed")).to_have_text(["25.0%", "8.00 s"])
+        await expect(page.locator("#routers td.causes").first).to_have_text("router_overloaded 2.5/s")
+        await expect(page.locator("#routers .badge")).to_have_text(["silent"])
+
+
+@pytest.mark.external
+async def test_new_page_draws_the_last_hour(controller):
+    async with open_dashboard(controller) as page:
+        points = await page.locator("#streams-chart polyline.demand").get_attribute("points")
+        assert len(points.split()) == 3
 
 
 @pytest.mark.external
@@ -129,6 +168,7 @@ async def test_page_marks_stale_figures_and_recovers(controller):
         controller.status = None
         await expect(page.locator("#health")).to_have_text("unreachable")
         await expect(page.locator("main.stale")).to_have_count(1)
+        await expect(page.locator("#alerts a")).to_have_attribute("href", "http://127.0.0.1:2")
         controller.status = EMPTY_STATUS
         await expect(page.locator("#health")).to_have_text("degraded")
         await expect(page.locator("#load")).to_have_text("–")  # noqa: RUF001
@@ -138,10 +178,18 @@ async def test_page_marks_stale_figures_and_recovers(controller):
 @pytest.mark.external
 async def test_markup_stays_text_and_fits_a_phone(controller):
     controller.status = msgspec.structs.replace(
-        STATUS, reasons=[MARKUP], regions={MARKUP: REGION}, decisions=[Decision(1, "refused", MARKUP)]
+        STATUS,
+        reasons=[MARKUP],
+        routers={MARKUP: STATUS.routers["first"]},
+        regions={MARKUP: REGION},
+        decisions=[Decision(1, "refused", MARKUP)],
     )
     async with open_dashboard(controller, viewport={"width": 375, "height": 700}) as page:
-        for selector in ("#alerts", "#regions", "#decisions"):
+        for selector in ("#alerts", "#routers", "#regions", "#decisions"):
             await expect(page.locator(selector)).to_contain_text(MARKUP)
         await expect(page.locator("img[src=x]")).to_have_count(0)
         assert await page.evaluate("document.documentElement.scrollWidth") == 375
+        right_edges = await page.evaluate(
+            "[...document.querySelectorAll('td.number')].map((cell) => cell.getBoundingClientRect().right)"
+        )
+        assert len(right_edges) == 10 and all(0 < edge <= 375 for edge in right_edges)

@@ -20,13 +20,6 @@ def create_routes(
             raise web.HTTPServiceUnavailable(text="the controller is starting\n")
         return _create_json_response(get_status())
 
-    async def serve_history(request: web.Request) -> web.Response:
-        try:
-            after_time = float(request.query.get("after", 0))
-        except ValueError:
-            raise web.HTTPBadRequest(text="`after` must be a Unix time in seconds\n") from None
-        return _create_json_response(history.list_samples(after_time))
-
     async def change_settings(request: web.Request) -> web.Response:
         try:
             change = msgspec.json.decode(await request.read(), type=SettingsChange)
@@ -40,9 +33,20 @@ def create_routes(
 
     return [
         web.get("/status", serve_status),
-        web.get("/history", serve_history),
+        create_history_route(history),
         web.post("/settings", change_settings),
     ]
+
+
+def create_history_route(history: StatusHistory) -> web.RouteDef:
+    async def serve_history(request: web.Request) -> web.Response:
+        try:
+            after_time = float(request.query.get("after", 0))
+        except ValueError:
+            raise web.HTTPBadRequest(text="`after` must be a Unix time in seconds\n") from None
+        return _create_json_response(history.list_samples(after_time))
+
+    return web.get("/history", serve_history)
 
 
 def _create_json_response(value: object) -> web.Response:

@@ -1,8 +1,6 @@
 """The last hour of this controller's status, for the dashboard's charts."""
 
-import asyncio
 from collections import deque
-from collections.abc import Callable
 
 import msgspec
 
@@ -27,21 +25,17 @@ class Sample(msgspec.Struct, frozen=True, gc=False):
 
 
 class StatusHistory:
-    def __init__(self, get_status: Callable[[], ServiceStatus]) -> None:
-        self._get_status = get_status
+    def __init__(self) -> None:
         self._samples: deque[Sample] = deque(maxlen=round(RETENTION_S / SAMPLE_INTERVAL_S))
+
+    def add_status(self, status: ServiceStatus) -> None:
+        self._samples.append(_create_sample(status))
 
     def list_samples(self, after_time: float) -> list[Sample]:
         return [sample for sample in self._samples if sample.time > after_time]
 
-    async def run(self, start_delay_s: float) -> None:
-        await asyncio.sleep(start_delay_s)
-        while True:
-            self._samples.append(create_sample(self._get_status()))
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
 
-
-def create_sample(status: ServiceStatus) -> Sample:
+def _create_sample(status: ServiceStatus) -> Sample:
     traffic, regions = status.traffic, status.regions.values()
     return Sample(
         time=status.time,

@@ -12,11 +12,11 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.api import create_routes
 from spotmesh.controller.client import fetch_controller_statuses
 from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
-from spotmesh.controller.history import StatusHistory
+from spotmesh.controller.history import SAMPLE_INTERVAL_S, StatusHistory
 from spotmesh.controller.leadership import Candidate
 from spotmesh.controller.links import ReportLink
 from spotmesh.controller.metrics import collect_metrics
-from spotmesh.controller.observer import CONNECT_PERIOD_S, Observer
+from spotmesh.controller.observer import Observer
 from spotmesh.controller.status import build_status
 from spotmesh.protocol.status import ServiceStatus
 from spotmesh.providers.base import load_provider_module
@@ -59,7 +59,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 return "the control store is unreachable"
             return None if observer.has_agent_reports() else "the controller is starting"
 
-        history = StatusHistory(get_status)
+        history = StatusHistory()
         server = await accept_links(
             config.controllers[name].address, credentials, lambda: ReportLink(observer)
         )
@@ -78,4 +78,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(observer.run())
             tasks.create_task(candidate.run())
-            tasks.create_task(history.run(CONNECT_PERIOD_S))
+            while True:
+                await asyncio.sleep(SAMPLE_INTERVAL_S)
+                if observer.has_agent_reports():
+                    history.add_status(get_status())

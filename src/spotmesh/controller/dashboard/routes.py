@@ -9,6 +9,8 @@ FILES = {
     "/dashboard/style.css": ("style.css", "text/css"),
     "/dashboard/main.js": ("main.js", "text/javascript"),
     "/dashboard/chart.js": ("chart.js", "text/javascript"),
+    "/dashboard/elements.js": ("elements.js", "text/javascript"),
+    "/dashboard/tables.js": ("tables.js", "text/javascript"),
     "/dashboard/icon.svg": ("icon.svg", "image/svg+xml"),
 }
 HEADERS = {

@@ -1,13 +1,11 @@
 // A line chart over time.
 
+import { formatTime } from "./elements.js";
+
 const MARGIN = { top: 8, right: 8, bottom: 20, left: 44 };
 const MIN_SPAN_S = 30;
 const GRID_STEP_COUNT = 4;
-const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
-
-export function formatTime(unixSeconds) {
-  return new Date(unixSeconds * 1000).toLocaleTimeString("en-GB");
-}
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 2 });
 
 function createShape(tag, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -16,20 +14,22 @@ function createShape(tag, attributes, text = "") {
   return shape;
 }
 
-function chooseGridStep(maxValue) {
-  const minStep = Math.max(1, (maxValue * 1.05) / GRID_STEP_COUNT);
+function chooseGridStep(maxValue, resolution) {
+  const minStep = Math.max(resolution, (maxValue * 1.05) / GRID_STEP_COUNT);
   const magnitude = 10 ** Math.floor(Math.log10(minStep));
-  const steps = [1, 1.5, 2, 3, 4, 5, 6, 8, 10].map((factor) => Math.ceil(factor * magnitude));
+  const steps = [1, 1.5, 2, 3, 4, 5, 6, 8, 10].map((factor) => Math.ceil((factor * magnitude) / resolution) * resolution);
   return steps.find((step) => step >= minStep);
 }
 
 // Each entry of series is {key, className, isFilled}. A sample whose value is null is skipped.
-export function drawChart(svg, samples, series) {
+// Grid lines are at multiples of resolution.
+export function drawChart(svg, samples, series, resolution) {
   const { width, height } = svg.getBoundingClientRect();
   const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
   const endTime = samples.at(-1).time;
   const spanS = Math.max(MIN_SPAN_S, endTime - samples[0].time);
-  const step = chooseGridStep(Math.max(...series.flatMap(({ key }) => samples.map((sample) => sample[key]))));
+  const maxValue = Math.max(...series.flatMap(({ key }) => samples.map((sample) => sample[key])));
+  const step = chooseGridStep(maxValue, resolution);
   const getX = (time) => right - ((endTime - time) / spanS) * (right - MARGIN.left);
   const getY = (value) => bottom - (value / (step * GRID_STEP_COUNT)) * (bottom - MARGIN.top);
 

@@ -1,48 +1,57 @@
-// Polls GET /status and renders it. Every value from the controller is inserted as text.
+// Polls GET /status and GET /history, and renders them.
 
-import { drawChart, formatTime } from "./chart.js";
+import { drawChart } from "./chart.js";
+import { createElement, formatNumber, formatPercent, formatTime, getElement, isTtftMissed } from "./elements.js";
+import { renderTables } from "./tables.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 3000;
-const HISTORY_S = 900;
-const MAX_REPLICA_MARKS = 400;
-const MAX_DECISION_COUNT = 100;
-const STREAM_SERIES = [
-  { key: "capacity", className: "ready", isFilled: true },
-  { key: "demand", className: "demand" },
-];
-const REPLICA_SERIES = [
-  { key: "onDemand", className: "demand" },
-  { key: "starting", className: "loading" },
-  { key: "underNotice", className: "notice" },
-  { key: "ready", className: "ready", isFilled: true },
+const HISTORY_S = 3600;
+const CHARTS = [
+  {
+    id: "streams-chart",
+    resolution: 1,
+    series: [
+      { key: "capacity_streams", className: "ready", isFilled: true },
+      { key: "offered_streams", className: "demand" },
+    ],
+  },
+  {
+    id: "replicas-chart",
+    resolution: 1,
+    series: [
+      { key: "on_demand_replicas", className: "demand" },
+      { key: "starting_replicas", className: "loading" },
+      { key: "replicas_under_notice", className: "notice" },
+      { key: "ready_replicas", className: "ready", isFilled: true },
+    ],
+  },
+  {
+    id: "errors-chart",
+    resolution: 0.25,
+    series: [
+      { key: "failures_per_s", className: "notice" },
+      { key: "refusals_per_s", className: "refused", isFilled: true },
+    ],
+  },
+  {
+    id: "ttft-chart",
+    resolution: 0.05,
+    series: [
+      { key: "ttft_target_s", className: "target" },
+      { key: "ttft_p99_s", className: "demand" },
+    ],
+  },
 ];
 
 let samples = [];
+let otherControllers = [];
 
-const getElement = (id) => document.getElementById(id);
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-function formatNumber(value, digitCount = 0, unit = "") {
-  if (value === null) return "–";
-  const options = { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount };
-  return value.toLocaleString("en", options) + unit;
-}
-
-const formatPercent = (ratio) => formatNumber(ratio === null ? null : ratio * 100, 0, "%");
-const countStarting = ({ replicas }) => (replicas.launching ?? 0) + (replicas.loading ?? 0);
-const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
-
+// Each entry of alerts is a level and the alert's content.
 function renderHealth(health, alerts) {
   getElement("health").textContent = health;
   getElement("health").className = `badge ${health}`;
-  getElement("alerts").replaceChildren(...alerts.map(([level, text]) => createElement("li", level, text)));
+  getElement("alerts").replaceChildren(...alerts.map(([level, ...content]) => createElement("li", level, ...content)));
   document.querySelector("main").classList.toggle("stale", health === "unreachable");
 }
 
@@ -67,88 +76,45 @@ function renderHeader(status) {
 function renderFigures(status) {
   const { traffic, cost } = status;
   const hasLoad = traffic.offered_streams !== null && traffic.capacity_streams > 0;
+  const isLate = isTtftMissed(traffic, status.ttft_target_s);
+  const [mainCause] = Object.keys(traffic.refusals_by_cause);
+  const flexDetail = traffic.flex_open_streams ? ` · ${formatNumber(traffic.flex_open_streams)} flex` : "";
   const texts = {
     ready: formatNumber(status.ready_replicas),
     "ready-detail": `target ${formatNumber(status.target_replicas)} · floor ${status.min_ready_replicas}`,
     load: formatPercent(hasLoad ? traffic.offered_streams / traffic.capacity_streams : null),
-    "load-detail": `${formatNumber(traffic.offered_streams)} of ${formatNumber(traffic.capacity_streams)} streams`,
+    "load-detail": `${formatNumber(traffic.offered_streams)} of ${formatNumber(traffic.capacity_streams)} streams${flexDetail}`,
     ttft: formatNumber(traffic.ttft_p99_s, 2, " s"),
-    "ttft-detail": `p50 ${formatNumber(traffic.ttft_p50_s, 2, " s")}`,
-    refusals: formatNumber(traffic.refusals_per_s, 1, "/s"),
-    "refusals-detail": `of ${formatNumber(traffic.requests_per_s, 1)} requests/s`,
+    "ttft-detail": `${isLate ? "misses the " : ""}target ${formatNumber(status.ttft_target_s, 1, " s")}`,
+    refusals: formatPercent(traffic.refused_share, 1),
+    "refusals-detail": `of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}`,
+    cache: formatPercent(traffic.cache_hit_rate),
     cost: formatNumber(cost.hourly_cost, 2),
     "cost-detail": `${formatNumber(cost.on_demand_hourly_cost, 2)} on-demand`,
     savings: formatPercent(cost.savings),
   };
   for (const [id, text] of Object.entries(texts)) getElement(id).textContent = text;
+  getElement("ready").classList.toggle("missed", status.ready_replicas < status.min_ready_replicas);
+  getElement("ttft").classList.toggle("missed", isLate);
+  getElement("refusals").classList.toggle("missed", traffic.refused_share > 0);
 }
 
-function renderCharts(status) {
-  const regions = Object.values(status.regions);
-  samples = samples.filter(({ time }) => time > status.time - HISTORY_S && time < status.time);
-  samples.push({
-    time: status.time,
-    capacity: status.traffic.capacity_streams,
-    demand: status.traffic.offered_streams,
-    ready: status.ready_replicas,
-    starting: countStarting(status),
-    underNotice: sumValues(regions.map((region) => region.replicas_under_notice)),
-    onDemand: sumValues(regions.map((region) => region.on_demand_replicas)),
-  });
-  drawChart(getElement("streams-chart"), samples, STREAM_SERIES);
-  drawChart(getElement("replicas-chart"), samples, REPLICA_SERIES);
+function renderCharts(newSamples, now) {
+  samples = [...samples, ...newSamples].filter(({ time }) => time > now - HISTORY_S);
+  if (!samples.length) return;
+  for (const { id, series, resolution } of CHARTS) drawChart(getElement(id), samples, series, resolution);
 }
 
-function createReplicaMarks(region) {
-  const counts = Object.entries({
-    ready: Math.max(0, region.ready_replicas - region.replicas_under_notice),
-    notice: region.replicas_under_notice,
-    loading: countStarting(region),
-    draining: (region.replicas.draining ?? 0) + (region.replicas.terminating ?? 0),
-  });
-  const scale = Math.min(1, MAX_REPLICA_MARKS / sumValues(counts.map(([, count]) => count)));
-  const marks = counts.flatMap(([state, count]) =>
-    Array.from({ length: Math.ceil(count * scale) }, () => createElement("i", `replica ${state}`)),
-  );
-  const container = createElement("div", "replicas", ...marks);
-  container.title = counts.map(([state, count]) => `${state}: ${count}`).join(", ");
-  return container;
+function renderUnreachable(error) {
+  const links = otherControllers.map(([name, url]) => Object.assign(createElement("a", "", name), { href: url }));
+  const message = `Cannot read this controller's status (${error.message}). The figures below are stale.`;
+  renderHealth("unreachable", [["degraded", message, ...(links.length ? [" Try another controller:", ...links] : [])]]);
+  document.title = "unreachable · spotmesh";
 }
 
-function createRegionRow([name, region]) {
-  const labels = [createElement("small", "", region.cloud)];
-  if (region.is_cordoned) labels.push(createElement("span", "badge operator", "cordoned"));
-  if (!region.is_api_reachable) labels.push(createElement("span", "badge degraded", "API down"));
-  if (region.unavailable_offerings.length) {
-    const badge = createElement("span", "badge warning", "stockout");
-    badge.title = region.unavailable_offerings.map((item) => `${item.zone} ${item.capacity_type}`).join(", ");
-    labels.push(badge);
-  }
-  const counts = [region.ready_replicas, region.spot_replicas, region.on_demand_replicas, region.stream_count];
-  const numbers = [...counts.map((count) => formatNumber(count)), formatNumber(region.hourly_cost, 2)];
-  return createElement(
-    "tr",
-    "",
-    createElement("td", "", name, ...labels),
-    createElement("td", "", createReplicaMarks(region)),
-    ...numbers.map((text) => createElement("td", "number", text)),
-  );
-}
-
-function createDecisionItem({ time, action, reason, offering, count }) {
-  const subject = offering ? `${count} ${offering.capacity_type} in ${offering.region}/${offering.zone} · ` : "";
-  return createElement(
-    "li",
-    "",
-    createElement("small", "", formatTime(time)),
-    createElement("span", `badge ${action}`, action),
-    createElement("span", "", subject, createElement("span", "muted", reason)),
-  );
-}
-
-async function fetchStatus() {
+async function fetchJson(path) {
   // fetch() rejects a relative URL if the page's own URL carries credentials.
-  const url = new URL("status", location.origin + location.pathname);
+  const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
   if (!response.ok) throw new Error(`status ${response.status}`);
   return response.json();
@@ -156,17 +122,15 @@ async function fetchStatus() {
 
 async function pollStatus() {
   try {
-    const status = await fetchStatus();
+    const paths = ["status", `history?after=${samples.at(-1)?.time ?? 0}`];
+    const [status, newSamples] = await Promise.all(paths.map(fetchJson));
+    otherControllers = Object.entries(status.controller_urls).filter(([name]) => name !== status.source_name);
     renderHeader(status);
     renderFigures(status);
-    renderCharts(status);
-    getElement("regions").replaceChildren(...Object.entries(status.regions).map(createRegionRow));
-    const decisions = status.decisions.slice(-MAX_DECISION_COUNT).reverse();
-    getElement("decisions").replaceChildren(...decisions.map(createDecisionItem));
+    renderCharts(newSamples, status.time);
+    renderTables(status);
   } catch (error) {
-    const message = `Cannot read this controller's status (${error.message}). The figures below are stale.`;
-    renderHealth("unreachable", [["degraded", message]]);
-    document.title = "unreachable · spotmesh";
+    renderUnreachable(error);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }

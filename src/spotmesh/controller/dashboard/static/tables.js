@@ -1,0 +1,97 @@
+// The routers, the regions and the decisions.
+
+import { createElement, formatNumber, formatPercent, formatTime, getElement, isTtftMissed } from "./elements.js";
+
+const MAX_REPLICA_MARKS = 400;
+
+// Each entry of columns is [heading, className]. Each row has the content of one cell per column.
+function renderTable(id, columns, rows) {
+  const headings = columns.map(([heading, className]) => createElement("th", className, heading));
+  const createCell = (content, index) => {
+    const cell = createElement("td", columns[index][1], ...[content].flat());
+    cell.dataset.label = columns[index][0];
+    return cell;
+  };
+  getElement(id).replaceChildren(
+    createElement("thead", "", createElement("tr", "", ...headings)),
+    createElement("tbody", "", ...rows.map((cells) => createElement("tr", "", ...cells.map(createCell)))),
+  );
+}
+
+const createNumberColumns = (...headings) => headings.map((heading) => [heading, "number"]);
+const markIfMissed = (isMissed, text) => createElement("span", isMissed ? "missed" : "", text);
+
+function createRouterCells(name, router, ttftTargetS) {
+  const { traffic } = router;
+  const title = [name, createElement("small", "", router.region)];
+  if (router.state !== "ready") title.push(createElement("span", `badge ${router.state}`, router.state));
+  if (router.state === "silent") return [title, "", "", "", "", "", ""];
+  const rates = [...Object.entries(traffic.refusals_by_cause), ...Object.entries(traffic.failures_by_cause)];
+  const causes = rates.map(([code, rate]) => `${code} ${formatNumber(rate, 1, "/s")}`);
+  return [
+    title,
+    formatNumber(traffic.open_streams),
+    formatNumber(traffic.attempts_per_s, 1),
+    markIfMissed(traffic.refused_share > 0, formatPercent(traffic.refused_share, 1)),
+    markIfMissed(isTtftMissed(traffic, ttftTargetS), formatNumber(traffic.ttft_p99_s, 2, " s")),
+    formatPercent(traffic.cache_hit_rate),
+    [router.unready_reason, router.ledger_error, ...causes].filter(Boolean).join(" · "),
+  ];
+}
+
+function createReplicaMarks(region) {
+  const { replicas } = region;
+  const counts = Object.entries({
+    ready: Math.max(0, region.ready_replicas - region.replicas_under_notice),
+    notice: region.replicas_under_notice,
+    loading: (replicas.launching ?? 0) + (replicas.loading ?? 0),
+    hung: region.hung_replicas + region.silent_replicas,
+    draining: (replicas.draining ?? 0) + (replicas.terminating ?? 0),
+  });
+  const scale = Math.min(1, MAX_REPLICA_MARKS / counts.reduce((sum, [, count]) => sum + count, 0));
+  const marks = counts.flatMap(([state, count]) =>
+    Array.from({ length: Math.ceil(count * scale) }, () => createElement("i", `replica ${state}`)),
+  );
+  const container = createElement("div", "replicas", ...marks);
+  container.title = counts.map(([state, count]) => `${state}: ${count}`).join(", ");
+  return container;
+}
+
+function createRegionCells([name, region]) {
+  const title = [name, createElement("small", "", region.cloud)];
+  if (region.is_cordoned) title.push(createElement("span", "badge operator", "cordoned"));
+  if (!region.is_api_reachable) title.push(createElement("span", "badge degraded", "API down"));
+  if (region.unavailable_offerings.length) {
+    const badge = createElement("span", "badge warning", "backoff");
+    badge.title = region.unavailable_offerings.map((item) => `${item.zone} ${item.capacity_type}`).join(", ");
+    title.push(badge);
+  }
+  const counts = [region.ready_replicas, region.spot_replicas, region.on_demand_replicas, region.stream_count];
+  const numbers = [...counts.map((count) => formatNumber(count)), formatNumber(region.hourly_cost, 2)];
+  return [title, createReplicaMarks(region), ...numbers];
+}
+
+function createDecisionItem({ time, action, reason, offering, count }) {
+  const subject = offering ? `${count} ${offering.capacity_type} in ${offering.region}/${offering.zone} · ` : "";
+  return createElement(
+    "li",
+    "",
+    createElement("small", "", formatTime(time)),
+    createElement("span", `badge ${action}`, action),
+    createElement("span", "", subject, createElement("span", "muted", reason)),
+  );
+}
+
+export function renderTables(status) {
+  renderTable(
+    "routers",
+    [["Router", ""], ...createNumberColumns("Streams", "Attempts/s", "Refused", "TTFT p99", "Cache"), ["Causes", "causes"]],
+    Object.entries(status.routers).map(([name, router]) => createRouterCells(name, router, status.ttft_target_s)),
+  );
+  renderTable(
+    "regions",
+    [["Region", ""], ["Replicas", ""], ...createNumberColumns("Ready", "Spot", "On-demand", "Streams", "Cost/h")],
+    Object.entries(status.regions).map(createRegionCells),
+  );
+  getElement("decisions").replaceChildren(...status.decisions.map(createDecisionItem).reverse());
+}
