@@ -7,6 +7,9 @@ export PATH := $(CURDIR)/$(BIN):$(CURDIR)/.tools/bin:$(PATH)
 CORE_COUNT := $(shell nproc)
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(min(12, max(2, $(CORE_COUNT) // 2)))")
 SCENARIO_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 8))")
+# These scenario tests assert no latency, so they share the machine as the unit tests do.
+UNTIMED_SCENARIOS := tests/store tests/ledger tests/controller/test_interleavings.py
+SCENARIO_OPTIONS := --dist worksteal -m "scenario and not external" --timeout 900
 
 .PHONY: demo test test-scenarios test-external lint lock etcd
 
@@ -17,7 +20,8 @@ test: .venv/dev-installed etcd
 	$(BIN)/pytest -n $(TEST_WORKERS) --dist worksteal -m "not scenario and not external"
 
 test-scenarios: .venv/dev-installed etcd
-	$(BIN)/pytest -n $(SCENARIO_WORKERS) --dist worksteal -m "scenario and not external" --timeout 900
+	$(BIN)/pytest -n $(TEST_WORKERS) $(SCENARIO_OPTIONS) $(UNTIMED_SCENARIOS)
+	$(BIN)/pytest -n $(SCENARIO_WORKERS) $(SCENARIO_OPTIONS) $(addprefix --ignore=,$(UNTIMED_SCENARIOS))
 
 test-external: .venv/dev-installed etcd
 	$(BIN)/pytest -m external

@@ -9,16 +9,14 @@ the last step, and the machines at the end are exactly the new ones on record.
 
 import argparse
 import asyncio
-import dataclasses
 import sys
 import time
 from pathlib import Path
 
 import aiohttp
 
-from tests.support.store_members import REPOSITORY_DIRECTORY
-from tests.upgrade.clients import Clients
-from tests.upgrade.service import Release, Service
+from tests.support.clients import Clients
+from tests.support.service import Release, Service
 
 SHORT_SILENCE_TIMEOUT_S = 15
 """Replaces the default of silent_replica_timeout_s in the last step, which would take minutes longer."""
@@ -42,7 +40,7 @@ async def upgrade_service(service, clients):
     """Return the failures that concern machines."""
     old = service.image
     overrides = {"max_replicas": 2 * service.config["max_replicas"], "silent_replica_timeout_s": 7200}
-    new = Release("new", REPOSITORY_DIRECTORY, overrides)
+    new = Release("new", overrides=overrides)
     print_step("1. restarting the store members, then the ledger servers, one at a time")
     await restart_in_turn(service, new, "store")
     await restart_in_turn(service, new, "ledger")
@@ -60,17 +58,17 @@ async def upgrade_service(service, clients):
     )
 
     print_step("4. restarting the routers, one at a time")
-    for name, router in service.entries["router"].items():
-        clients.router_addresses.remove(router["address"])
+    for name, url in zip(service.entries["router"], service.list_router_urls(), strict=True):
+        clients.base_urls.remove(url)
         await service.stop_process(name)
         await service.start_processes(new, "router", [name])
-        clients.router_addresses.append(router["address"])
+        clients.base_urls.append(url)
         await asyncio.sleep(10)  # Both releases serve, and get each other's IDs.
     failures = [f"machine {name} ended before step 5" for name in old_machine_ids - service.machines.keys()]
 
     print_step("5. restoring the configuration, which terminates the old machines")
     overrides = {"silent_replica_timeout_s": SHORT_SILENCE_TIMEOUT_S}
-    await restart_in_turn(service, dataclasses.replace(new, name="final", overrides=overrides), "controller")
+    await restart_in_turn(service, Release("final", overrides=overrides), "controller")
     await service.wait_for_status(
         lambda status: (
             all(service.release_by_machine[name] is not old for name in service.machines)
@@ -89,7 +87,7 @@ async def run_upgrade(old_checkout, directory):
         print_step(f"0. starting {old_checkout}")
         await service.start_all_processes(old)
         await service.wait_for_status(is_fleet_complete)
-        clients = Clients(session, (router["address"] for router in service.entries["router"].values()))
+        clients = Clients(session, service.list_router_urls())
         tasks.create_task(clients.run())
         await asyncio.sleep(10)
         failures = await upgrade_service(service, clients)

@@ -15,8 +15,8 @@ import msgspec
 
 from spotmesh.config.loader import load_config
 from spotmesh.store.factory import open_store
-from tests.upgrade.clients import Clients, create_mixed_request_id
-from tests.upgrade.service import Release, Service
+from tests.support.clients import Clients, create_mixed_request_id
+from tests.support.service import Release, Service
 
 MEMBER_COUNTS = {"etcd": (3, 1), "sqlite": (0, 0)}
 """Of the control store and the ledger's store."""
@@ -42,7 +42,7 @@ async def record_fixture(release, backend, directory, output_directory):
         await service.start_all_processes(release)
         rng, config_file = random.Random(1), service.write_config(release)
         async with aiohttp.ClientSession() as session:
-            clients = Clients(session, (router["address"] for router in service.entries["router"].values()))
+            clients = Clients(session, service.list_router_urls())
             # Long enough for etcd to take a snapshot, and for the policy to store its state.
             for _ in range(20):
                 await asyncio.gather(*(clients.send_request(create_mixed_request_id(rng)) for _ in range(8)))

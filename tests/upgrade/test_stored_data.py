@@ -21,9 +21,9 @@ from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
 from spotmesh.protocol.status import OperatorSettings
 from spotmesh.store.base import Put, read_value
 from spotmesh.store.factory import open_store
+from tests.support.service import API_KEY
 from tests.support.store_members import SupervisedCluster
 from tests.upgrade.create_fixtures import Contents, read_all_values
-from tests.upgrade.service import API_KEY
 
 ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*/*.tar.xz"))
 pytestmark = pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: f"{path.parent.name}-{path.name}")

@@ -11,7 +11,7 @@ import aiohttp
 
 from spotmesh.sim.tokens import generate_answer
 from spotmesh.sim.traffic.requests import create_request_id
-from tests.upgrade.service import API_KEY, MODEL
+from tests.support.service import API_KEY, MODEL
 
 REQUESTS_PER_S = 25
 TOKEN_COUNT = 40
@@ -25,8 +25,8 @@ def create_mixed_request_id(rng):
 
 
 class Clients:
-    def __init__(self, session, router_addresses):
-        self.router_addresses = list(router_addresses)
+    def __init__(self, session, base_urls):
+        self.base_urls = list(base_urls)
         """The load balancer's rotation."""
         self.is_stopping = False
         self.completion_counts = collections.Counter()
@@ -49,17 +49,17 @@ class Clients:
         for attempt_index in range(MAX_ATTEMPTS):
             result = "cut"
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                result = await self._send_attempt(request_id)
+                result = await self.send_attempt(request_id)
             self.result_counts[result] += 1
             if result in ("complete", "request_completed"):
                 break
             await asyncio.sleep(0.5 * 2**attempt_index)
         return result
 
-    async def _send_attempt(self, request_id):
+    async def send_attempt(self, request_id):
         body = {"model": MODEL, "prompt": request_id, "max_tokens": TOKEN_COUNT, "stream": True}
         headers = {"Authorization": f"Bearer {API_KEY}", "Idempotency-Key": request_id}
-        url = f"http://{self._rng.choice(self.router_addresses)}/v1/completions"
+        url = f"{self._rng.choice(self.base_urls)}/v1/completions"
         expected_text, text = generate_answer(request_id.encode(), TOKEN_COUNT).decode(), ""
         async with self._session.post(url, json=body, headers=headers) as response:
             if not response.ok:

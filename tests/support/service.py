@@ -20,7 +20,7 @@ from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.sim.market.service import serve_market
 from spotmesh.sim.market.standalone import create_default_scenario
 from tests.support.etcd import reserve_address
-from tests.support.store_members import wait_until
+from tests.support.store_members import REPOSITORY_DIRECTORY, wait_until
 
 API_KEY = "api-key-of-the-upgrade-tests"
 MODEL = "coder"
@@ -30,18 +30,19 @@ STEP_TIMEOUT_S = 600
 @dataclass(frozen=True)
 class Release:
     name: str
-    checkout: Path
-    """Has .venv, and its etcd in .tools/bin or on PATH."""
+    checkout: Path | None = None
+    """Has .venv, and its etcd in .tools/bin or on PATH. None selects the code under test."""
     overrides: dict = field(default_factory=dict)
     """Top-level keys of the configuration."""
 
     @property
     def python(self):
-        return str(self.checkout / ".venv/bin/python")
+        return str(self.checkout / ".venv/bin/python") if self.checkout else sys.executable
 
     def get_environment(self):
-        path = f"{self.checkout / '.tools/bin'}{os.pathsep}{os.environ['PATH']}"
-        return os.environ | {"PATH": path, "PYTHONPATH": "", "PYTHONDONTWRITEBYTECODE": "1"}
+        path = f"{(self.checkout or REPOSITORY_DIRECTORY) / '.tools/bin'}{os.pathsep}{os.environ['PATH']}"
+        isolation = {"PYTHONPATH": "", "PYTHONDONTWRITEBYTECODE": "1"} if self.checkout else {}
+        return os.environ | {"PATH": path} | isolation
 
 
 def create_entries(prefix, count, *address_kinds, **fields):
@@ -121,6 +122,9 @@ class Service:
     def run_command(self, release, *arguments):
         command = [release.python, "-m", "spotmesh", *arguments]
         return subprocess.check_output(command, cwd=self.directory, env=release.get_environment(), text=True)
+
+    def list_router_urls(self):
+        return [f"http://{router['address']}" for router in self.entries["router"].values()]
 
     def write_config(self, release):
         path = self.directory / f"{release.name}.yaml"
@@ -205,7 +209,7 @@ class Service:
             process.wait()
 
     async def _serve_market(self, region):
-        roomy_release = Release("market", Path(sys.prefix).parent, {"max_replicas": 100})
+        roomy_release = Release("market", overrides={"max_replicas": 100})
         config = load_config(self.write_config(roomy_release))
         await serve_market(
             create_default_scenario(config),
