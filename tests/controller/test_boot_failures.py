@@ -81,6 +81,14 @@ def test_failures_everywhere_back_off_also_under_a_new_leader(start_world):
     world.run_until(lambda: world.leader.get_status().health == "healthy", 330)
 
 
+def test_engines_that_all_fail_once_and_restart_cause_no_third_fleet(start_world):
+    world = start_world(build_config(6, load_time_s=300), is_converged=False)
+    for market in world.markets.values():
+        market.on_launch = lambda machine: world.schedule(10, setattr, machine, "engine_error", "exit code 1")
+    world.run_until(lambda: len(world.list_ready_machines()) >= 6, 330)
+    assert len(world.list_machines()) <= 12
+
+
 def test_one_failed_boot_does_not_delay_the_only_zone(start_world):
     world = start_world(build_config(1, 1, load_time_s=100), is_converged=False)
     world.run_until(world.list_machines, 10)

@@ -36,6 +36,8 @@ class Restrictions:
     """These take one launch."""
     probe_slot_ids: set[str] = field(default_factory=set)
     """The policy must not count these."""
+    fails_everywhere: bool = False
+    """A new machine would then do no better than one that restarts its engine."""
 
 
 class BootFailures:
@@ -68,7 +70,7 @@ class BootFailures:
         if not has_never_loaded(record) or record.notice_deadline is not None:
             return
         cause = "the machine ended before it was ready"
-        if failure is not None or record.offering.capacity_type == "on-demand":
+        if failure or record.offering.capacity_type == "on-demand" or self._is_failing(record.revision):
             self.record_failure(record, f"{cause}: {failure}" if failure else cause)
         elif record.slot_id not in self._failed_slot_ids:
             # It may have been reclaimed, so a batch counts once, and only against its offering.
@@ -102,8 +104,7 @@ class BootFailures:
 
     def choose_revision(self, revision: str, records: Mapping[str, SlotRecord]) -> str:
         """Return the revision of new machines: `revision`, unless it keeps failing while another serves."""
-        streak = self._streaks.get((revision, None))
-        if streak is None or streak.machine_count < MIN_REPEATED_FAILURES:
+        if not self._is_failing(revision):
             return revision
         ready_counts = Counter(
             record.revision
@@ -133,8 +134,8 @@ class BootFailures:
         if not streaks:
             return restrictions
         if selling_offerings <= streaks.keys():
-            streak = self._streaks.get((revision, None))
-            if streak and streak.machine_count >= MIN_REPEATED_FAILURES and self._is_delayed(streak):
+            restrictions.fails_everywhere = self._is_failing(revision)
+            if restrictions.fails_everywhere and self._is_delayed(self._streaks[revision, None]):
                 restrictions.closed_offerings.update(streaks)
             restrictions.closed_offerings.update(
                 offering
@@ -213,6 +214,10 @@ class BootFailures:
         self._streaks[record.revision, offering] = FailureStreak(
             record.revision, offering, cause, launched_at, now, machine_count, round_count
         )
+
+    def _is_failing(self, revision: str) -> bool:
+        streak = self._streaks.get((revision, None))
+        return streak is not None and streak.machine_count >= MIN_REPEATED_FAILURES
 
     def _is_delayed(self, streak: FailureStreak) -> bool:
         delay_s = min(MIN_DELAY_S * 2.0 ** min(streak.round_count - 1, 16), MAX_DELAY_S)

@@ -42,6 +42,8 @@ MIN_TERMINATION_BURST = 2
 class Assessment:
     missing: set[str] = field(default_factory=set)
     """Slots that the policy must not count, although their machines may still run."""
+    restarting: set[str] = field(default_factory=set)
+    """Missing slots whose engines failed at their start, and may yet be ready in time."""
     replaced: set[str] = field(default_factory=set)
     """Slots that serve until a successor is ready."""
     capacities: dict[str, float] = field(default_factory=dict)
@@ -122,7 +124,8 @@ class HealthMonitor:
     ) -> None:
         observer, observed_since = self._observer, self._observer.get_observation_start()
         expected_count = reporting_count + sum(
-            agent is not None or record.state == "ready" for record, agent in silent
+            (agent is not None or record.state == "ready") and record.slot_id not in self._previous.missing
+            for record, agent in silent
         )
         min_count = MIN_REPORTING_SHARE * expected_count
         is_minority = reporting_count < int(min_count)
@@ -196,6 +199,8 @@ class HealthMonitor:
         duration_s, is_first_load = now - record.state_changed_at, has_never_loaded(record)
         if agent is not None and agent.report.engine_error and is_first_load:
             cause = f"the engine failed at its start: {agent.report.engine_error}"
+            if duration_s <= self._overdue_after_s:
+                assessment.restarting.add(record.slot_id)
         elif duration_s > self._overdue_after_s:
             cause = f"not ready after {self._overdue_after_s:.0f} s"
         else:

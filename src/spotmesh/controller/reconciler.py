@@ -130,6 +130,8 @@ class Reconciler:
         cordoned_regions, revision = self._observer.mirror.settings.cordoned_regions, self._observer.revision
         is_rollout_suspended = revision != self._launch_revision
         uncounted_ids = assessment.missing | restrictions.probe_slot_ids
+        if restrictions.fails_everywhere:
+            uncounted_ids -= assessment.restarting
         replicas, outdated_replicas = [], []
         for record in self._table.records.values():
             offering, state = record.offering, record.state
