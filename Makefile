@@ -8,7 +8,7 @@ CORE_COUNT := $(shell nproc)
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(min(12, max(2, $(CORE_COUNT) // 2)))")
 SCENARIO_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 8))")
 # These scenario tests assert no latency, so they share the machine as the unit tests do.
-UNTIMED_SCENARIOS := tests/store tests/ledger tests/controller/test_interleavings.py
+UNTIMED_SCENARIOS := tests/store tests/controller/test_interleavings.py
 SCENARIO_OPTIONS := --dist worksteal -m "scenario and not external" --timeout 900
 
 .PHONY: demo test test-scenarios test-external lint lock etcd

@@ -159,6 +159,53 @@ Failed responses are still verified inside the read, because their retries are d
 a killed router can still inflate the gaps of its generator's other streams. With 3,000 streams, 30% above its rating, one
 generator also still records up to 76 ms more than the worker's interval. `stream-faults` itself was not run again.
 
+## A ledger that cannot write
+
+With a full disk or quota, every append failed, but the read that followed each one succeeded and reset the stall timer. The
+server stayed `active`, so a request got its whole answer, waited 8 s and failed. Now only an append that extends the head,
+by any server, ends the stall. A full store, a halt and a slow clock also tell routers not to wait their 5 s.
+
+**A full store never recovered,** because a trim is part of an append, and etcd refuses every transaction with a put.
+
+| Option | Verdict |
+| --- | --- |
+| Disarm the alarm for one append | etcd checks the file's size again before each put. |
+| A ballast key to delete | It would have to be over a tenth of the quota, 800 MB by default, and no existing store has one. |
+| Stop short of the quota | Needs an estimate of etcd's overhead, and does nothing for a store that is already full. |
+| Delete expired batches, and signal it by deleting the head or a sentinel key | A late append can restore the signal without the batches. It needs a compare on a key's existence, which the interface lacks. |
+| Delete them, and accept any missing prefix | A prefix that was lost in another way would let opaque IDs complete again. |
+| **Delete them, and let a reader wait until the missing prefix has expired on its own clock** | Chosen. No new key and no trust. |
+
+The others were rejected on paper. A warm server still has the batches in its
+index and notices nothing. A server that starts during the outage waits about as long as the outage had lasted, because log time
+does not advance without a process. The deleter keeps the last expired batch, whose header supplies the watermark. 1,000 seeded
+interleavings with a store that fills at random gave no double grant and no early trim.
+
+**A clock stepped back by 120 s** refused every current UUIDv7 as too far ahead. A server cannot tell a step from a correction
+by itself, and one client's IDs are no evidence, so workers now send their time each second and the server compares its own
+with the median. Judging IDs by the routers' clock instead would avoid the outage, but a router that is a day ahead could
+then stop trimming for a day. The cost of the choice: if most routers are over 60 s ahead, a correct ledger stops.
+
+## Measurements that the manual no longer lists
+
+`benchmarks.ledger` with 64 clients, three servers and three etcd 3.4.23 members, at a load average of 65 to 200; three runs.
+
+| `--duration-s 12 --ids-per-s` | 25,000 | 100,000 (`--processes 8`) |
+| --- | --- | --- |
+| Claim p50 / p99, ms | 37 to 43 / 64 to 80 | 51 to 54 / 140 to 241 |
+| Commit p50 / p99, ms | 62 to 76 / 105 to 144 | 103 to 113 / 394 to 627 |
+| Cores: active server; standby; busiest member | 0.43 to 0.48; 0.09 to 0.11; 0.20 to 0.23 | 0.72 to 0.83; 0.10 to 0.20; 0.21 |
+
+| Longest commit, s, with workers 230 ms away | 65 ms to and between members | 150 ms, one run |
+| --- | --- | --- |
+| No fault | 0.7 to 1.0 | 1.2 |
+| Server killed; paused | 1.1 to 1.4; 1.7 to 2.5 | 1.9; 2.9 |
+| Server cut from everything; the routers; the store | 1.8 to 2.0; 1.9 to 2.2; 2.5 to 3.2 | 2.2; 2.4; 3.5 |
+| etcd's leader killed; paused | 2.5 to 2.7; 2.5 to 3.1 | 3.8; 3.8 |
+
+At 65 ms a new server loaded 3 million IDs in 9 to 11 s. `benchmarks.ledger_index` with 90 million IDs took 1.05 to 1.21 µs
+per lookup, 0.22 to 0.27 µs per insert, and 21 to 28 ms for the longest batch.
+
 ## Negative control
 
 In the seeded interleavings, removing the compare gives double grants. For a cluster, the variant in

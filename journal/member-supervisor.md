@@ -60,6 +60,13 @@ Power loss is covered only by the model and by the torn-log property test, not o
 With 50 commits/s of 16 KB and 30 s of data retained, the database stayed at 73 to 74 MB and the directory at 257 MB
 from 120 s to 330 s. etcd's anonymous memory levelled off at about 0.2 GB, which is its 5,000 retained log entries.
 
+## etcd 3.5
+
+Members exited in a loop, because 3.5 renamed the freelist flag. Dropping the flag would have left 3.4 on its slower array
+freelist, so the supervisor reads `etcd --version`. With that, all 132 tests of `tests/store`, scenarios included, passed on
+3.5.16, and disks that 3.4.23 left after a kill open under it. No package of 3.6 was available. The supervisor appends to etcd's
+log and relies on how `--force-new-cluster` reads it, so an untested series is refused instead of tried on real data.
+
 ## The operator's recovery competed with the members
 
 One CI run of the recovery test failed after 26 generations in 6 s. The command's promises give empty disks a generation,

@@ -1,4 +1,4 @@
-"""Performs the upgrade steps of docs/deployment.md on a service with etcd, TLS and traffic.
+"""Performs the upgrade steps of CHANGELOG.md on a service with etcd, TLS and traffic.
 
     python -m tests.upgrade OLD_CHECKOUT D
 
