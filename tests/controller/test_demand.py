@@ -5,9 +5,9 @@ import itertools
 import numpy as np
 import pytest
 
-from spotmesh.controller.demand import DemandEstimator
+from spotmesh.controller.demand import DemandEstimator, compute_stream_slowdown
 from spotmesh.policy.forecast import DemandForecaster
-from spotmesh.protocol.control import ID_SAMPLE_PERIOD, TTFT_BUCKETS_S, DemandReport
+from spotmesh.protocol.control import ID_SAMPLE_PERIOD, DemandReport
 from tests.support.control_plane.world import build_config
 
 RATE = 800
@@ -29,7 +29,8 @@ class Routers:
         admitted=None,
         retries=0,
         open_streams=None,
-        fleet_utilization=0.85,
+        stream_slowdown=1.0,
+        cached_share=0.0,
     ):
         """Each refused request is retried `retries` times. Return the estimates, one per second."""
         admitted = rate if admitted is None else admitted
@@ -39,7 +40,6 @@ class Routers:
             for name in names:
                 ids = list(itertools.islice(self._ids, rate // ID_SAMPLE_PERIOD))
                 attempt_count = rate + (rate - admitted) * retries
-                ttft_counts = [admitted if bound == 0.3 else 0 for bound in (*TTFT_BUCKETS_S, None)]
                 report = DemandReport(
                     router_name=name,
                     region="r0",
@@ -50,10 +50,12 @@ class Routers:
                     refused_count=attempt_count - admitted,
                     prompt_token_count=100 * attempt_count,
                     sampled_ids=ids + ids[admitted // ID_SAMPLE_PERIOD :] * retries,
-                    ttft_counts=ttft_counts,
+                    ttft_counts=[],
+                    engine_prompt_token_count=100 * admitted,
+                    cached_prompt_token_count=round(100 * admitted * cached_share),
                 )
                 self.estimator.record_report(report, self._now)
-            self.estimator.update(self._now, fleet_utilization)
+            self.estimator.update(self._now, stream_slowdown)
             demand = self.estimator.demand
             estimates.append(demand and demand.stream_count)
         return estimates
@@ -90,20 +92,20 @@ def test_streams_that_wait_on_an_outage_do_not_raise_demand(routers):
 def test_streams_slowed_by_a_saturated_fleet_do_not_raise_the_forecast(routers):
     forecaster = DemandForecaster(build_config(OFFERED_STREAMS // 100, load_time_s=360))
     for second in range(400):
-        routers.report_for(1, admitted=400, open_streams=round(1.06 * 8 * 400), fleet_utilization=1.06)
+        routers.report_for(1, admitted=400, open_streams=round(1.06 * 8 * 400), stream_slowdown=1.06)
         forecast = forecaster.update_forecast(second, routers.estimator.demand)
         assert forecast.replicas == pytest.approx(OFFERED_STREAMS / 100, rel=0.01)
 
 
 def test_longer_answers_raise_demand_while_the_fleet_is_saturated(routers):
     estimates = routers.report_for(
-        180, admitted=400, open_streams=round(1.06 * 16 * 400), fleet_utilization=1.06
+        180, admitted=400, open_streams=round(1.06 * 16 * 400), stream_slowdown=1.06
     )
     assert estimates[-1] == pytest.approx(2 * OFFERED_STREAMS)
 
 
-@pytest.mark.parametrize(("stream_counts", "expected_share"), [((125, 125), 0.8), ((125, 75), 1.0)])
-def test_demand_is_scaled_by_the_mean_utilization_of_ready_replicas(
+@pytest.mark.parametrize(("stream_counts", "expected_share"), [((125, 125), 0.8), ((100, 75), 1.0)])
+def test_demand_is_scaled_by_the_slowdown_of_streams_on_ready_replicas(
     start_world, stream_counts, expected_share
 ):
     world = start_world(build_config(6, min_ready_replicas=4))
@@ -131,7 +133,7 @@ def test_clients_that_leave_a_dead_router_are_counted_once(routers):
 
 def test_demand_stands_while_every_router_is_silent(routers):
     assert routers.report_for(600, [])[-1] == pytest.approx(OFFERED_STREAMS)
-    assert routers.estimator.traffic.reporting_routers == 0
+    assert routers.estimator.requests_per_s == 0
 
 
 def test_routers_with_repeated_report_gaps_are_counted_again(routers):
@@ -141,9 +143,22 @@ def test_routers_with_repeated_report_gaps_are_counted_again(routers):
     assert estimates[-1] == pytest.approx(2 * OFFERED_STREAMS)
 
 
-def test_ttft_quantiles_lie_in_their_bucket(routers):
-    assert routers.estimator.traffic.ttft_p50_s == pytest.approx(0.25)
-    assert routers.estimator.traffic.ttft_p99_s == pytest.approx(0.299)
+def test_streams_on_slow_replicas_do_not_raise_demand(routers):
+    """Half of the streams run at half speed, so a third of the requests last twice as long."""
+    slowdown = compute_stream_slowdown([(50, 1.0), (50, 0.5)], rated_streams=100)
+    estimates = routers.report_for(300, open_streams=round(8 * RATE * 4 / 3), stream_slowdown=slowdown)
+    assert estimates[-1] == pytest.approx(OFFERED_STREAMS, rel=0.01)
+
+
+def test_cached_share_ignores_cold_caches_and_follows_a_lasting_fall(routers):
+    def report_share(duration_s, cached_share):
+        routers.report_for(duration_s, cached_share=cached_share)
+        return routers.estimator.demand.cached_token_share
+
+    assert report_share(60, 0.9) == pytest.approx(0.9)
+    report_share(300, 0.9)
+    assert report_share(120, 0.5) == pytest.approx(0.9)
+    assert report_share(200, 0.5) == pytest.approx(0.5)
 
 
 def forecast_traffic(rates, seed):

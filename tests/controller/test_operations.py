@@ -70,7 +70,7 @@ def test_drain_waits_for_a_long_answer_but_not_for_a_hung_engine(start_world):
     world.run_until(lambda: not generating_machine.is_running, 5)
 
 
-@pytest.mark.parametrize("policy", ["spothedge", "on-demand"])
+@pytest.mark.parametrize("policy", ["risk", "spothedge", "on-demand"])
 def test_rollout_during_a_pause_retires_no_replica(start_world, policy):
     world = start_world(build_config(12, min_ready_replicas=4, policy=policy))
     world.run_for(120)

@@ -142,6 +142,41 @@ def test_rollout_replaces_every_replica_with_bounded_surge_and_no_shortfall(name
     assert max(len(snapshot.replicas) for snapshot, _ in policy.passes) <= 1.3 * result.ready_replicas[0] + 2
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_rollout_retires_no_replica_while_no_successor_can_start(name, is_paused):
+    mark_replicas = mark_first_fleet(200)
+
+    def alter_snapshot(snapshot):
+        if is_paused and snapshot.now >= 200:
+            snapshot = msgspec.structs.replace(snapshot, launch_limit=0, is_paused=True)
+        return mark_replicas(snapshot)
+
+    events = [] if is_paused else [build_stockout(190, ["all"], 1000, on_demand=True)]
+    scenario = build_scenario(20, floor=4, events=events, rate_noise=0, duration_s=600)
+    result, policy = run_policy(scenario, name, alter_snapshot)
+    assert result.ready_replicas.min() >= min(plan.target_replicas for _, plan in policy.passes)
+    if is_paused:
+        assert result.ready_replicas[-1] == result.ready_replicas[200]
+
+
+def test_capacity_that_slow_replicas_lack_is_bought_and_they_are_retired_first(name):
+    def plan_fleet(fast_count, slow_count):
+        offerings = ON_DEMAND if name == "on-demand" else SPOT
+        replicas = [
+            Replica(str(index), offerings[index % 12], "ready", 0, capacity=0.6 if index < slow_count else 1)
+            for index in range(fast_count + slow_count)
+        ]
+        policy = create_scenario_policy(build_scenario(60), PolicyConfig(name, extra_replicas=0))
+        return policy.plan(Snapshot(1000, replicas, Demand(60 * 400, 0, {}), [], set(), 100))
+
+    plan = plan_fleet(36, 24)
+    assert plan.target_replicas == 70
+    assert sum(launch.count for launch in plan.launches) >= 9
+    assert plan.retirements == []
+    retired_ids = {int(item.slot_id) for item in plan_fleet(60, 24).retirements}
+    assert retired_ids and max(retired_ids) < 24
+
+
 def test_rollout_finishes_when_the_fleet_is_at_max_replicas(name):
     scenario = build_scenario(8, max_replicas=8, duration_s=300, load_time_s=10)
     result, policy = run_policy(scenario, name, mark_first_fleet(20))

@@ -78,3 +78,16 @@ def test_clock_that_steps_back_does_not_freeze_or_inflate_the_forecast():
     for now in range(600):
         forecast = forecaster.update_forecast(now, Demand(400 * 50, 0, {}))
     assert forecast.replicas == pytest.approx(50, rel=0.02)
+
+
+def test_prefill_demand_is_the_uncached_work_with_a_reserve_for_cache_misses():
+    def get_forecast(cached_share):
+        forecaster = DemandForecaster(CONFIG)
+        for now in range(2000):
+            forecast = forecaster.update_forecast(now, Demand(400, 1000e6, {}, cached_share))
+        return forecast
+
+    uncached, cached = get_forecast(0.0), get_forecast(0.9)
+    assert (uncached.replicas, uncached.loss_factor) == pytest.approx((1000, 1))
+    assert 0.6 < 100 / cached.replicas < 0.7
+    assert cached.loss_factor > 1

@@ -131,6 +131,36 @@ def test_fallback_spreads_over_regions_with_little_on_demand_capacity():
     assert policy.count_final_replicas(lambda offering: offering.region)["aws-east"] == 4
 
 
+def test_spot_that_is_reclaimed_again_and_again_gives_way_to_on_demand():
+    events = [build_reclaim(at_s, ["all"], for_s=0, notice_s=5) for at_s in range(45, 900, 45)]
+    regions = {name: region for name, region in build_regions().items() if name == "aws-east"}
+    scenario = build_scenario(0.5, floor=2, regions=regions, events=events, load_time_s=10, duration_s=3600)
+    result, _ = run_policy(scenario)
+    assert result.report.counts["preemptions"] <= 24
+    assert result.ready_on_demand_replicas[900] == 2
+    assert result.ready_on_demand_replicas[-1] == 0
+
+
+def test_rollout_finishes_on_demand_when_spot_refuses():
+    def mark_first_fleet(snapshot):
+        for replica in snapshot.replicas:
+            replica.needs_replacement = replica.created_at < 100 <= snapshot.now
+        return snapshot
+
+    scenario = build_scenario(40, events=[build_stockout(50, ["all"], 1e6)], duration_s=1500)
+    result, policy = run_policy(scenario, alter_snapshot=mark_first_fleet)
+    assert not any(replica.needs_replacement for replica in policy.passes[-1][0].replicas)
+    assert result.report.unserved_per_million == 0
+
+
+def test_min_headroom_share_is_held_on_spot_and_buys_no_on_demand():
+    events = [build_stockout(300, ["all"], 1e6), build_reclaim(310, ["gcp-east"])]
+    scenario = build_scenario(100, events=events, duration_s=900)
+    result, _ = run_policy(scenario, min_headroom_share=0.8)
+    assert result.ready_replicas[290] == pytest.approx(180, abs=5)
+    assert count_on_demand_launches(result) == 0
+
+
 def test_cheaper_zones_get_more_replicas_but_not_all():
     regions = {
         name: replace(region, spot_price=8 if region.cloud == "gcp" else 11)

@@ -4,21 +4,22 @@ Routers cannot tell a retry from a first attempt, because a retry may go to anot
 the same IDs, so the share of sampled attempts whose ID is new gives the share of first attempts. By Little's
 law, offered streams are the rate of first attempts times the mean stream duration, and that duration is open
 streams over admitted requests per second. Its median over minutes is used, because streams that wait on a
-ledger outage or a dead link are open without using a replica. A fleet above its rated streams slows every
-stream in proportion, so each sample is scaled to the duration at rated load.
+ledger outage or a dead link are open without using a replica. Replicas that are slow or above their rated
+streams lengthen streams in proportion, so each sample is scaled to the duration at rated speed.
 """
 
 import itertools
 import math
 import operator
 import statistics
-from collections import Counter, deque
+from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from spotmesh.config.service import FleetConfig
+from spotmesh.controller.cached_share import CachedShareEstimator
 from spotmesh.policy.base import Demand
-from spotmesh.protocol.control import TTFT_BUCKETS_S, DemandReport
-from spotmesh.protocol.status import TrafficStatus
+from spotmesh.protocol.control import DemandReport
 
 WINDOW_S = 10.0
 ROUTER_TIMEOUT_S = 3.0
@@ -82,11 +83,24 @@ class _Recovery:
     window_before_gap: _RouterWindow
 
 
+def compute_stream_slowdown(loads: Iterable[tuple[int, float]], rated_streams: int) -> float:
+    """Return how many times longer streams last than at rated speed.
+
+    `loads` has (stream_count, capacity) for each ready replica, with capacity as in `Replica`.
+    """
+    open_count, rated_speed_count = 0, 0.0
+    for stream_count, capacity in loads:
+        open_count += stream_count
+        rated_speed_count += min(stream_count, rated_streams) * capacity
+    return open_count / rated_speed_count if rated_speed_count else 1.0
+
+
 class DemandEstimator:
     def __init__(self, config: FleetConfig) -> None:
         self.demand: Demand | None = None
         """As of the last call of update()."""
-        self.traffic = TrafficStatus()
+        self.requests_per_s = 0.0
+        """First attempts, at the routers that report."""
         self._config = config
         self._routers: dict[str, _RouterWindow] = {}
         self._recoveries: dict[str, _Recovery] = {}
@@ -98,6 +112,7 @@ class DemandEstimator:
         self._admitted_rates: deque[float] = deque(maxlen=HISTORY_LENGTH)
         self._durations_s: deque[float] = deque(maxlen=HISTORY_LENGTH)
         self._latest_duration_s = INITIAL_STREAM_DURATION_S
+        self._cached_share = CachedShareEstimator(config.replica.load_time_s)
 
     def record_report(self, report: DemandReport, now: float) -> None:
         if report.interval_s <= 0 or report.region not in self._config.regions:
@@ -106,6 +121,7 @@ class DemandEstimator:
             self._older_ids, self._recent_ids, self._rotated_at = self._recent_ids, set(), now
         first_count = len(set(report.sampled_ids) - self._recent_ids - self._older_ids)
         self._recent_ids.update(report.sampled_ids)
+        self._cached_share.record_report(report, now)
         window = self._select_window(report, now)
         window.reports.append((report, first_count))
         window.duration_s += report.interval_s
@@ -116,13 +132,14 @@ class DemandEstimator:
         if report.attempt_count or report.open_stream_count:
             self._first_traffic_at = min(self._first_traffic_at, now)
 
-    def update(self, now: float, fleet_utilization: float = 0.0) -> None:
-        """Recompute demand and traffic. Call it about once a second.
+    def update(self, now: float, stream_slowdown: float = 1.0) -> None:
+        """Recompute demand and requests_per_s. Call it about once a second.
 
-        `fleet_utilization` is the ready replicas' open streams over their rated streams.
+        `stream_slowdown` is the result of compute_stream_slowdown().
         """
-        self._update_demand(now, fleet_utilization)
-        self._update_traffic(now)
+        self._update_demand(now, stream_slowdown)
+        live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
+        self.requests_per_s = self._sum_windows(live).get_unique_rate()
 
     def _select_window(self, report: DemandReport, now: float) -> _RouterWindow:
         """Return the window that the report belongs to. A gap starts a new window and a recovery."""
@@ -137,7 +154,7 @@ class DemandEstimator:
             del self._recoveries[name]
         return window
 
-    def _update_demand(self, now: float, fleet_utilization: float) -> None:
+    def _update_demand(self, now: float, stream_slowdown: float) -> None:
         live: list[_RouterWindow] = []
         silent: list[_RouterWindow] = []
         for name, window in self._routers.items():
@@ -151,32 +168,14 @@ class DemandEstimator:
         if not live:
             return
         totals = self._sum_windows(live)
-        self._sample_duration(totals, fleet_utilization)
+        self._sample_duration(totals, stream_slowdown)
         if self._is_warm(now):
             self.demand = self._account_for_silent_routers(self._compute_demand(totals), live, silent)
 
-    def _update_traffic(self, now: float) -> None:
-        live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
-        totals = self._sum_windows(live)
-        ttft_counts: Counter[int] = Counter()
-        for window in live:
-            for report, _ in window.reports:
-                ttft_counts.update(dict(enumerate(report.ttft_counts)))
-        self.traffic = TrafficStatus(
-            offered_streams=self.demand.stream_count if self.demand else None,
-            open_streams=round(totals.open_streams),
-            requests_per_s=totals.get_unique_rate(),
-            refusals_per_s=totals.refused,
-            refused_share=totals.refused / (totals.refused + totals.admitted) if totals.refused else 0.0,
-            ttft_p50_s=_estimate_ttft_quantile(ttft_counts, 0.5),
-            ttft_p99_s=_estimate_ttft_quantile(ttft_counts, 0.99),
-            reporting_routers=len(live),
-        )
-
-    def _sample_duration(self, totals: _Totals, fleet_utilization: float) -> None:
+    def _sample_duration(self, totals: _Totals, stream_slowdown: float) -> None:
         self._admitted_rates.appendleft(totals.admitted)
         if totals.admitted > 0:
-            self._latest_duration_s = totals.open_streams / totals.admitted / max(fleet_utilization, 1.0)
+            self._latest_duration_s = totals.open_streams / totals.admitted / max(stream_slowdown, 1.0)
             steady_count = min(math.ceil(STEADY_DURATION_COUNT * self._latest_duration_s), HISTORY_LENGTH)
             rates = list(itertools.islice(self._admitted_rates, steady_count))
             if len(rates) == steady_count and all(0.5 <= rate / totals.admitted <= 2 for rate in rates):
@@ -234,18 +233,5 @@ class DemandEstimator:
             unique_rate * duration_s,
             totals.prompt_tokens / totals.attempts * unique_rate,
             {name: rate / totals.attempts for name, rate in totals.attempts_by_geography.items()},
+            self._cached_share.estimate_share(),
         )
-
-
-def _estimate_ttft_quantile(counts: Counter[int], quantile: float) -> float | None:
-    """Interpolate within the bucket. Beyond the last bound, return that bound."""
-    remaining_count = counts.total() * quantile
-    if not remaining_count:
-        return None
-    lower_bound = 0.0
-    for index, upper_bound in enumerate(TTFT_BUCKETS_S):
-        if remaining_count <= counts[index]:
-            return lower_bound + (upper_bound - lower_bound) * remaining_count / counts[index]
-        remaining_count -= counts[index]
-        lower_bound = upper_bound
-    return lower_bound

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.agents import AgentConnection, AgentRegistry
-from spotmesh.controller.demand import DemandEstimator
+from spotmesh.controller.demand import DemandEstimator, compute_stream_slowdown
 from spotmesh.controller.markets import Market
 from spotmesh.controller.mirror import StoreMirror
 from spotmesh.controller.tombstones import Tombstones
@@ -81,11 +81,10 @@ class Observer:
             if agent.is_ready(now)
         )
 
-    def _compute_fleet_utilization(self) -> float:
-        """Return open streams over rated streams, for the ready replicas that report. 0 if there is none."""
-        now = self.get_time()
-        counts = [agent.report.stream_count for agent in self.registry.agents.values() if agent.is_ready(now)]
-        return sum(counts) / (len(counts) * self.config.replica.rated_streams) if counts else 0.0
+    def _compute_stream_slowdown(self) -> float:
+        now, agents = self.get_time(), self.registry.agents.values()
+        loads = [(agent.report.stream_count, agent.capacity) for agent in agents if agent.is_ready(now)]
+        return compute_stream_slowdown(loads, self.config.replica.rated_streams)
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
         self.registry.record_report(connection, report)
@@ -105,6 +104,6 @@ class Observer:
             while True:
                 await asyncio.sleep(UPDATE_INTERVAL_S)
                 self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()
-                self.estimator.update(self.get_time(), self._compute_fleet_utilization())
+                self.estimator.update(self.get_time(), self._compute_stream_slowdown())
                 self.registry.remove_expired(self.mirror.records)
                 self.changed.set()

@@ -121,6 +121,7 @@ class Reconciler:
             events=events,
             unavailable_offerings=self.offerings_in_backoff | (self._offerings - usable_offerings),
             launch_limit=free_slot_count if settings.mode == "running" else 0,
+            is_paused=settings.mode != "running",
         )
         return snapshot, restrictions
 

@@ -34,7 +34,7 @@ def build_status(
     traffic = msgspec.structs.replace(
         observer.routers.build_service_traffic(now),
         offered_streams=demand.stream_count if demand else None,
-        requests_per_s=observer.estimator.traffic.requests_per_s,
+        requests_per_s=observer.estimator.requests_per_s,
         capacity_streams=round(capacity * config.replica.rated_streams),
     )
     status = ServiceStatus(

@@ -1,5 +1,6 @@
-"""How long an offering is left alone after it refused a launch."""
+"""How long an offering is left alone after it refused a launch, or kept reclaiming what it sold."""
 
+import math
 from dataclasses import dataclass
 
 from spotmesh.protocol.slots import Offering
@@ -7,6 +8,10 @@ from spotmesh.protocol.slots import Offering
 MIN_DELAY_S = 20.0
 """Allows 3 launch calls a minute. Also the longest delay while the fleet is below its floor."""
 MAX_DELAY_S = 60.0
+MIN_USEFUL_SERVICE_S = 300.0
+"""A zone that is emptied again within a load time plus this has not served for long enough."""
+CHURN_LOSS_COUNT = 3
+MAX_CHURN_DOUBLINGS = 3
 
 
 @dataclass(slots=True)
@@ -45,3 +50,42 @@ class OfferingBackoff:
     def is_probing(self, offering: Offering) -> bool:
         """Return True if the last outcome was a refusal, so that only one call may be in flight."""
         return offering in self._refusals
+
+
+@dataclass(slots=True)
+class _Churn:
+    loss_count: int = 0
+    open_at: float = -math.inf
+    has_launched: bool = True
+    """Since the last loss that was counted, so that the notices of one reclaim count once."""
+
+
+class ChurnBackoff:
+    """Closes a spot zone that repeatedly loses all its replicas soon after they were launched."""
+
+    def __init__(self, load_time_s: float) -> None:
+        self._min_lifetime_s = load_time_s + MIN_USEFUL_SERVICE_S
+        self._zones: dict[int, _Churn] = {}
+
+    def record_launch(self, zone: int) -> None:
+        if zone in self._zones:
+            self._zones[zone].has_launched = True
+
+    def record_total_loss(self, zone: int, now: float) -> None:
+        """Record a preemption after which `zone` has no ready replica."""
+        churn = self._zones.setdefault(zone, _Churn())
+        if not churn.has_launched:
+            return
+        churn.has_launched = False
+        churn.loss_count = churn.loss_count + 1 if now - churn.open_at < self._min_lifetime_s else 1
+        churn.open_at = now
+        if churn.loss_count >= CHURN_LOSS_COUNT:
+            doubling_count = min(churn.loss_count - CHURN_LOSS_COUNT, MAX_CHURN_DOUBLINGS)
+            churn.open_at += self._min_lifetime_s * 2**doubling_count
+
+    def get_closed_zones(self, now: float) -> list[int]:
+        return [
+            zone
+            for zone, churn in self._zones.items()
+            if churn.loss_count >= CHURN_LOSS_COUNT and now < churn.open_at
+        ]

@@ -28,6 +28,8 @@ class Demand(msgspec.Struct, frozen=True):
     stream_count: float
     prompt_tokens_per_s: float
     geography_shares: Mapping[str, float]
+    cached_token_share: float = 0.0
+    """The share of prompt_tokens_per_s that engines find in their prefix caches when those are warm."""
 
 
 class MarketEvent(msgspec.Struct, frozen=True):
@@ -50,6 +52,8 @@ class Snapshot(msgspec.Struct, frozen=True):
     """In backoff, cordoned, or in a region whose API is unreachable."""
     launch_limit: int
     """How many more machines max_replicas allows; 0 while launches are paused."""
+    is_paused: bool = False
+    """An operator has paused launches, so no replica can get a successor."""
 
 
 class Launch(msgspec.Struct, frozen=True):

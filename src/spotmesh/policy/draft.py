@@ -63,6 +63,8 @@ class FleetDraft:
         self.starting_replicas: list[tuple[int, Replica]] = []
         self.outdated_replicas: list[tuple[int, Replica]] = []
         """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
+        self.missing_capacity = 0.0
+        """In replicas: what slow engines lack of their rated load, among the ready replicas in `held`."""
         self.has_unanswered_launches = False
         """`held` includes a launch, of this pass or an earlier one, that no market has accepted yet."""
         self._refusing_pools = refusing_pools
@@ -77,15 +79,18 @@ class FleetDraft:
         for pool, _ in self.starting_replicas:
             held_counts[pool] += 1
         self.surge = math.ceil(MAX_SURGE_SHARE * (sum(ready_counts) + len(self.outdated_replicas)))
-        for index, (pool, _) in enumerate(self.outdated_replicas):
+        for index, (pool, replica) in enumerate(self.outdated_replicas):
             ready_counts[pool] += 1
-            held_counts[pool] += index >= self.surge
+            if index >= self.surge:
+                held_counts[pool] += 1
+                self.missing_capacity += 1 - replica.capacity
         self.ready = Counts(topology, ready_counts)
         self.held = Counts(topology, held_counts)
 
     def _group_replicas(self, replicas: Iterable[Replica], load_time_s: float) -> None:
         pools, ready_replicas = self.topology.pool_by_offering, self.ready_replicas
         probed_pools = set()
+        slow_replicas: list[tuple[int, Replica]] = []
         for replica in replicas:
             if replica.notice_deadline is not None:
                 if replica.state == "loading" and replica.notice_deadline < replica.created_at + load_time_s:
@@ -95,6 +100,9 @@ class FleetDraft:
             if replica.state == "ready":
                 if replica.needs_replacement:
                     self.outdated_replicas.append((pool, replica))
+                elif replica.capacity < 1:
+                    self.missing_capacity += 1 - replica.capacity
+                    slow_replicas.append((pool, replica))
                 else:
                     ready_replicas[pool].append(replica)
             elif replica.needs_replacement:
@@ -107,6 +115,12 @@ class FleetDraft:
                 self.starting_replicas.append((pool, replica))
                 self.has_unanswered_launches = True
         self._closed_pools |= probed_pools
+        # retire_ready() takes the last replica of a pool.
+        for pool, replica in sorted(slow_replicas, key=lambda item: -item[1].capacity):
+            ready_replicas[pool].append(replica)
+
+    def close_pools(self, pools: Iterable[int]) -> None:
+        self._closed_pools.update(pools)
 
     def is_open(self, pool: int) -> bool:
         return self._launch_limit > 0 and pool not in self._closed_pools

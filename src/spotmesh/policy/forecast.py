@@ -35,6 +35,11 @@ GROWTH_PRIOR_FACTOR = 2.5
 """Widens that prior when a fitted trend is weighed against it, because steep trends are not that rare."""
 MAX_DECLINE_PER_TIMESCALE = 0.25
 """Applies for one timescale after a peak, so that a dip in demand reports retires few replicas."""
+PREFILL_RESERVE_PER_CACHED_SHARE = 0.37
+"""Times cached_token_share, the share of the prefill rate that stays unused. A request that a busy replica
+passes on misses the cache, which makes others busy. With 89% cached, that starts at 67% utilization."""
+COLD_LOAD_PER_CACHED_SHARE = 0.3
+"""Times cached_token_share, the extra replicas per lost one that prefill its conversations again."""
 
 
 class Forecast(NamedTuple):
@@ -42,11 +47,14 @@ class Forecast(NamedTuple):
     """The larger of the demand now and one load time ahead."""
     deviation: float
     """Standard deviation of the demand around `replicas`."""
+    loss_factor: float = 1.0
+    """The capacity that the loss of one replica costs: above 1 where its cache is lost with it."""
 
 
 class ForecastState(msgspec.Struct):
     replicas: float
     deviation: float = 0.0
+    loss_factor: float = 1.0
     first_sample_at: float | None = None
     bucket_times: list[float] = []
     bucket_demands: list[float] = []
@@ -81,9 +89,16 @@ class DemandForecaster:
         """Add a sample and return the forecast. Without a sample, the last forecast stands."""
         if demand is not None:
             stream_replicas = demand.stream_count / self._replica.rated_streams
-            prefill_replicas = demand.prompt_tokens_per_s / self._replica.prefill_tokens_per_s
-            self._add_sample(now, max(stream_replicas, prefill_replicas))
-        return Forecast(self.state.replicas, self.state.deviation)
+            cached_share = demand.cached_token_share
+            prefill_replicas = (demand.prompt_tokens_per_s * (1 - cached_share)) / (
+                self._replica.prefill_tokens_per_s * (1 - PREFILL_RESERVE_PER_CACHED_SHARE * cached_share)
+            )
+            replicas = max(stream_replicas, prefill_replicas)
+            if replicas:
+                cold_load = COLD_LOAD_PER_CACHED_SHARE * cached_share * prefill_replicas / replicas
+                self.state.loss_factor = 1 + cold_load
+            self._add_sample(now, replicas)
+        return Forecast(self.state.replicas, self.state.deviation, self.state.loss_factor)
 
     def _add_sample(self, now: float, replicas: float) -> None:
         state = self.state

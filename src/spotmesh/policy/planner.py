@@ -79,21 +79,25 @@ class Planner(abc.ABC):
                 self._refusing_pools.add(pool)
             elif event.kind == "launched":
                 self._refusing_pools.discard(pool)
-        forecast = self._forecaster.update_forecast(snapshot.now, snapshot.demand)
+        demand_forecast = self._forecaster.update_forecast(snapshot.now, snapshot.demand)
         draft = FleetDraft(self._topology, snapshot, self._refusing_pools, self._config.replica.load_time_s)
+        # A slow replica counts as a whole one in `draft`, so what it lacks is added to the demand.
+        forecast = demand_forecast._replace(replicas=demand_forecast.replicas + draft.missing_capacity)
         self._max_size = self._config.max_replicas
-        if draft.outdated_replicas:
+        is_replacing = bool(draft.outdated_replicas) and not snapshot.is_paused
+        if is_replacing:
             self._max_size -= max(1, int(ROLLOUT_RESERVE_SHARE * self._max_size))
 
         self._observe_snapshot(snapshot, draft, forecast)
         self._meet_floor(draft, forecast)
         size = self._scale_out(draft, forecast)
-        self._retire_outdated(draft, size)
+        if is_replacing:
+            self._retire_outdated(draft, size)
         # An inherited fleet was sized for a demand that this policy has not seen yet.
         if self._forecaster.has_measurement or not self._has_inherited_fleet:
             self._scale_in(draft, size)
         target = min(max(size.target, self._floor_size), self._config.max_replicas)
-        return Plan(draft.get_launches(), draft.retirements, forecast.replicas, target)
+        return Plan(draft.get_launches(), draft.retirements, demand_forecast.replicas, target)
 
     def export_state(self) -> bytes:
         return msgspec.json.encode(self._get_state())
@@ -151,16 +155,22 @@ class Planner(abc.ABC):
 
     def _retire_outdated(self, draft: FleetDraft, size: FleetSize) -> None:
         """Retire replicas that need replacement, as far as their successors are ready."""
-        if not draft.outdated_replicas:
-            return
+        open_regions = {
+            region for pool, region in enumerate(self._topology.region_by_pool) if draft.is_open(pool)
+        }
         # A cordon may leave no way to survive the loss of a cloud. The floor itself still holds.
-        allowed_deficits = [0, *get_deficits(self._requirements[1:], draft.held.by_region)]
-        for pool, replica in draft.outdated_replicas[: draft.surge]:
-            if draft.ready.total <= size.minimum:
+        cordon_deficits = [0, *get_deficits(self._requirements[1:], draft.held.by_region)]
+        replaced_replicas = sorted(draft.outdated_replicas[: draft.surge], key=lambda item: item[1].capacity)
+        surplus = draft.ready.total - size.target - sum(1 - item.capacity for _, item in replaced_replicas)
+        for pool, replica in replaced_replicas:
+            if surplus < replica.capacity - 1e-9:
                 return
             region = self._topology.region_by_pool[pool]
+            allowed_deficits = cordon_deficits if open_regions and region not in open_regions else None
             if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_deficits):
-                draft.retirements.append(Retire(replica.slot_id, "its successor is ready"))
+                reason = f"replaced: the other ready replicas meet the target of {size.target}"
+                draft.retirements.append(Retire(replica.slot_id, reason))
+                surplus -= replica.capacity
                 draft.ready.add_replicas(pool, -1)
 
     def _can_release(self, draft: FleetDraft, pool: int) -> bool:
@@ -207,16 +217,21 @@ class Planner(abc.ABC):
     def _retire_worst(
         self, draft: FleetDraft, count: int, pools: Iterable[int], rank: PoolRank, reason: str
     ) -> None:
-        """Retire up to `count` ready replicas, each from the pool of highest `rank`."""
+        """Retire up to `count` ready replicas: the slowest first, then from the pool of highest `rank`."""
         count = min(count, MAX_RETIREMENTS_PER_STEP)
         if count <= 0:
             return
-        # A retirement never raises a pool's rank, so stale heap entries are only too high.
-        heap = [(-rank(pool), pool) for pool in pools if draft.ready_replicas[pool]]
+
+        def get_key(pool: int) -> tuple[float, float]:
+            replicas = draft.ready_replicas[pool]
+            return replicas[-1].capacity if replicas else 1.0, -rank(pool)
+
+        # A retirement never lowers a pool's key, so stale heap entries are only too low.
+        heap = [(get_key(pool), pool) for pool in pools if draft.ready_replicas[pool]]
         heapq.heapify(heap)
         while heap and count:
             previous_key, pool = heap[0]
-            if (key := -rank(pool)) > previous_key:
+            if (key := get_key(pool)) > previous_key:
                 heapq.heapreplace(heap, (key, pool))
             elif (
                 draft.ready_replicas[pool]

@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 from spotmesh.config.service import FleetConfig
+from spotmesh.policy.backoff import ChurnBackoff
 from spotmesh.policy.base import Snapshot
 from spotmesh.policy.draft import FleetDraft, PoolRank
 from spotmesh.policy.exposure import Exposure
@@ -36,6 +37,7 @@ class RiskPolicy(Planner):
         self._hazard = HazardModel(topology)
         self._exposure = Exposure(config, topology, self._hazard)
         self._locality = Locality(config)
+        self._churn_backoff = ChurnBackoff(config.replica.load_time_s)
         on_demand_price = min(topology.prices[pool] for pool in topology.on_demand_pools)
         self._spot_pools = [zone for zone in topology.spot_pools if topology.prices[zone] < on_demand_price]
         self._fallback_pools = [
@@ -60,6 +62,13 @@ class RiskPolicy(Planner):
         self._sizer.shortfall_share = state.shortfall_share or self._sizer.shortfall_share
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
+        for event in snapshot.events:
+            pool = self._topology.pool_by_offering[event.offering]
+            if event.kind == "launched":
+                self._churn_backoff.record_launch(pool)
+            elif event.kind == "preempted" and self._topology.is_spot(pool) and not draft.ready.by_pool[pool]:
+                self._churn_backoff.record_total_loss(pool, snapshot.now)
+        draft.close_pools(self._churn_backoff.get_closed_zones(snapshot.now))
         if self._hazard.observe_events(snapshot.now, snapshot.events, draft.held.by_pool):
             self._exposure = Exposure(self._config, self._topology, self._hazard)
             self._sized_counts = None
@@ -103,6 +112,9 @@ class RiskPolicy(Planner):
                 break
             self._update_headroom(draft, forecast)
         minimum = min(math.ceil(needed) + self._sizer.fallback_headroom, target)
+        if draft.outdated_replicas:
+            # They are retired only above the target, so a successor that spot refuses must be on-demand.
+            minimum = max(minimum, min(target, draft.ready.total))
         reason = f"fallback: spot supplies only {held.spot} of the {minimum} replicas required"
         draft.launch_replicas(minimum - held.total, self._fallback_pools, rank, reason)
         self._update_tolerated_size(draft.now, needed + headroom, forecast.deviation)

@@ -72,12 +72,13 @@ class HeadroomSizer:
         )
         probability = budget_share / self.shortfall_share.estimate_ratio(0, 0)
 
-        self.headroom = min(
-            max(find_headroom(probabilities, probability), 1), math.ceil(MAX_HEADROOM_SHARE * needed)
+        spot_count, fallback_count = (
+            round(forecast.loss_factor * find_headroom(probabilities, probability * price_ratio))
+            for price_ratio in (1.0, self._price_ratio)
         )
-        self.fallback_headroom = min(
-            find_headroom(probabilities, probability * self._price_ratio), self.headroom
-        )
+        self.headroom = min(max(spot_count, 1), math.ceil(MAX_HEADROOM_SHARE * needed))
+        self.fallback_headroom = min(fallback_count, self.headroom)
+        self.headroom = max(self.headroom, math.ceil(self._config.policy.min_headroom_share * needed))
 
     def _normalize_odds(self, exposure: Exposure, counts: Sequence[int], spare_count: float) -> None:
         """Scale the odds to add up to `spare_count` over all replicas, so that they compare with prices."""
