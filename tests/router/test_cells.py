@@ -51,7 +51,7 @@ def test_every_replica_is_divided_whole_and_in_proportion_to_demand(tmp_path, se
     demand = {name: rng.uniform(0.2, 1) * len(entries) for name in GEOGRAPHIES}
     totals = Counter()
     for name in GEOGRAPHIES:
-        weights = Cell(config, f"{name}-0").compute_weights(entries, demand)
+        weights = Cell(config, f"{name}-0").compute_weights(entries, demand, {})
         totals.update(weights)
         expected_count = len(entries) * demand[name] / sum(demand.values())
         assert sum(weights.values()) == pytest.approx(expected_count, abs=0.01)
@@ -61,15 +61,15 @@ def test_every_replica_is_divided_whole_and_in_proportion_to_demand(tmp_path, se
 @pytest.mark.parametrize("demand", [{}, scale_shares(20)])
 def test_idle_fleet_serves_every_geography_locally(tmp_path, demand):
     entries = create_entries(100)
-    weights = Cell(create_global_config(tmp_path), "east-0").compute_weights(entries, demand)
+    weights = Cell(create_global_config(tmp_path), "east-0").compute_weights(entries, demand, {})
     assert weights == {entry.slot_id: 1 for entry in entries if entry.region == "east"}
 
 
 def test_loss_of_one_replica_changes_few_weights(tmp_path):
     cell, entries = Cell(create_global_config(tmp_path), "east-0"), create_entries(400)
-    before = cell.compute_weights(entries, scale_shares(350))
+    before = cell.compute_weights(entries, scale_shares(350), {})
     for lost_index in range(20):
-        after = cell.compute_weights(entries[:lost_index] + entries[lost_index + 1 :], scale_shares(350))
+        after = cell.compute_weights(entries[:lost_index] + entries[lost_index + 1 :], scale_shares(350), {})
         assert sum(abs(before.get(name, 0) - after.get(name, 0)) for name in before | after) < 3
 
 
@@ -77,7 +77,7 @@ def test_links_are_bounded_at_2000_replicas(tmp_path):
     config, entries = create_global_config(tmp_path, routers_per_geography=8), create_entries(2000)
     link_counts = Counter()
     for name, router in config.routers.items():
-        weights = Cell(config, name).compute_weights(entries, scale_shares(1800))
+        weights = Cell(config, name).compute_weights(entries, scale_shares(1800), {})
         assert len(weights) < 360
         link_counts.update(dict.fromkeys(weights, router.worker_count))
     assert len(link_counts) == len(entries)

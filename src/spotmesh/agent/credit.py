@@ -25,6 +25,10 @@ class CreditPool:
     def __init__(self) -> None:
         self._accounts: list[CreditAccount] = []
 
+    @property
+    def account_count(self) -> int:
+        return len(self._accounts)
+
     def open_account(self) -> CreditAccount:
         self._accounts.append(CreditAccount())
         return self._accounts[-1]

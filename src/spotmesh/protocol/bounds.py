@@ -16,6 +16,8 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     """
 
     rated_streams: int
+    flex_streams: int
+    """Flex requests are admitted up to this, and evicted above rated_streams."""
     target_streams: int
     credit_streams: int
     max_streams: int
@@ -23,6 +25,7 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     idle_prefill_wait_s: float
     """A queue this short takes a prompt of any size, or the largest prompts could never run."""
     target_prefill_wait_s: float
+    warm_prefill_wait_s: float
     unreserved_prefill_wait_s: float
     """What a prompt without credit can expect: the hard bound less the half of the credit that is granted."""
     credit_prefill_wait_s: float
@@ -40,6 +43,7 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
     credit_wait_s = max_wait_s * 0.85
     return ReplicaBounds(
         rated_streams=rated_streams,
+        flex_streams=max(1, int(rated_streams * 0.97)),
         # Streams share the engine, so 6% more of them make a 30 s answer 2 s late.
         target_streams=int(rated_streams * 1.06),
         credit_streams=int(rated_streams * 1.25),
@@ -48,6 +52,7 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
         idle_prefill_wait_s=max_wait_s * 0.1,
         # The rest of the TTFT target covers the request's own prefill and the overshoot.
         target_prefill_wait_s=max_wait_s * 0.45,
+        warm_prefill_wait_s=max_wait_s * 0.6,
         unreserved_prefill_wait_s=max_wait_s - credit_wait_s / 2,
         credit_prefill_wait_s=credit_wait_s,
         max_prefill_wait_s=max_wait_s,

@@ -14,8 +14,8 @@ MAX_KEY_SHARE = 0.1
 """Of one replica's rated streams. A key's further streams are spread by a longer part of their prompts."""
 COMPLETION_OPENING_BYTES = 1024
 """A completion has no messages, so this much of its prompt stands for its opening."""
-MIN_REUSE_SHARE = 0.05
-"""With fewer follow-up requests than this, hashing would not pay for its links and its less even load."""
+REUSE_SHARE_RANGE = (0.02, 0.08)
+"""Hashing stops below this share of follow-up requests and starts above it. It costs links and evenness."""
 REUSE_WEIGHT = 1 / 256
 MAX_RECENT_PROMPTS = 4096
 _MASK = (1 << 64) - 1
@@ -48,16 +48,14 @@ def _list_prefix_parts(request: CompletionRequest) -> Iterator[bytes]:
 class ConversationKeys:
     """A key depends on the API key, so no client can steer or crowd out another API key's conversations."""
 
-    def __init__(self, rated_streams: int, cell_worker_count: int) -> None:
-        self._max_stream_count = max(2.0, MAX_KEY_SHARE * rated_streams / cell_worker_count)
+    def __init__(self, rated_streams: int) -> None:
+        self.cell_worker_count = 1
+        self._rated_streams = rated_streams
         self._stream_counts: dict[int, int] = {}
-        self._reuse_share = 4 * MIN_REUSE_SHARE
+        self.has_reuse = True
         """Reuse is assumed at first, so that the first conversations are not moved after their first turn."""
+        self._reuse_share = REUSE_SHARE_RANGE[1]
         self._recent_prompt_sizes: dict[int, int] = {}
-
-    @property
-    def has_reuse(self) -> bool:
-        return self._reuse_share > MIN_REUSE_SHARE
 
     def choose_key(self, request: CompletionRequest) -> int:
         """Return the request's key, or 0 if it is to be placed by load."""
@@ -68,6 +66,7 @@ class ConversationKeys:
             key = self._compute_key(request)
             is_follow_up = key != 0 and self._record_completion(key, request.prompt_token_count)
         self._reuse_share += REUSE_WEIGHT * (is_follow_up - self._reuse_share)
+        self.has_reuse = self._reuse_share > REUSE_SHARE_RANGE[not self.has_reuse]
         return key if self.has_reuse else 0
 
     def add_stream(self, key: int) -> None:
@@ -80,11 +79,12 @@ class ConversationKeys:
     def _compute_key(self, request: CompletionRequest) -> int:
         """Hash the shortest part of the prompt that is not shared by many open streams."""
         checksum = 0
+        max_count = max(2.0, MAX_KEY_SHARE * self._rated_streams / self.cell_worker_count)
         for part in _list_prefix_parts(request):
             checksum = google_crc32c.extend(checksum, part)
             key: int = (checksum ^ request.api_key_id) * 0x9E3779B97F4A7C15 & _MASK
             key = (key ^ key >> 32) | 1
-            if self._stream_counts.get(key, 0) < self._max_stream_count:
+            if self._stream_counts.get(key, 0) < max_count:
                 return key
         return 0
 

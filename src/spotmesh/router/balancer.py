@@ -1,130 +1,269 @@
-"""Chooses the replica for a stream, from what the worker knows locally."""
+"""Chooses the replica for a stream, from what the worker knows locally. docs/routing.md has the rules."""
 
+import itertools
 import random
 import time
+from collections.abc import Iterator, Mapping
 from operator import attrgetter
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
-from spotmesh.protocol.frames import CHUNK_TERMINATOR
+from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
-from spotmesh.router.replica_link import ReplicaLink, estimate_prompt_tokens
+from spotmesh.router.affinity import ConversationKeys, RendezvousSet
+from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.router.replica_load import NO_NOTICE, REFUSAL_DEADLINE_S
 from spotmesh.router.stream import Stream
 
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
+HASHED_CHOICE_COUNT = 2
+MAX_WAIT_PER_SAVED_S = 20
+"""A request queues for its cache at most this many times as long as its whole prefill would take."""
 REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
-REFUSAL_DEADLINE_S = 0.18
-"""After this, a refusal would not reach the client within the promised 200 ms."""
 MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
+SLOW_RELATIVE_SPEED = 0.8
+"""Above this share of the fast replicas' speed, a difference may be noise."""
+MAX_SLOWDOWN_S = 2.0
+"""A slow replica gets the answers that it delays by at most this much, and others only as a last resort."""
 
-_get_cost = attrgetter("cost")
+_get_cost = attrgetter("load.cost")
 
 
 class Balancer:
     def __init__(self, config: ServiceConfig, bounds: ReplicaBounds) -> None:
         self.links: list[ReplicaLink] = []
         """The links that take new streams."""
+        self.keys = ConversationKeys(bounds.rated_streams)
         self._bounds = bounds
         self._tokens_per_s = config.replica.tokens_per_s
         self._max_tokens = config.limits.max_tokens
+        self._weights: Mapping[str, float] = {}
+        self._hashed_sets: list[RendezvousSet[ReplicaLink]] = []
+        """The cell's replicas, then the others. Empty until a request needs them."""
+        self._prefill_utilization = 0.0
+
+    def set_cell(self, weights: Mapping[str, float], worker_count: int) -> None:
+        self._weights, self._hashed_sets = weights, []
+        self.keys.cell_worker_count = worker_count
 
     def set_links(self, links: list[ReplicaLink]) -> None:
-        self.links = links
+        """Call on every tick, and when a link opens or closes."""
+        if links != self.links:
+            self.links, self._hashed_sets = links, []
+        loads = [link.load for link in links]
+        if not loads:
+            self._prefill_utilization = 0.0
+            return
+        fast_speed = min(1.0, sorted([load.speed for load in loads])[len(loads) * 9 // 10])
+        for load in loads:
+            is_slow = load.speed < SLOW_RELATIVE_SPEED * fast_speed
+            load.relative_speed = max(0.01, load.speed / fast_speed) if is_slow else 1.0
+        wait_s = sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
+        self._prefill_utilization = wait_s / self._bounds.target_prefill_wait_s
 
     def get_utilization(self) -> tuple[float, float]:
-        """Return the mean streams over rated streams, and the mean prefill wait over its target."""
-        links = [link for link in self.links if link.remaining_s > 60] or self.links
-        if not links:
+        """Return standard streams over usable streams, and the prefill wait over its target.
+
+        The wait is the lower quartile's: while some replicas are free, long queues on others are no shortage.
+        """
+        loads = [link.load for link in self.links]
+        loads = [load for load in loads if load.remaining_s > 60] or loads
+        if not loads:
             return 0.0, 0.0
-        return (
-            sum([link.stream_count for link in links]) / len(links) / self._bounds.rated_streams,
-            sum([link.prefill_wait_s for link in links]) / len(links) / self._bounds.target_prefill_wait_s,
+        max_count = self._bounds.target_streams
+        stream_count = sum(
+            [min(load.stream_count, max_count * load.relative_speed) for load in loads if load.relative_speed < 1]
+            + [load.stream_count for load in loads if load.relative_speed == 1]
         )
+        usable_count = self._bounds.rated_streams * sum([load.relative_speed for load in loads])
+        return stream_count / usable_count, self._prefill_utilization
 
     def count_free_and_total_streams(self) -> tuple[int, int]:
         """Count up to the target, as a new request does."""
         target_count = self._bounds.target_streams
-        free_count = sum([max(0, target_count - link.stream_count) for link in self.links])
+        free_count = sum([max(0, target_count - link.load.stream_count) for link in self.links])
         return free_count, target_count * len(self.links)
 
-    def choose_for_request(self, request: CompletionRequest, elapsed_s: float = 0.0) -> ReplicaLink | None:
-        """Return a link whose agent will accept the request, or whose rejection leaves time to refuse it."""
-        if not self.links:
-            return None
-        token_count = request.prompt_token_count
-        duration_s = self._estimate_duration_s(request, 0)
-        for link in sorted(random.choices(self.links, k=SAMPLE_SIZE), key=_get_cost):
-            if self._has_room(link, duration_s) and self._has_credit(link, token_count):
-                return link
-        links = [link for link in self.links if self._has_room(link, duration_s)]
-        candidates = [link for link in links if self._has_credit(link, token_count)]
-        if not candidates:
-            candidates = self._list_links_without_credit(links, token_count, elapsed_s)
-        return min(candidates, key=_get_cost, default=None)
+    def choose_for_request(self, request: CompletionRequest) -> ReplicaLink | None:
+        """Return a link whose agent will accept the request, or whose rejection can be handled in time."""
+        request.affinity_key = self.keys.choose_key(request)
+        request.segments = []
+        return self._choose_for_admission(request, 0.0, None)
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
         elapsed_s = time.monotonic() - stream.admitted_at
-        link = self.choose_for_request(stream.request, elapsed_s)
+        link = self._choose_for_admission(stream.request, elapsed_s, stream.failed_link)
         if link is None and elapsed_s > REFUSAL_DEADLINE_S:
-            return self.choose_for_resume(stream)
+            return self._choose_with_slack(stream)
         return link
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
-        """Resumes use the slack above the targets, which is how they go before new requests."""
-        bounds, token_count = self._bounds, estimate_prompt_tokens(stream)
-        duration_s = self._estimate_duration_s(stream.request, stream.text.count(CHUNK_TERMINATOR))
-        candidates = [
-            link
-            for link in self.links
-            if link.stream_count < bounds.max_streams
-            and link.is_ready
-            and link.remaining_s > duration_s
-            and self._has_prefill_room(link, token_count, bounds.max_prefill_wait_s)
-            and (link.revision == stream.revision or not stream.text)
-        ]
-        return min(candidates, key=lambda link: (link is stream.failed_link, link.cost), default=None)
+        """Standard resumes use the slack above the targets, which is how they go before new requests."""
+        link = self._choose_with_slack(stream)
+        if link is not None and stream.request.is_flex and not link.load.has_flex_room(1):
+            return None
+        return link
+
+    def handle_admission(self, stream: Stream) -> None:
+        if key := stream.request.affinity_key:
+            self.keys.add_stream(key)
+
+    def handle_end(self, stream: Stream) -> None:
+        if key := stream.request.affinity_key:
+            self.keys.remove_stream(key)
+
+    def handle_start(self, stream: Stream, link: ReplicaLink) -> None:
+        """Send the prompt also to the conversation's next replica, if this one is about to be reclaimed."""
+        request = stream.request
+        if request.affinity_key and link.load.remaining_s != NO_NOTICE and not request.is_flex:
+            for successor in self._rank_links(request.affinity_key):
+                if successor.load.remaining_s == NO_NOTICE:
+                    if successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s:
+                        successor.send(Warm(request.endpoint, request.body, request.prompt_token_count))
+                    return
+
+    def _choose_for_admission(
+        self, request: CompletionRequest, elapsed_s: float, failed_link: ReplicaLink | None
+    ) -> ReplicaLink | None:
+        duration_s = self._estimate_duration_s(request, 0)
+        if request.affinity_key:
+            max_wait_s = self._get_max_hashed_wait_s(request.prompt_token_count)
+            for link in self._list_hashed_links(request, duration_s, failed_link):
+                if (
+                    link.load.reported_prefill_wait_s <= max_wait_s
+                    and self._has_room(link, request, duration_s)
+                    and self._can_risk_rejection(link, elapsed_s)
+                ):
+                    return link
+        return self._choose_by_load(request, duration_s, elapsed_s)
+
+    def _choose_by_load(
+        self, request: CompletionRequest, duration_s: float, elapsed_s: float
+    ) -> ReplicaLink | None:
+        sample = self.links if len(self.links) <= SAMPLE_SIZE else random.choices(self.links, k=SAMPLE_SIZE)
+        for link in sorted(sample, key=_get_cost):
+            if self._has_room(link, request, duration_s) and self._is_assured(link, request, elapsed_s):
+                return link
+        if request.is_flex and sample is not self.links:
+            # Flex is refused most of the time, and a search of all links for each refusal would be costly.
+            return None
+        bounds = self._bounds
+        open_links = [link for link in self.links if link.load.prefill_wait_s < bounds.target_prefill_wait_s]
+        links = [link for link in open_links if self._has_room(link, request, duration_s)]
+        if not links and not request.is_flex:
+            links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
+        candidates = [link for link in links if self._is_assured(link, request, elapsed_s)]
+        if not candidates:
+            candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
+        return min(candidates, key=_get_cost, default=None)
+
+    def _choose_with_slack(self, stream: Stream) -> ReplicaLink | None:
+        request, bounds = stream.request, self._bounds
+        duration_s = self._estimate_duration_s(request, stream.token_count)
+
+        def is_candidate(link: ReplicaLink) -> bool:
+            return (
+                link.load.has_stream_room(request.choice_count, bounds.max_streams)
+                and link.load.prefill_wait_s <= bounds.max_prefill_wait_s
+                and self._can_finish(link, request, duration_s)
+                and (link.revision == stream.revision or not stream.token_count)
+            )
+
+        if request.affinity_key and stream.is_resume:
+            for link in self._list_hashed_links(request, duration_s, None):
+                is_usable = link is not stream.failed_link and self._has_room(link, request, duration_s)
+                if is_usable and is_candidate(link):
+                    return link
+        return min(
+            filter(is_candidate, self.links),
+            key=lambda link: (link is stream.failed_link, link.load.cost),
+            default=None,
+        )
+
+    def _rank_links(self, key: int) -> Iterator[ReplicaLink]:
+        if not self._hashed_sets:
+            members = [(link.entry.slot_id, self._weights.get(link.entry.slot_id, 0.0), link) for link in self.links]
+            self._hashed_sets = [
+                RendezvousSet([member for member in members if member[1]]),
+                RendezvousSet([(name, 1.0, link) for name, weight, link in members if weight < 1]),
+            ]
+        for hashed_set in self._hashed_sets:
+            yield from hashed_set.rank_members(key)
+
+    def _list_hashed_links(
+        self, request: CompletionRequest, duration_s: float, failed_link: ReplicaLink | None
+    ) -> Iterator[ReplicaLink]:
+        """Yield the key's first choices that outlive the request; after a rejection, those behind that link."""
+        links = (
+            link for link in self._rank_links(request.affinity_key) if self._can_finish(link, request, duration_s)
+        )
+        for link in itertools.islice(links, HASHED_CHOICE_COUNT):
+            if failed_link is None:
+                yield link
+            elif link is failed_link:
+                failed_link = None
+
+    def _get_max_hashed_wait_s(self, token_count: int) -> float:
+        bounds = self._bounds
+        saved_s = token_count / bounds.prefill_tokens_per_s
+        return min(bounds.max_prefill_wait_s, bounds.idle_prefill_wait_s + MAX_WAIT_PER_SAVED_S * saved_s)
 
     def _list_links_without_credit(
         self, links: list[ReplicaLink], token_count: int, elapsed_s: float
     ) -> list[ReplicaLink]:
         """For a burst, or a prompt larger than any one worker's share of a replica."""
         max_wait_s = self._bounds.unreserved_prefill_wait_s
-        links = [link for link in links if self._has_prefill_room(link, token_count, max_wait_s)]
+        links = [link for link in links if link.load.has_prefill_room(token_count, max_wait_s)]
         near_links = [link for link in links if elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S]
         if near_links or len(links) < MIN_FREE_LINK_SHARE * len(self.links):
             return near_links
         # A replica that has just become ready looks free to every worker at once. Only credit tells.
-        return [link for link in links if link.stream_credit > 0]
+        return [link for link in links if link.load.stream_credit > 0]
 
-    def _has_room(self, link: ReplicaLink, duration_s: float) -> bool:
-        return (
-            link.stream_count < self._bounds.target_streams
-            and link.prefill_wait_s < self._bounds.target_prefill_wait_s
-            and link.remaining_s > duration_s
-            and link.is_ready
+    def _can_finish(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+        return link.is_ready and link.load.remaining_s > duration_s
+
+    def _has_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+        load = link.load
+        if not self._can_finish(link, request, duration_s):
+            return False
+        if request.is_flex:
+            return load.has_flex_room(request.choice_count)
+        return load.has_stream_room(request.choice_count, self._bounds.target_streams) and (
+            load.relative_speed == 1 or duration_s * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S
         )
 
-    def _has_credit(self, link: ReplicaLink, prompt_token_count: int) -> bool:
-        return link.stream_credit > 0 and link.prompt_credit >= prompt_token_count
+    def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+        """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
+        max_count = link.load.relative_speed * self._bounds.target_streams
+        return self._can_finish(link, request, duration_s) and link.load.has_stream_room(request.choice_count, max_count)
 
-    def _has_prefill_room(self, link: ReplicaLink, token_count: int, max_wait_s: float) -> bool:
-        wait_s, bounds = link.prefill_wait_s, self._bounds
-        # Half of the agent's limit, so that the queue may grow while the Start is in flight.
-        is_idle = wait_s <= bounds.idle_prefill_wait_s / 2
-        return is_idle or wait_s + token_count / bounds.prefill_tokens_per_s <= max_wait_s
+    def _is_assured(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:
+        """Return whether the link has a short queue, and credit for the request or no need of it."""
+        load, token_count = link.load, request.prompt_token_count
+        if load.prefill_wait_s >= self._bounds.target_prefill_wait_s:
+            return False
+        if request.affinity_key:
+            has_room = load.has_prefill_room(token_count, self._bounds.credit_prefill_wait_s)
+            return has_room and self._can_risk_rejection(link, elapsed_s)
+        return load.stream_credit >= request.choice_count and load.prompt_credit >= token_count
+
+    def _can_risk_rejection(self, link: ReplicaLink, elapsed_s: float) -> bool:
+        """A rejection must leave time for a refusal, or else find another replica that serves the request."""
+        return elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S or (
+            link.load.stream_credit > 0 and self._prefill_utilization < 1
+        )
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
         """Return how long a replica under notice must still live to be given this request."""
-        if request.is_plain_text:
+        token_count = (request.max_tokens or self._max_tokens) - done_token_count
+        if request.can_resume:
             # Many clients set max_tokens far above the answer's length, and a handover costs only a prefill.
-            max_tokens = request.max_tokens or self._max_tokens
-            token_count = min(max_tokens - done_token_count, ASSUMED_MAX_TOKENS)
-        else:
-            token_count = request.max_tokens or self._max_tokens
+            token_count = min(token_count, ASSUMED_MAX_TOKENS)
         return token_count / self._tokens_per_s + FINISH_MARGIN_S

@@ -7,7 +7,7 @@ configuration and the control store, so all workers compute the same one without
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.geography_demand import GeographyDemand
@@ -43,18 +43,22 @@ class Cell:
         start_count = sum(sum(group.values()) for group in groups[:index])
         self._share_range = (start_count / total_count, (start_count + self.worker_count) / total_count)
 
-    def compute_weights(self, entries: Iterable[ReplicaEntry], demand: GeographyDemand) -> dict[str, float]:
+    def compute_weights(self, entries: Iterable[ReplicaEntry], demand: GeographyDemand, previous_weights: Mapping[str, float]) -> dict[str, float]:
         """Return the part of each replica that belongs to this cell, by slot ID, where it is above 0.
 
         Each geography's replicas lie on a line in hash order, and each user of them gets an interval. So a
         change in demand or in the fleet changes only the weights at the ends of the intervals.
+        A replica under notice leaves the line at once, but keeps its weight for as long as it serves.
         """
+        weights = {}
         lines: dict[str, list[str]] = defaultdict(list)
         for entry in entries:
-            if region := self._config.regions.get(entry.region):
+            if entry.has_notice:
+                if entry.slot_id in previous_weights:
+                    weights[entry.slot_id] = previous_weights[entry.slot_id]
+            elif region := self._config.regions.get(entry.region):
                 lines[region.geography].append(entry.slot_id)
         intervals = self._assign_intervals({name: len(line) for name, line in lines.items()}, demand)
-        weights = {}
         for name, (start, end) in intervals.items():
             line = sorted(lines[name], key=lambda slot_id: (zlib.crc32(slot_id.encode()), slot_id))
             start, end = (start + share * (end - start) for share in self._share_range)

@@ -4,6 +4,8 @@ Every worker ranks the replicas in its own random order, weighted toward nearby 
 few. Sized in proportion to load, the subsets give each replica the same few links however many workers
 there are. They overlap at random, so load that moves along them reaches free capacity anywhere. Chance alone
 would leave some replicas without a link, so each also has one home worker nearby, which ranks it first.
+
+While the traffic has conversations, the replicas of the worker's cell rank first too, and carry the load.
 """
 
 import asyncio
@@ -15,6 +17,8 @@ from dataclasses import dataclass
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.geography_demand import GeographyDemand
+from spotmesh.router.cells import Cell
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.replica_link import NO_NOTICE, ReplicaLink
@@ -42,12 +46,14 @@ class _Candidate:
     round_trip_s: float
     rank: float
     is_home: bool
+    is_pinned: bool = False
+    """Linked whatever its rank."""
     is_listed: bool = True
     link: ReplicaLink | None = None
     failure_count: int = 0
     retry_at: float = 0.0
 
-    def is_promising(self) -> bool:
+    def is_eligible(self) -> bool:
         """Return whether the replica takes new requests, or is expected to once it is linked."""
         link = self.link
         if link is None or not link.revision:
@@ -94,7 +100,12 @@ class LinkSubset:
         self._sampled_replica_count = 0
         """The ready replicas in the whole directory, extrapolated from the candidates that were dialed."""
         self._size = 0.0
-        self._home_count = 0
+        self._cell = Cell(config, router_name)
+        self._demand: GeographyDemand = {}
+        self._weights: dict[str, float] = {}
+        self._ranked_for_reuse: bool | None = None
+        """None if the directory has changed since the ranking."""
+        self._pinned_count = 0
         self._candidates: dict[str, _Candidate] = {}
         self._ranking: list[_Candidate] = []
         self._tasks: set[asyncio.Task[None]] = set()
@@ -116,14 +127,19 @@ class LinkSubset:
             for slot_id, candidate in self._candidates.items()
             if candidate.is_listed or candidate.link
         }
-        self._ranking = sorted(self._candidates.values(), key=lambda each: (not each.is_home, each.rank))
-        self._home_count = sum(candidate.is_home for candidate in self._ranking)
+        if update.demand is not None:
+            self._demand = update.demand
+        self._ranked_for_reuse = None
 
     def update_links(self) -> None:
-        size = self._update_size()
+        has_reuse = self._dispatcher.balancer.keys.has_reuse
+        if self._ranked_for_reuse is not has_reuse:
+            self._rank_candidates(has_reuse)
+        # Its pinned replicas must not crowd out the random ones, which connect this worker to the others.
+        size = max(self._update_size(), self._pinned_count + MIN_LINK_COUNT / 2)
         if self._verifies_floor and self._is_near_floor():
             size = max(size, self._floor * 9 / 8)
-        now, promising_count = time.monotonic(), 0
+        now, eligible_count, pinned_ready_count = time.monotonic(), 0, 0
         pending_counts = Counter(
             each.failure_count > 0 for each in self._ranking if each.link and not each.link.revision
         )
@@ -133,27 +149,29 @@ class LinkSubset:
             link = candidate.link
             if link is None and not candidate.is_listed:
                 continue
-            is_promising = candidate.is_promising()
-            if promising_count < size and not candidate.is_home:
-                sample.append(is_promising)
+            is_eligible = candidate.is_eligible()
+            if candidate.is_pinned:
+                pinned_ready_count += is_eligible
+            elif eligible_count < size:
+                sample.append(is_eligible)
             # One link into every region lets the router verify the floor's regions.
             is_first_in_region = candidate.entry.region not in regions
             if link is not None:
-                link.is_retiring = promising_count >= size * RETIREMENT_MARGIN and not is_first_in_region
+                link.is_retiring = eligible_count >= size * RETIREMENT_MARGIN and not is_first_in_region
                 if link.is_retiring and link.is_open and not link.streams:
                     link.close()
-            elif promising_count >= size and not is_first_in_region:
+            elif eligible_count >= size and not is_first_in_region:
                 continue
             elif (
                 now >= candidate.retry_at and pending_counts[candidate.failure_count > 0] < MAX_PENDING_DIALS
             ):
                 pending_counts[candidate.failure_count > 0] += 1
                 self._dial_candidate(candidate)
-            if is_promising:
-                promising_count += 1
+            if is_eligible:
+                eligible_count += 1
                 regions.add(candidate.entry.region)
-        listed_count = sum(candidate.is_listed for candidate in self._ranking)
-        self._sampled_replica_count = listed_count * sum(sample) // max(1, len(sample))
+        listed_count = sum(each.is_listed and not each.is_pinned for each in self._ranking)
+        self._sampled_replica_count = pinned_ready_count + listed_count * sum(sample) // max(1, len(sample))
 
     def estimate_ready_replicas(self, ready_link_count: int) -> int:
         """Return a count that is exact near the floor, for a worker that verifies the floor."""
@@ -165,6 +183,17 @@ class LinkSubset:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _rank_candidates(self, has_reuse: bool) -> None:
+        candidates = self._candidates.values()
+        entries = [each.entry for each in candidates if each.is_listed]
+        self._weights = self._cell.compute_weights(entries, self._demand, self._weights)
+        self._dispatcher.balancer.set_cell(self._weights, self._cell.worker_count)
+        for candidate in candidates:
+            candidate.is_pinned = candidate.is_home or (has_reuse and candidate.entry.slot_id in self._weights)
+        self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, each.rank))
+        self._pinned_count = sum(candidate.is_pinned for candidate in candidates)
+        self._ranked_for_reuse = has_reuse
 
     def _is_home(self, entry: ReplicaEntry) -> bool:
         workers = self._nearest_workers.get(entry.region)
@@ -186,8 +215,6 @@ class LinkSubset:
         if prefill_utilization > 0.25:
             # Short answers to long prompts fill replicas without holding many streams.
             size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))
-        # Its home replicas must not crowd out the random ones, which connect this worker to the others.
-        size = max(size, self._home_count + MIN_LINK_COUNT / 2)
         self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE)
         return self._size
 

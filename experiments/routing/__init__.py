@@ -1,0 +1,1 @@
+"""Measures routing by conversation, each idea by itself and against a peer. See journal/routing.md."""

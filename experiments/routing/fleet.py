@@ -1,0 +1,232 @@
+"""The product's balancers and agents' admission around modeled engines, in virtual time and without tokens."""
+
+import heapq
+import itertools
+import math
+import random
+from collections import Counter
+
+from spotmesh.agent.capacity import Capacity
+from spotmesh.protocol.bounds import derive_replica_bounds
+from spotmesh.protocol.load import Status, Workload
+from spotmesh.router.balancer import Balancer
+from spotmesh.router.cells import Cell
+from spotmesh.router.replica_load import ReplicaLoad
+from spotmesh.sim.prefill_queue import PrefixCache
+
+MAX_ATTEMPTS = 4
+REPORT_INTERVAL_S = 0.125
+
+
+class Clock:
+    """Stands in for the module `time`."""
+
+    def __init__(self):
+        self.now = 0.0
+        self._events = []
+        self._serial_numbers = itertools.count()
+
+    def monotonic(self):
+        return self.now
+
+    def call_later(self, delay_s, function, *arguments):
+        heapq.heappush(self._events, (self.now + delay_s, next(self._serial_numbers), function, arguments))
+
+    def run_until(self, end_s):
+        while self._events and self._events[0][0] <= end_s:
+            self.now, _, function, arguments = heapq.heappop(self._events)
+            function(*arguments)
+        self.now = end_s
+
+
+class Stream:
+    def __init__(self, worker, request, now):
+        self.worker, self.request, self.admitted_at = worker, request, now
+        self.prompt = b"".join(request.segments)
+        self.is_resume = False
+        self.token_count = self.attempt_count = 0
+        self.failed_link = self.link = self.first_token_at = None
+        self.revision = "1"
+
+
+class Replica:
+    """Streams share the engine, so one counter of generated tokens serves them all."""
+
+    def __init__(self, fleet, entry):
+        self.entry, self.links, self.streams = entry, [], {}
+        self.capacity = Capacity(fleet.config)
+        self.handover_at = math.inf
+        self._fleet, self._clock, self._spec = fleet, fleet.clock, fleet.scenario.replica
+        self._cache = PrefixCache(self._spec.cache_tokens)
+        self._prefill_ends_at = self._position = 0.0
+        self._ends = []
+
+    def start_stream(self, link, stream, workload):
+        now, totals = self._clock.now, self._fleet.totals
+        if now >= self.handover_at or not self.capacity.admit_stream(stream, workload, stream.prompt, link.account, now):
+            if workload.kind != "warm":
+                self._clock.call_later(link.round_trip_s / 2, link.handle_rejection, stream, self.build_status(link))
+            return
+        cached_count, _ = self._cache.add_prompt(stream.prompt)
+        uncached_count = workload.prompt_token_count - cached_count
+        self._prefill_ends_at = max(now, self._prefill_ends_at) + uncached_count / self._spec.prefill_tokens_per_s
+        totals.update({"prefilled_tokens": uncached_count, workload.kind: 1})
+        if workload.kind != "warm":
+            totals.update({"prompt_tokens": workload.prompt_token_count, "cached_tokens": cached_count})
+        self.streams[stream] = None
+        delay_s = self._prefill_ends_at + self._spec.first_token_s - now
+        self._clock.call_later(delay_s, self._emit_first_token, link, stream, workload, cached_count)
+
+    def build_status(self, link):
+        now = self._clock.now
+        remaining_s = None if self.handover_at == math.inf else self.handover_at - now
+        return Status(self.entry.slot_id, "1", "ready", 1.0, remaining_s, self.capacity.report_load(link.account, now))
+
+    def run_step(self):
+        share = min(1.0, self._spec.rated_streams / max(1, len(self.streams)))
+        self._position += REPORT_INTERVAL_S * self._spec.tokens_per_s * share
+        while self._ends and self._ends[0][0] <= self._position:
+            _, _, stream, cached_count = heapq.heappop(self._ends)
+            self.capacity.record_usage(stream, stream.request.prompt_token_count, cached_count)
+            self._release_stream(stream)
+            stream.worker.finish_stream(stream)
+        for link in self.links:
+            self._clock.call_later(link.round_trip_s / 2, link.load.apply_status, self.build_status(link))
+
+    def hand_over_streams(self):
+        for stream, end_position in self.streams.items():
+            if stream.worker is not None:
+                if end_position is not None:
+                    stream.token_count = int(stream.request.max_tokens - (end_position - self._position))
+                stream.is_resume, stream.failed_link = True, stream.link
+                self._clock.call_later(stream.link.round_trip_s / 2, stream.worker.resume_stream, stream)
+        self.streams = {}
+
+    def _emit_first_token(self, link, stream, workload, cached_count):
+        if stream not in self.streams:
+            return
+        self.capacity.record_first_token(stream, self._clock.now)
+        if workload.kind == "warm":
+            self._release_stream(stream)
+            return
+        stream.first_token_at = stream.first_token_at or self._clock.now + link.round_trip_s / 2
+        self.streams[stream] = self._position + stream.request.max_tokens - stream.token_count
+        heapq.heappush(self._ends, (self.streams[stream], id(stream), stream, cached_count))
+
+    def _release_stream(self, stream):
+        del self.streams[stream]
+        self.capacity.release_stream(stream, self._clock.now)
+
+
+class Link:
+    is_ready, revision = True, "1"
+
+    def __init__(self, worker, replica, round_trip_s):
+        self.entry, self.round_trip_s, self.replica, self._worker = replica.entry, round_trip_s, replica, worker
+        self.account = replica.capacity.open_account()
+        self.load = ReplicaLoad(replica.capacity.bounds, round_trip_s)
+        replica.links.append(self)
+
+    def close(self):
+        self.replica.links.remove(self)
+        self.replica.capacity.close_account(self.account)
+
+    def start_stream(self, stream):
+        stream.link = self
+        self._worker.clock.call_later(
+            self.round_trip_s / 2, self.replica.start_stream, self, stream, self.load.record_start(stream)
+        )
+        self._worker.balancer.handle_start(stream, self)
+
+    def send(self, warm):
+        """Requests here have their prompt's text as their body."""
+        stream = Stream.__new__(Stream)
+        stream.worker, stream.prompt = None, warm.body
+        workload = Workload(warm.prompt_token_count, "warm")
+        self._worker.clock.call_later(self.round_trip_s / 2, self.replica.start_stream, self, stream, workload)
+
+    def handle_rejection(self, stream, status):
+        self.load.apply_status(status)
+        self._worker.fleet.totals["rejections"] += 1
+        stream.failed_link = self
+        if stream.is_resume:
+            self._worker.clock.call_later(0.05, self._worker.resume_stream, stream)
+            return
+        stream.attempt_count += 1
+        link = self._worker.balancer.choose_after_rejection(stream) if stream.attempt_count < MAX_ATTEMPTS else None
+        if link is None:
+            self._worker.balancer.handle_end(stream)
+            is_late = self._worker.clock.now - stream.admitted_at > 0.2
+            self._worker.fleet.totals["late_refusals" if is_late else "refused"] += 1
+        else:
+            link.start_stream(stream)
+
+
+class Worker:
+    def __init__(self, fleet, router_name):
+        self.fleet, self.clock = fleet, fleet.clock
+        self.geography = fleet.config.regions[fleet.config.routers[router_name].region].geography
+        self.balancer = Balancer(fleet.config, derive_replica_bounds(fleet.config))
+        self._cell = Cell(fleet.config, router_name)
+        self._weights, self._links = {}, {}
+        self._salt = random.random()
+
+    def update_links(self, demand):
+        """Link to the cell's replicas, and to a random 16 others."""
+        fleet, config = self.fleet, self.fleet.config
+        self._weights = self._cell.compute_weights([each.entry for each in fleet.replicas], demand, self._weights)
+        self.balancer.set_cell(self._weights, self._cell.worker_count)
+        ranking = sorted(
+            fleet.replicas, key=lambda each: (each.entry.slot_id not in self._weights, hash((self._salt, each)))
+        )
+        replicas = ranking[: len(self._weights) + 16]
+        for replica in self._links.keys() - set(replicas):
+            self._links.pop(replica).close()
+        for replica in set(replicas) - self._links.keys():
+            geography = config.regions[replica.entry.region].geography
+            self._links[replica] = Link(self, replica, config.get_round_trip_s(self.geography, geography))
+        self.run_tick()
+
+    def run_tick(self):
+        self.balancer.set_links(list(self._links.values()))
+
+    def handle_request(self, request):
+        stream = Stream(self, request, self.clock.now)
+        self.fleet.totals["requests"] += 1
+        if link := self.balancer.choose_for_request(request):
+            self.balancer.handle_admission(stream)
+            link.start_stream(stream)
+        else:
+            self.fleet.totals["refused"] += 1
+
+    def resume_stream(self, stream):
+        if link := self.balancer.choose_for_resume(stream):
+            link.start_stream(stream)
+        else:
+            self.clock.call_later(0.1, self.resume_stream, stream)
+
+    def finish_stream(self, stream):
+        self.balancer.handle_end(stream)
+        target_s = self.fleet.config.ttft_target_s
+        deadline_s = target_s + stream.request.max_tokens / self.fleet.config.replica.tokens_per_s + 2
+        if stream.first_token_at - stream.admitted_at > target_s:
+            self.fleet.totals["late_first"] += 1
+        elif self.clock.now - stream.admitted_at > deadline_s:
+            self.fleet.totals["late_end"] += 1
+
+
+class Fleet:
+    def __init__(self, scenario, config, clock):
+        self.scenario, self.config, self.clock = scenario, config, clock
+        self.totals = Counter()
+        self.replicas = []
+        self.workers = [Worker(self, name) for name, router in config.routers.items() for _ in range(router.worker_count)]
+
+    def run_steps(self, count=0):
+        for replica in self.replicas:
+            replica.run_step()
+            if count % 8 == 0:
+                replica.capacity.expire_grants()
+        for worker in self.workers:
+            worker.run_tick()
+        self.clock.call_later(REPORT_INTERVAL_S, self.run_steps, count + 1)

@@ -1,0 +1,24 @@
+"""Each variant removes or replaces one idea of the product."""
+
+from unittest.mock import patch
+
+from spotmesh.router.cells import Cell
+
+_compute_weights = Cell.compute_weights
+_BALANCER = "spotmesh.router.balancer"
+_NO_WARMING = patch(f"{_BALANCER}.Balancer.handle_start", lambda *_: None)
+_NO_INDEX = patch("spotmesh.agent.prefix_index.PrefixIndex.record_usage", lambda *_: None)
+
+
+def _compute_local_weights(cell, entries, demand, previous_weights):
+    return _compute_weights(cell, entries, {}, previous_weights)
+
+
+VARIANTS = {
+    "product": [],
+    "least_loaded": [patch("spotmesh.router.affinity.ConversationKeys.choose_key", lambda *_: 0), _NO_INDEX],
+    "no_warming": [_NO_WARMING],
+    "no_second_choice": [patch(f"{_BALANCER}.HASHED_CHOICE_COUNT", 1)],
+    "no_borrowing": [patch.object(Cell, "compute_weights", _compute_local_weights)],
+    "no_prefix_index": [_NO_INDEX],
+}

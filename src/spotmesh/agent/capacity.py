@@ -1,0 +1,167 @@
+"""Decides what one replica admits, whatever routers send. No I/O."""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+from spotmesh.agent.credit import CreditAccount, CreditPool
+from spotmesh.agent.prefill import PrefillQueue
+from spotmesh.agent.prefix_index import PrefixIndex, PrefixMatch
+from spotmesh.config.service import FleetConfig
+from spotmesh.protocol.bounds import derive_replica_bounds
+from spotmesh.protocol.load import Load, Workload
+
+UTILIZATION_SMOOTHING_S = 10.0
+
+
+@dataclass(slots=True)
+class WorkerAccount:
+    streams: CreditAccount
+    prompt_tokens: CreditAccount
+
+
+@dataclass(slots=True)
+class _Admission:
+    workload: Workload
+    match: PrefixMatch
+    uncached_token_count: int
+
+
+class Capacity:
+    def __init__(self, config: FleetConfig) -> None:
+        self.bounds = derive_replica_bounds(config)
+        self.prefill = PrefillQueue(config.replica)
+        self.index = PrefixIndex()
+        self.stream_count = 0
+        """Sequences in the engine: a request with n choices counts n times."""
+        self.flex_stream_count = 0
+        self._stream_credit = CreditPool()
+        self._prompt_credit = CreditPool()
+        self._admissions: dict[Hashable, _Admission] = {}
+        self._evictable: dict[Hashable, None] = {}
+        """Flex streams with output, oldest first. Cutting one that has none would be a late refusal."""
+        self._evictable_count = 0
+        self._recent_token_count = 0.0
+        self._decayed_at = -math.inf
+
+    def open_account(self) -> WorkerAccount:
+        return WorkerAccount(self._stream_credit.open_account(), self._prompt_credit.open_account())
+
+    def close_account(self, account: WorkerAccount) -> None:
+        self._stream_credit.close_account(account.streams)
+        self._prompt_credit.close_account(account.prompt_tokens)
+
+    def expire_grants(self) -> None:
+        self._stream_credit.expire_grants()
+        self._prompt_credit.expire_grants()
+
+    def admit_stream(
+        self, key: Hashable, workload: Workload, prompt: bytes, account: WorkerAccount, now: float
+    ) -> bool:
+        """Charge the account, and return whether the stream was admitted."""
+        match = self.index.match_prompt(prompt, now)
+        token_count = math.ceil(workload.prompt_token_count * (1 - match.cached_share))
+        has_room = self._has_stream_room(workload, account) and self._has_prefill_room(
+            workload, token_count, account, now
+        )
+        self.charge_account(account, workload)
+        if has_room:
+            self._admissions[key] = _Admission(workload, match, token_count)
+            self.stream_count += workload.stream_count
+            self.flex_stream_count += workload.stream_count * workload.is_flex
+            self.prefill.add_prompt(key, token_count, now)
+        return has_room
+
+    def charge_account(self, account: WorkerAccount, workload: Workload) -> None:
+        """Call for every Start that admit_stream() does not see."""
+        if workload.kind != "warm":
+            account.streams.used += workload.stream_count
+            account.prompt_tokens.used += workload.charged_token_count
+
+    def record_first_token(self, key: Hashable, now: float) -> None:
+        """Call once per generation."""
+        self.prefill.record_first_token(key, now)
+        if (admission := self._admissions.get(key)) is None:
+            return
+        self.index.add_prompt(admission.match, now)
+        if admission.workload.is_flex:
+            self._evictable[key] = None
+            self._evictable_count += admission.workload.stream_count
+        elif admission.workload.kind != "warm":
+            self._recent_token_count = self._decay_token_count(now) + admission.uncached_token_count
+
+    def record_usage(self, key: Hashable, prompt_token_count: int, cached_token_count: int | None) -> None:
+        """Call before release_stream() with the engine's own counts."""
+        if prompt_token_count and (admission := self._admissions.get(key)):
+            share = None if cached_token_count is None else cached_token_count / prompt_token_count
+            self.index.record_usage(admission.match, share)
+
+    def release_stream(self, key: Hashable, now: float) -> None:
+        self.prefill.remove_prompt(key, now)
+        workload = self._admissions.pop(key).workload
+        self.stream_count -= workload.stream_count
+        self.flex_stream_count -= workload.stream_count * workload.is_flex
+        if key in self._evictable:
+            del self._evictable[key]
+            self._evictable_count -= workload.stream_count
+
+    def choose_eviction(self) -> Hashable | None:
+        """Return the newest flex stream while the engine has more streams than it serves at full speed."""
+        if self.stream_count <= self.bounds.rated_streams or len(self._admissions) == 1:
+            return None
+        return next(reversed(self._evictable), None)
+
+    def get_prefill_utilization(self, now: float) -> float:
+        """Return the uncached tokens per second that standard requests had prefilled, over the rated figure."""
+        return self._decay_token_count(now) / UTILIZATION_SMOOTHING_S / self.bounds.prefill_tokens_per_s
+
+    def report_load(self, account: WorkerAccount, now: float) -> Load:
+        """Grant the account new credit."""
+        wait_s, tokens_per_s = self.prefill.get_wait_s(now), self.prefill.tokens_per_s
+        free_stream_count = self.bounds.credit_streams - self.stream_count + self._evictable_count
+        free_token_count = int((self.bounds.credit_prefill_wait_s - wait_s) * tokens_per_s)
+        return Load(
+            stream_count=self.stream_count - self.flex_stream_count,
+            flex_stream_count=self.flex_stream_count,
+            prefill_wait_s=wait_s,
+            prefill_tokens_per_s=tokens_per_s,
+            link_count=self._stream_credit.account_count,
+            received_stream_count=account.streams.used,
+            received_token_count=account.prompt_tokens.used,
+            stream_limit=self._stream_credit.grant_credit(account.streams, free_stream_count),
+            token_limit=self._prompt_credit.grant_credit(account.prompt_tokens, free_token_count),
+        )
+
+    def _has_stream_room(self, workload: Workload, account: WorkerAccount) -> bool:
+        if workload.kind == "warm":
+            return self.stream_count < self.bounds.target_streams
+        stream_count = self.stream_count - self._evictable_count
+        if not stream_count:
+            # Otherwise a request with more choices than the bound could never run.
+            return True
+        if workload.kind != "committed" and account.streams.get_reserved() < workload.stream_count:
+            # What credit does not cover must leave room for what other workers' credit does.
+            stream_count += self._stream_credit.get_reserved_by_others(account.streams)
+        return stream_count + workload.stream_count <= self.bounds.max_streams
+
+    def _has_prefill_room(
+        self, workload: Workload, token_count: int, account: WorkerAccount, now: float
+    ) -> bool:
+        bounds, wait_s = self.bounds, self.prefill.get_wait_s(now)
+        own_s, max_wait_s = token_count / self.prefill.tokens_per_s, bounds.max_prefill_wait_s
+        if wait_s <= bounds.idle_prefill_wait_s:
+            return True
+        if workload.kind == "warm":
+            return wait_s + own_s <= bounds.warm_prefill_wait_s
+        if workload.kind == "hashed":
+            # A prompt that is late anywhere stays where its next turn will look for the cache.
+            return wait_s + own_s <= max_wait_s or (own_s > max_wait_s and wait_s <= bounds.target_prefill_wait_s)
+        if workload.kind == "committed" or token_count <= account.prompt_tokens.get_reserved():
+            return wait_s <= max_wait_s
+        reserved_count = self._prompt_credit.get_reserved_by_others(account.prompt_tokens)
+        return wait_s + own_s + reserved_count / self.prefill.tokens_per_s <= max_wait_s
+
+    def _decay_token_count(self, now: float) -> float:
+        self._recent_token_count *= math.exp((self._decayed_at - now) / UTILIZATION_SMOOTHING_S)
+        self._decayed_at = now
+        return self._recent_token_count

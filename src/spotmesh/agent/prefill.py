@@ -1,0 +1,88 @@
+"""Estimates the engine's prefill queue, and corrects the estimate by what the engine does. No I/O.
+
+The model is one FIFO queue. Each first token fixes the time at which a prompt's prefill ended, so an error
+lasts only while its prompt is pending. A prompt that ends without a token costs nothing further.
+"""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+from spotmesh.config.service import ReplicaConfig
+
+RATE_MEMORY_S = 5.0
+"""Of prefill time, so an idle engine keeps its rate."""
+RATED_FIGURE_WEIGHT_S = 0.5
+MIN_SAMPLE_S = 0.05
+"""A shorter prefill that delays no other prompt measures the engine's fixed latency, not its rate."""
+MAX_SPEEDUP_PER_SAMPLE = 4.0
+"""A prompt that was cached against the prediction must not make cold prompts look free."""
+
+
+@dataclass(slots=True)
+class _Prompt:
+    token_count: int
+    """Predicted to be uncached."""
+    arrived_at: float
+    ends_at: float
+
+
+class PrefillQueue:
+    def __init__(self, replica: ReplicaConfig) -> None:
+        self.tokens_per_s = replica.prefill_tokens_per_s
+        """Observed. Tokens are the router's estimates, so the rate also absorbs the tokenizer's ratio."""
+        self._first_token_s = replica.first_token_s
+        self._prompts: dict[Hashable, _Prompt] = {}
+        self._sampled_s = RATED_FIGURE_WEIGHT_S
+        self._free_at = -math.inf
+        """When the engine finished the prompts that have left the queue."""
+        self._ends_at = -math.inf
+        self._progressed_at = -math.inf
+
+    def get_wait_s(self, now: float) -> float:
+        """Return how long a new prompt would queue."""
+        for oldest in self._prompts.values():
+            overdue_s = now - max(oldest.ends_at + self._first_token_s, self._progressed_at)
+            # The queue has not advanced while its oldest prompt was overdue, which may need as long again.
+            return max(0.0, self._ends_at - now + 2 * max(0.0, overdue_s))
+        return 0.0
+
+    def add_prompt(self, key: Hashable, token_count: int, now: float) -> None:
+        self._ends_at = max(now, self._ends_at) + token_count / self.tokens_per_s
+        self._prompts[key] = _Prompt(token_count, now, self._ends_at)
+
+    def record_first_token(self, key: Hashable, now: float) -> None:
+        is_oldest = next(iter(self._prompts), None) is key
+        if (prompt := self._prompts.pop(key, None)) is None:
+            return
+        self._progressed_at = now
+        if is_oldest:
+            ended_at = max(now - self._first_token_s, prompt.arrived_at, self._free_at)
+            self._sample_rate(prompt, ended_at)
+            self._free_at = ended_at
+        self._update_end_times()
+
+    def remove_prompt(self, key: Hashable, now: float) -> None:
+        """Call when a generation ends, whether or not it had a token."""
+        is_oldest = next(iter(self._prompts), None) is key
+        if (prompt := self._prompts.pop(key, None)) is not None:
+            if is_oldest:
+                self._free_at = max(self._free_at, now - self._first_token_s, min(now, prompt.ends_at))
+            self._update_end_times()
+
+    def _sample_rate(self, prompt: _Prompt, ended_at: float) -> None:
+        expected_s = prompt.token_count / self.tokens_per_s
+        following = next(iter(self._prompts.values()), None)
+        waited_s = max(self._free_at - prompt.arrived_at, ended_at - following.arrived_at if following else 0.0)
+        if max(expected_s, waited_s) < MIN_SAMPLE_S:
+            return
+        service_s = max(ended_at - max(prompt.arrived_at, self._free_at), expected_s / MAX_SPEEDUP_PER_SAMPLE)
+        history_s = self._sampled_s * math.exp(-max(expected_s, service_s) / RATE_MEMORY_S)
+        self._sampled_s = history_s + service_s
+        self.tokens_per_s = (history_s * self.tokens_per_s + prompt.token_count) / self._sampled_s
+
+    def _update_end_times(self) -> None:
+        ends_at = self._free_at
+        for prompt in self._prompts.values():
+            ends_at = prompt.ends_at = max(ends_at, prompt.arrived_at) + prompt.token_count / self.tokens_per_s
+        self._ends_at = ends_at

@@ -1,0 +1,60 @@
+"""What routers and agents tell each other about load."""
+
+from typing import Literal
+
+import msgspec
+
+from spotmesh.protocol.control import AgentState
+from spotmesh.protocol.frames import Endpoint
+
+WorkloadKind = Literal["balanced", "hashed", "committed", "warm"]
+
+
+class Workload(msgspec.Struct, array_like=True, gc=False):
+    """All that an agent's admission needs of a request."""
+
+    prompt_token_count: int
+    """Estimated from the size of the prompt and of the answer so far, cached or not."""
+    kind: WorkloadKind = "balanced"
+    """`balanced` is placed by load, against credit. `hashed` belongs to a conversation, so only the agent
+    can tell what it costs. `committed` can no longer be refused, and uses the agent's slack. `warm` only
+    fills the cache."""
+    stream_count: int = 1
+    is_flex: bool = False
+
+    @property
+    def charged_token_count(self) -> int:
+        return 0 if self.kind == "hashed" else self.prompt_token_count
+
+
+class Load(msgspec.Struct, array_like=True, gc=False):
+    stream_count: int
+    """Without flex streams, which give way to standard ones."""
+    flex_stream_count: int
+    prefill_wait_s: float
+    prefill_tokens_per_s: float
+    """As observed."""
+    link_count: int
+    received_stream_count: int
+    received_token_count: int
+    stream_limit: int
+    """Credit: the agent accepts requests until the link's total of streams reaches this number."""
+    token_limit: int
+
+
+class Status(msgspec.Struct, array_like=True, gc=False):
+    slot_id: str
+    revision: str
+    state: AgentState
+    speed: float
+    remaining_s: float | None
+    """Time until the agent hands its streams over, if it has a notice."""
+    load: Load
+
+
+class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):
+    """Asks for a prefill without an answer. The agent drops it unless it has capacity to spare."""
+
+    endpoint: Endpoint
+    body: bytes
+    prompt_token_count: int

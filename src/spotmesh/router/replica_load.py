@@ -1,0 +1,105 @@
+"""A worker's view of one replica's load and credit: the last Status, plus the Starts that it had not counted."""
+
+import time
+
+from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.load import Status, Workload, WorkloadKind
+from spotmesh.router.stream import Stream
+
+NO_NOTICE = float("inf")
+REFUSAL_DEADLINE_S = 0.18
+"""After this, a refusal would not reach the client within the promised 200 ms."""
+EVICTION_COST_S = 0.03
+"""Less than a round trip between geographies, so flex streams never push standard ones away from home."""
+SLOWNESS_COST_S = 0.5
+
+
+class ReplicaLoad:
+    def __init__(self, bounds: ReplicaBounds, round_trip_s: float) -> None:
+        self.speed = 1.0
+        self.relative_speed = 1.0
+        """Set by the balancer: below 1 only if the replica is clearly slower than the fleet's fast ones."""
+        self.remaining_s = NO_NOTICE
+        self.stream_count = 0
+        self.flex_stream_count = 0
+        self.prefill_wait_s = 0.0
+        self.reported_prefill_wait_s = 0.0
+        """Without the unreported Starts, of which only the agent knows how much is cached."""
+        self.stream_credit = 0
+        self.prompt_credit = 0
+        self.cost = 0.0
+        self._bounds = bounds
+        self._round_trip_s = round_trip_s
+        self._prefill_tokens_per_s = bounds.prefill_tokens_per_s
+        self._sent_stream_count = 0
+        self._sent_token_count = 0
+        self._link_count = 1
+        self._unreported_count = 0
+        self._unseen_count = 0.0
+        """The other workers see the same Status, so each unreported Start is assumed to be matched by them."""
+
+    def record_start(self, stream: Stream) -> Workload:
+        request = stream.request
+        token_count = request.prompt_token_count + stream.token_count
+        workload = Workload(token_count, self._choose_kind(stream), request.choice_count, request.is_flex)
+        self._sent_stream_count += request.choice_count
+        self._sent_token_count += workload.charged_token_count
+        self._unreported_count += request.choice_count
+        self.stream_count += request.choice_count
+        self.stream_credit -= request.choice_count
+        self.prompt_credit -= workload.charged_token_count
+        self.prefill_wait_s += token_count / self._prefill_tokens_per_s
+        self._update_cost()
+        return workload
+
+    def apply_status(self, status: Status) -> None:
+        load = status.load
+        self.speed = status.speed
+        self.remaining_s = NO_NOTICE if status.remaining_s is None else status.remaining_s
+        self._link_count = load.link_count
+        self._prefill_tokens_per_s = load.prefill_tokens_per_s
+        self._unreported_count = self._sent_stream_count - load.received_stream_count
+        self.stream_count = load.stream_count + self._unreported_count
+        self.flex_stream_count = load.flex_stream_count
+        self.reported_prefill_wait_s = load.prefill_wait_s
+        unreported_token_count = self._sent_token_count - load.received_token_count
+        self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s
+        self.stream_credit = load.stream_limit - self._sent_stream_count
+        self.prompt_credit = load.token_limit - self._sent_token_count
+        self._update_cost()
+
+    def has_stream_room(self, stream_count: int, max_count: float) -> bool:
+        """An empty replica takes a request with any number of choices."""
+        return self.stream_count + stream_count <= max_count or not self.stream_count
+
+    def has_flex_room(self, stream_count: int) -> bool:
+        total_count = self.stream_count + self.flex_stream_count + self._unseen_count
+        return (
+            total_count + stream_count <= self._bounds.flex_streams or not total_count
+        ) and self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+
+    def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
+        # Half of the agent's limit, so that the queue may grow while the Start is in flight.
+        is_idle = self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+        return is_idle or self.prefill_wait_s + token_count / self._prefill_tokens_per_s <= max_wait_s
+
+    def _choose_kind(self, stream: Stream) -> WorkloadKind:
+        if stream.is_resume:
+            return "committed"
+        if stream.failed_link and time.monotonic() - stream.admitted_at + self._round_trip_s > REFUSAL_DEADLINE_S:
+            return "committed"
+        return "hashed" if stream.request.affinity_key else "balanced"
+
+    def _update_cost(self) -> None:
+        """Estimate, in seconds, what a request loses here.
+
+        The load term is negligible up to about 70% and steep near 100%, so traffic stays local while there is
+        room and evens out across the fleet before any replica is full.
+        """
+        self._unseen_count = self._unreported_count * (self._link_count - 1) / 2
+        stream_count, rated_streams = self.stream_count + self._unseen_count, self._bounds.rated_streams
+        utilization = stream_count / rated_streams
+        self.cost = self._round_trip_s + self.prefill_wait_s + 0.05 * utilization + utilization**8
+        self.cost += SLOWNESS_COST_S * (1 - self.relative_speed)
+        if self.flex_stream_count and stream_count + self.flex_stream_count >= rated_streams:
+            self.cost += EVICTION_COST_S

@@ -1,0 +1,170 @@
+"""Admission follows what the engine does, not what the rated figures predict."""
+
+import random
+
+import pytest
+
+from spotmesh.agent.capacity import Capacity
+from spotmesh.protocol.load import Workload
+from tests.support.data_plane import create_config
+
+FIRST_TOKEN_S = 0.2
+
+
+class Driver:
+    """A replica of 1,000 prompt tokens a second and 10 streams, in virtual time."""
+
+    def __init__(self, directory):
+        rated = {"rated_streams": 10, "prefill_tokens_per_s": 1000, "first_token_s": FIRST_TOKEN_S}
+        self.capacity = Capacity(create_config(directory, replica=rated))
+        self.account = self.capacity.open_account()
+        self.now = 1.0
+
+    def start(self, token_count, kind="balanced", prompt=b"", **options):
+        key, workload = object(), Workload(token_count, kind, **options)
+        return key if self.capacity.admit_stream(key, workload, prompt, self.account, self.now) else None
+
+    def emit_first_token(self, key, prefill_s=0.0):
+        self.now += prefill_s + FIRST_TOKEN_S
+        self.capacity.record_first_token(key, self.now)
+
+    def serve(self, prompt, cached_token_count):
+        token_count = len(prompt) // 4
+        key = self.start(token_count, "hashed", prompt)
+        self.emit_first_token(key, (token_count - (cached_token_count or 0)) / 1000)
+        self.capacity.record_usage(key, token_count, cached_token_count)
+        self.capacity.release_stream(key, self.now)
+
+    def predict_prefill_s(self, prompt):
+        key = self.start(len(prompt) // 4, "hashed", prompt)
+        wait_s = self.get_wait_s()
+        self.capacity.release_stream(key, self.now)
+        return wait_s
+
+    def get_wait_s(self):
+        return self.capacity.prefill.get_wait_s(self.now)
+
+
+@pytest.fixture
+def driver(tmp_path):
+    return Driver(tmp_path)
+
+
+def create_prompt(seed, token_count=2000):
+    return random.Random(seed).randbytes(4 * token_count)
+
+
+def test_prompt_that_the_engine_rejects_is_refunded_and_is_no_demand(driver):
+    key = driver.start(200_000)
+    assert driver.start(1) is None
+    driver.now += 0.01
+    driver.capacity.release_stream(key, driver.now)
+    assert driver.start(1)
+    assert driver.capacity.get_prefill_utilization(driver.now) == 0
+
+
+def test_cancelled_prompt_leaves_the_middle_of_the_queue(driver):
+    keys = [driver.start(300) for _ in range(3)]
+    driver.capacity.release_stream(keys[1], driver.now)
+    assert driver.get_wait_s() == pytest.approx(0.6)
+
+
+def test_early_first_token_frees_the_queue(driver):
+    for _ in range(12):
+        key = driver.start(5000)
+        assert key
+        driver.emit_first_token(key, 0.01)
+        assert driver.get_wait_s() == 0
+
+
+def test_overdue_prompt_keeps_others_out_until_its_first_token(driver):
+    key = driver.start(100)
+    driver.now += 5
+    assert driver.start(1) is None
+    driver.emit_first_token(key)
+    assert driver.start(1)
+
+
+@pytest.mark.parametrize("actual_tokens_per_s", [100, 10_000])
+def test_rate_converges_to_the_observed_one(driver, actual_tokens_per_s):
+    for _ in range(20):
+        key = driver.start(5000)
+        driver.emit_first_token(key, 5000 / actual_tokens_per_s)
+        driver.capacity.release_stream(key, driver.now)
+    assert driver.capacity.prefill.tokens_per_s == pytest.approx(actual_tokens_per_s, rel=0.2)
+
+
+def test_fixed_latency_of_short_prompts_does_not_lower_the_rate(driver):
+    for _ in range(100):
+        key = driver.start(2)
+        driver.emit_first_token(key, 0.3)
+        driver.capacity.release_stream(key, driver.now)
+    assert driver.capacity.prefill.tokens_per_s == 1000
+
+
+@pytest.mark.parametrize(("cached_token_count", "is_cached"), [(2000, True), (0, False)])
+def test_repeated_prefix_is_free_only_if_the_engine_has_shown_a_cache(driver, cached_token_count, is_cached):
+    prompt = create_prompt(1)
+    driver.serve(prompt, 0)
+    driver.now += 10
+    driver.serve(prompt + b"second turn.", cached_token_count)
+    assert (driver.predict_prefill_s(prompt + b"third turn..") < 0.3) == is_cached
+    assert driver.predict_prefill_s(create_prompt(2)) > 1
+
+
+def test_misses_teach_when_the_engine_evicts(driver):
+    for seed, (age_s, cached_token_count) in enumerate([(500, 2000)] + [(100, 0)] * 12):
+        driver.serve(create_prompt(seed), 0)
+        driver.now += age_s
+        driver.serve(create_prompt(seed), cached_token_count)
+    driver.now += 10
+    assert driver.predict_prefill_s(create_prompt(12)) < 0.3
+    driver.now += 100
+    assert driver.predict_prefill_s(create_prompt(12)) > 1
+
+
+def test_choices_count_as_streams_and_any_number_runs_alone(driver):
+    key = driver.start(1, stream_count=16)
+    assert driver.capacity.stream_count == 16
+    assert driver.start(1) is None
+    driver.capacity.release_stream(key, driver.now)
+    assert driver.start(1)
+    assert driver.start(1, stream_count=16) is None
+
+
+def test_warming_uses_only_a_short_queue(driver):
+    assert driver.start(700)
+    assert driver.start(100, "warm") is None
+    assert driver.start(100, "hashed")
+
+
+def test_newest_flex_stream_with_output_gives_way_above_the_rated_streams(driver):
+    keys = [driver.start(1, is_flex=True) for _ in range(9)]
+    for key in keys[:-1]:
+        driver.emit_first_token(key)
+    assert driver.start(1)
+    assert driver.capacity.choose_eviction() is None
+    assert driver.start(1)
+    assert driver.capacity.choose_eviction() is keys[-2]
+    driver.capacity.release_stream(keys[-2], driver.now)
+    assert driver.capacity.choose_eviction() is None
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_wait_returns_to_zero_after_any_order_of_events(driver, seed):
+    rng, pending, running = random.Random(seed), [], []
+    for _ in range(300):
+        driver.now += rng.expovariate(10)
+        action = rng.random()
+        if action < 0.4:
+            pending += filter(None, [driver.start(rng.choice([0, 10, 500, 50_000]), "hashed")])
+        elif action < 0.7 and pending:
+            running.append(pending.pop(rng.randrange(len(pending))))
+            driver.capacity.record_first_token(running[-1], driver.now)
+        elif keys := rng.choice([pending, running]):
+            driver.capacity.release_stream(keys.pop(rng.randrange(len(keys))), driver.now)
+        assert driver.get_wait_s() >= 0
+        assert driver.capacity.prefill.tokens_per_s > 0
+    for key in pending + running:
+        driver.capacity.release_stream(key, driver.now)
+    assert (driver.get_wait_s(), driver.capacity.stream_count) == (0, 0)
