@@ -63,13 +63,19 @@ class Replica:
 
     def start_stream(self, link, stream, workload):
         now, totals = self._clock.now, self._fleet.totals
-        if now >= self.handover_at or not self.capacity.admit_stream(stream, workload, stream.prompt, link.account, now):
+        if now >= self.handover_at or not self.capacity.admit_stream(
+            stream, workload, stream.prompt, link.account, now
+        ):
             if workload.kind != "warm":
-                self._clock.call_later(link.round_trip_s / 2, link.handle_rejection, stream, self.build_status(link))
+                self._clock.call_later(
+                    link.round_trip_s / 2, link.handle_rejection, stream, self.build_status(link)
+                )
             return
         cached_count, _ = self._cache.add_prompt(stream.prompt)
         uncached_count = workload.prompt_token_count - cached_count
-        self._prefill_ends_at = max(now, self._prefill_ends_at) + uncached_count / self._spec.prefill_tokens_per_s
+        self._prefill_ends_at = (
+            max(now, self._prefill_ends_at) + uncached_count / self._spec.prefill_tokens_per_s
+        )
         totals.update({"prefilled_tokens": uncached_count, workload.kind: 1})
         if workload.kind != "warm":
             totals.update({"prompt_tokens": workload.prompt_token_count, "cached_tokens": cached_count})
@@ -80,7 +86,9 @@ class Replica:
     def build_status(self, link):
         now = self._clock.now
         remaining_s = None if self.handover_at == math.inf else self.handover_at - now
-        return Status(self.entry.slot_id, "1", "ready", 1.0, remaining_s, self.capacity.report_load(link.account, now))
+        return Status(
+            self.entry.slot_id, "1", "ready", 1.0, remaining_s, self.capacity.report_load(link.account, now)
+        )
 
     def run_step(self):
         share = min(1.0, self._spec.rated_streams / max(1, len(self.streams)))
@@ -122,7 +130,12 @@ class Link:
     is_ready, revision = True, "1"
 
     def __init__(self, worker, replica, round_trip_s):
-        self.entry, self.round_trip_s, self.replica, self._worker = replica.entry, round_trip_s, replica, worker
+        self.entry, self.round_trip_s, self.replica, self._worker = (
+            replica.entry,
+            round_trip_s,
+            replica,
+            worker,
+        )
         self.account = replica.capacity.open_account()
         self.load = ReplicaLoad(replica.capacity.bounds, round_trip_s)
         replica.links.append(self)
@@ -143,7 +156,9 @@ class Link:
         stream = Stream.__new__(Stream)
         stream.worker, stream.prompt = None, warm.body
         workload = Workload(warm.prompt_token_count, "warm")
-        self._worker.clock.call_later(self.round_trip_s / 2, self.replica.start_stream, self, stream, workload)
+        self._worker.clock.call_later(
+            self.round_trip_s / 2, self.replica.start_stream, self, stream, workload
+        )
 
     def handle_rejection(self, stream, status):
         self.load.apply_status(status)
@@ -153,7 +168,11 @@ class Link:
             self._worker.clock.call_later(0.05, self._worker.resume_stream, stream)
             return
         stream.attempt_count += 1
-        link = self._worker.balancer.choose_after_rejection(stream) if stream.attempt_count < MAX_ATTEMPTS else None
+        link = (
+            self._worker.balancer.choose_after_rejection(stream)
+            if stream.attempt_count < MAX_ATTEMPTS
+            else None
+        )
         if link is None:
             self._worker.balancer.handle_end(stream)
             is_late = self._worker.clock.now - stream.admitted_at > 0.2
@@ -174,10 +193,13 @@ class Worker:
     def update_links(self, demand):
         """Link to the cell's replicas, and to a random 16 others."""
         fleet, config = self.fleet, self.fleet.config
-        self._weights = self._cell.compute_weights([each.entry for each in fleet.replicas], demand, self._weights)
+        self._weights = self._cell.compute_weights(
+            [each.entry for each in fleet.replicas], demand, self._weights
+        )
         self.balancer.set_cell(self._weights, self._cell.worker_count)
         ranking = sorted(
-            fleet.replicas, key=lambda each: (each.entry.slot_id not in self._weights, hash((self._salt, each)))
+            fleet.replicas,
+            key=lambda each: (each.entry.slot_id not in self._weights, hash((self._salt, each))),
         )
         replicas = ranking[: len(self._weights) + 16]
         for replica in self._links.keys() - set(replicas):
@@ -220,7 +242,9 @@ class Fleet:
         self.scenario, self.config, self.clock = scenario, config, clock
         self.totals = Counter()
         self.replicas = []
-        self.workers = [Worker(self, name) for name, router in config.routers.items() for _ in range(router.worker_count)]
+        self.workers = [
+            Worker(self, name) for name, router in config.routers.items() for _ in range(router.worker_count)
+        ]
 
     def run_steps(self, count=0):
         for replica in self.replicas:

@@ -121,9 +121,15 @@ def simulate(scenario, options):
     totals, workers, logged = run.fleet.totals, run.fleet.workers, {"at_s": 0}
     for arrival, request in iterate_requests(scenario, run.regions):
         run.clock.run_until(arrival.due_s)
-        workers[arrival.router_index * options.workers + random.randrange(options.workers)].handle_request(request)
+        workers[arrival.router_index * options.workers + random.randrange(options.workers)].handle_request(
+            request
+        )
         if options.log_interval and arrival.due_s >= logged["at_s"] + options.log_interval:
-            print(int(arrival.due_s), {name: count - logged.get(name, 0) for name, count in totals.items()}, flush=True)
+            print(
+                int(arrival.due_s),
+                {name: count - logged.get(name, 0) for name, count in totals.items()},
+                flush=True,
+            )
             logged = {**totals, "at_s": int(arrival.due_s)}
         if totals["refused"] > options.max_refusals:
             break

@@ -72,6 +72,9 @@ class Capacity:
             self.prefill.add_prompt(key, token_count, now)
         return has_room
 
+    def has_stream(self, key: Hashable) -> bool:
+        return key in self._admissions
+
     def charge_account(self, account: WorkerAccount, workload: Workload) -> None:
         """Call for every Start that admit_stream() does not see."""
         if workload.kind != "warm":
@@ -155,7 +158,9 @@ class Capacity:
             return wait_s + own_s <= bounds.warm_prefill_wait_s
         if workload.kind == "hashed":
             # A prompt that is late anywhere stays where its next turn will look for the cache.
-            return wait_s + own_s <= max_wait_s or (own_s > max_wait_s and wait_s <= bounds.target_prefill_wait_s)
+            return wait_s + own_s <= max_wait_s or (
+                own_s > max_wait_s and wait_s <= bounds.target_prefill_wait_s
+            )
         if workload.kind == "committed" or token_count <= account.prompt_tokens.get_reserved():
             return wait_s <= max_wait_s
         reserved_count = self._prompt_credit.get_reserved_by_others(account.prompt_tokens)

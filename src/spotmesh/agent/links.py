@@ -7,6 +7,7 @@ import msgspec
 from spotmesh.agent.replica import Replica, WorkerSession
 from spotmesh.protocol.control import AgentReport, SlotDirective
 from spotmesh.protocol.frames import Cancel, RouterMessage, Start
+from spotmesh.protocol.load import Warm
 from spotmesh.runtime.link import Link, TrackedLink
 
 
@@ -25,6 +26,8 @@ class WorkerLink(Link[RouterMessage]):
             self._session.start_stream(message)
         elif isinstance(message, Cancel):
             self._session.cancel_stream(message.stream_id)
+        elif isinstance(message, Warm):
+            self._session.warm_cache(message)
         else:
             self._session.outbox.flush_interval_s = message.interval_s
 

@@ -9,9 +9,11 @@ from spotmesh.agent.replica import Replica
 
 
 def collect_agent_metrics(replica: Replica) -> Iterator[Metric]:
-    wait_s = replica.meter.get_prefill_wait_s(time.monotonic())
+    wait_s = replica.capacity.prefill.get_wait_s(time.monotonic())
     for name, description, value in (
         ("streams", "Open streams.", replica.stream_count),
+        ("flex_streams", "Open streams of flex requests.", replica.capacity.flex_stream_count),
+        ("prefill_tokens_per_second", "Observed prefill rate.", replica.capacity.prefill.tokens_per_s),
         ("links", "Linked router workers.", len(replica.sessions)),
         ("speed_ratio", "Token rate over the rated figure.", replica.meter.speed),
         ("prefill_wait_seconds", "Estimated wait in the prefill queue.", wait_s),
@@ -20,6 +22,6 @@ def collect_agent_metrics(replica: Replica) -> Iterator[Metric]:
         yield GaugeMetricFamily(f"spotmesh_agent_{name}", description, value=value)
     yield CounterMetricFamily("spotmesh_agent_tokens", "Tokens generated.", value=replica.meter.token_count)
     starts = CounterMetricFamily("spotmesh_agent_starts", "Streams offered by routers.", labels=["outcome"])
-    for outcome in ("new", "resumed", "rejected"):
+    for outcome in ("new", "resumed", "rejected", "warmed", "evicted"):
         starts.add_metric([outcome], replica.start_counts[outcome])
     yield starts

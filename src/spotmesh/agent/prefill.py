@@ -73,7 +73,9 @@ class PrefillQueue:
     def _sample_rate(self, prompt: _Prompt, ended_at: float) -> None:
         expected_s = prompt.token_count / self.tokens_per_s
         following = next(iter(self._prompts.values()), None)
-        waited_s = max(self._free_at - prompt.arrived_at, ended_at - following.arrived_at if following else 0.0)
+        waited_s = max(
+            self._free_at - prompt.arrived_at, ended_at - following.arrived_at if following else 0.0
+        )
         if max(expected_s, waited_s) < MIN_SAMPLE_S:
             return
         service_s = max(ended_at - max(prompt.arrived_at, self._free_at), expected_s / MAX_SPEEDUP_PER_SAMPLE)
@@ -84,5 +86,7 @@ class PrefillQueue:
     def _update_end_times(self) -> None:
         ends_at = self._free_at
         for prompt in self._prompts.values():
-            ends_at = prompt.ends_at = max(ends_at, prompt.arrived_at) + prompt.token_count / self.tokens_per_s
+            ends_at = prompt.ends_at = (
+                max(ends_at, prompt.arrived_at) + prompt.token_count / self.tokens_per_s
+            )
         self._ends_at = ends_at

@@ -1,31 +1,34 @@
-"""The state of one replica, and the bounds that it keeps whatever routers send."""
+"""The state of one replica, and of each router worker's streams on it."""
 
+import asyncio
+import itertools
 import time
 from collections import Counter
-from collections.abc import Callable
-from typing import Literal
+from collections.abc import Callable, Hashable
+from typing import Literal, cast
 
-from spotmesh.agent.credit import CreditAccount, CreditPool
+from spotmesh.agent.capacity import Capacity
 from spotmesh.agent.engine import Engine
 from spotmesh.agent.generation import ForwardedGeneration, NonStreamingGeneration
 from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.config.service import FleetConfig
-from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.control import AgentState, MachineIdentity
-from spotmesh.protocol.frames import AgentFrame, Cut, Start, Status
+from spotmesh.protocol.frames import AgentFrame, Cut, Start
+from spotmesh.protocol.load import Status, Warm, Workload
+from spotmesh.protocol.openai import parse_segments
+
+WARM_REQUEST_ID = "warm"
 
 
 class Replica:
     def __init__(self, config: FleetConfig, identity: MachineIdentity, engine: Engine) -> None:
         self.identity = identity
         self.engine = engine
-        self.bounds = derive_replica_bounds(config)
-        self.meter = ProgressMeter(config.replica, time.monotonic())
-        self.stream_credit = CreditPool()
-        self.prompt_credit = CreditPool()
+        self.capacity = Capacity(config)
+        self.bounds = self.capacity.bounds
+        self.meter = ProgressMeter(config.replica, self._handle_first_token, time.monotonic())
         self.sessions: list[WorkerSession] = []
-        self.stream_count = 0
         self.start_counts: Counter[str] = Counter()
         self.is_engine_ready = False
         self.is_draining = False
@@ -38,11 +41,34 @@ class Replica:
             return "draining"
         return "ready" if self.is_engine_ready else "loading"
 
+    @property
+    def stream_count(self) -> int:
+        return self.capacity.stream_count
+
     def cut_streams(self, cause: Literal["handover", "engine_failure"]) -> None:
         for session in self.sessions:
             for generation in list(session.generations.values()):
                 self.engine.cancel(generation)
                 generation.cut(cause)
+        if cause == "engine_failure":
+            self.capacity.index.clear()
+
+    def evict_flex_streams(self) -> None:
+        while generation := cast(ForwardedGeneration | None, self.capacity.choose_eviction()):
+            self.start_counts["evicted"] += 1
+            self.engine.cancel(generation)
+            generation.cut("evicted")
+
+    def _handle_first_token(self, key: Hashable, now: float) -> None:
+        self.capacity.record_first_token(key, now)
+        if isinstance(key, ForwardedGeneration) and key.request.workload.kind == "warm":
+            # The engine is in the middle of a call, which a cancel must not interrupt.
+            asyncio.get_running_loop().call_soon(self._end_warming, key)
+
+    def _end_warming(self, generation: ForwardedGeneration) -> None:
+        if self.capacity.has_stream(generation):
+            self.engine.cancel(generation)
+            generation.cut("handover")
 
 
 class WorkerSession:
@@ -52,43 +78,45 @@ class WorkerSession:
         self.outbox = Outbox(send, self._build_status)
         self.generations: dict[int, ForwardedGeneration] = {}
         self._replica = replica
-        self._stream_account: CreditAccount = replica.stream_credit.open_account()
-        self._prompt_account: CreditAccount = replica.prompt_credit.open_account()
-        self._refill_start_count = 0
-        self._refill_prompt_token_count = 0
+        self._account = replica.capacity.open_account()
+        self._warm_outbox = Outbox(lambda frame: None, self._build_status)
+        self._warm_stream_ids = itertools.count(-1, -1)
+        self._refill_stream_count = 0
+        self._refill_token_count = 0
         replica.sessions.append(self)
         self.outbox.schedule_status()
 
     def start_stream(self, request: Start) -> None:
-        replica, now = self._replica, time.monotonic()
+        replica, account = self._replica, self._account
         self.cancel_stream(request.stream_id)
-        has_room = self._has_room(request, now)
-        self._stream_account.used += 1
-        self._prompt_account.used += request.prompt_token_count
         if replica.has_handed_over or not replica.is_engine_ready:
+            replica.capacity.charge_account(account, request.workload)
             self.outbox.add_message(Cut(request.stream_id, "handover"), is_urgent=True)
-            return
-        if not has_room:
+        elif not self._start_generation(request, self.outbox):
             replica.start_counts["rejected"] += 1
             self.outbox.add_message(Cut(request.stream_id, "rejected"), is_urgent=True)
-            return
-        replica.start_counts["resumed" if request.is_resume else "new"] += 1
-        replica.stream_count += 1
-        generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
-        generation = generation_type(request, self.outbox, replica.meter, self._remove_generation)
-        self.generations[request.stream_id] = generation
-        is_metered = request.is_plain_text and (request.is_streaming or replica.engine.streams_every_answer)
-        replica.meter.record_start(generation, request.prompt_token_count, is_metered, now)
-        replica.engine.start(generation)
-        if replica.meter.get_prefill_wait_s(now) > replica.bounds.credit_prefill_wait_s:
-            # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
-            for session in replica.sessions:
-                session.outbox.schedule_status()
-        elif (
-            self._stream_account.used >= self._refill_start_count
-            or self._prompt_account.used >= self._refill_prompt_token_count
-        ):
-            self.outbox.schedule_status()
+        else:
+            replica.start_counts["resumed" if request.is_resume else "new"] += 1
+            if (
+                account.streams.used > self._refill_stream_count
+                or account.prompt_tokens.used > self._refill_token_count
+            ):
+                self.outbox.schedule_status()
+
+    def warm_cache(self, warm: Warm) -> None:
+        """Run the request up to its first token, and discard that."""
+        replica, workload = self._replica, Workload(warm.prompt_token_count, "warm")
+        request = Start(
+            stream_id=next(self._warm_stream_ids),
+            request_id=WARM_REQUEST_ID,
+            endpoint=warm.endpoint,
+            body=warm.body,
+            workload=workload,
+            completion_id=WARM_REQUEST_ID,
+            created=0,
+        )
+        if replica.state == "ready" and self._start_generation(request, self._warm_outbox):
+            replica.start_counts["warmed"] += 1
 
     def cancel_stream(self, stream_id: int) -> None:
         if generation := self.generations.get(stream_id):
@@ -99,53 +127,46 @@ class WorkerSession:
         for stream_id in list(self.generations):
             self.cancel_stream(stream_id)
         self._replica.sessions.remove(self)
-        self._replica.stream_credit.close_account(self._stream_account)
-        self._replica.prompt_credit.close_account(self._prompt_account)
+        self._replica.capacity.close_account(self._account)
 
-    def _has_room(self, request: Start, now: float) -> bool:
-        replica, bounds = self._replica, self._replica.bounds
-        wait_s = replica.meter.get_prefill_wait_s(now)
-        if replica.stream_count >= bounds.max_streams or wait_s > bounds.max_prefill_wait_s:
+    def _start_generation(self, request: Start, outbox: Outbox) -> bool:
+        replica, capacity, now = self._replica, self._replica.capacity, time.monotonic()
+        generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
+        generation = generation_type(request, outbox, replica.meter, self._remove_generation)
+        prompt = b"".join(parse_segments(request.endpoint, request.body))
+        previous_wait_s = capacity.prefill.get_wait_s(now)
+        if not capacity.admit_stream(generation, request.workload, prompt, self._account, now):
             return False
-        # What credit does not cover must leave room for what other workers' credit does.
-        if not self._stream_account.get_reserved():
-            reserved_count = replica.stream_credit.get_reserved_by_others(self._stream_account)
-            if replica.stream_count + reserved_count >= bounds.max_streams:
-                return False
-        has_credit = request.prompt_token_count <= self._prompt_account.get_reserved()
-        if has_credit or wait_s <= bounds.idle_prefill_wait_s:
-            return True
-        token_count = request.prompt_token_count
-        token_count += replica.prompt_credit.get_reserved_by_others(self._prompt_account)
-        return wait_s + token_count / bounds.prefill_tokens_per_s <= bounds.max_prefill_wait_s
+        self.generations[request.stream_id] = generation
+        replica.evict_flex_streams()
+        replica.meter.record_start(generation, request.workload.prompt_token_count, now)
+        replica.engine.start(generation)
+        if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.prefill.get_wait_s(now):
+            # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
+            for session in replica.sessions:
+                session.outbox.schedule_status()
+        return True
 
     def _remove_generation(self, generation: ForwardedGeneration) -> None:
+        replica, now = self._replica, time.monotonic()
         del self.generations[generation.request.stream_id]
-        self._replica.stream_count -= 1
-        self._replica.meter.record_end(generation, time.monotonic())
+        previous_wait_s = replica.capacity.prefill.get_wait_s(now)
+        replica.capacity.release_stream(generation, now)
+        replica.meter.record_end(generation, now)
+        if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
+            for session in replica.sessions:
+                session.outbox.schedule_status()
 
     def _build_status(self) -> Status:
-        replica, bounds, now = self._replica, self._replica.bounds, time.monotonic()
-        streams, prompts = self._stream_account, self._prompt_account
-        wait_s = replica.meter.get_prefill_wait_s(now)
-        free_token_count = int((bounds.credit_prefill_wait_s - wait_s) * bounds.prefill_tokens_per_s)
-        start_limit = replica.stream_credit.grant_credit(
-            streams, bounds.credit_streams - replica.stream_count
-        )
-        prompt_token_limit = replica.prompt_credit.grant_credit(prompts, free_token_count)
-        self._refill_start_count = (streams.used + start_limit) // 2
-        self._refill_prompt_token_count = (prompts.used + prompt_token_limit) // 2
+        replica, now = self._replica, time.monotonic()
+        load = replica.capacity.report_load(self._account, now)
+        self._refill_stream_count = (load.received_stream_count + load.stream_limit) // 2
+        self._refill_token_count = (load.received_token_count + load.token_limit) // 2
         return Status(
             slot_id=replica.identity.slot_id,
             revision=replica.identity.revision,
             state=replica.state,
-            stream_count=replica.stream_count,
-            prefill_wait_s=wait_s,
             speed=replica.meter.speed,
             remaining_s=None if replica.handover_at is None else replica.handover_at - now,
-            link_count=len(replica.sessions),
-            received_start_count=streams.used,
-            received_prompt_token_count=prompts.used,
-            start_limit=start_limit,
-            prompt_token_limit=prompt_token_limit,
+            load=load,
         )

@@ -77,7 +77,11 @@ class Balancer:
             return 0.0, 0.0
         max_count = self._bounds.target_streams
         stream_count = sum(
-            [min(load.stream_count, max_count * load.relative_speed) for load in loads if load.relative_speed < 1]
+            [
+                min(load.stream_count, max_count * load.relative_speed)
+                for load in loads
+                if load.relative_speed < 1
+            ]
             + [load.stream_count for load in loads if load.relative_speed == 1]
         )
         usable_count = self._bounds.rated_streams * sum([load.relative_speed for load in loads])
@@ -188,7 +192,9 @@ class Balancer:
 
     def _rank_links(self, key: int) -> Iterator[ReplicaLink]:
         if not self._hashed_sets:
-            members = [(link.entry.slot_id, self._weights.get(link.entry.slot_id, 0.0), link) for link in self.links]
+            members = [
+                (link.entry.slot_id, self._weights.get(link.entry.slot_id, 0.0), link) for link in self.links
+            ]
             self._hashed_sets = [
                 RendezvousSet([member for member in members if member[1]]),
                 RendezvousSet([(name, 1.0, link) for name, weight, link in members if weight < 1]),
@@ -201,7 +207,9 @@ class Balancer:
     ) -> Iterator[ReplicaLink]:
         """Yield the key's first choices that outlive the request; after a rejection, those behind that link."""
         links = (
-            link for link in self._rank_links(request.affinity_key) if self._can_finish(link, request, duration_s)
+            link
+            for link in self._rank_links(request.affinity_key)
+            if self._can_finish(link, request, duration_s)
         )
         for link in itertools.islice(links, HASHED_CHOICE_COUNT):
             if failed_link is None:
@@ -242,7 +250,9 @@ class Balancer:
     def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
         """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
         max_count = link.load.relative_speed * self._bounds.target_streams
-        return self._can_finish(link, request, duration_s) and link.load.has_stream_room(request.choice_count, max_count)
+        return self._can_finish(link, request, duration_s) and link.load.has_stream_room(
+            request.choice_count, max_count
+        )
 
     def _is_assured(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:
         """Return whether the link has a short queue, and credit for the request or no need of it."""

@@ -43,7 +43,9 @@ class Cell:
         start_count = sum(sum(group.values()) for group in groups[:index])
         self._share_range = (start_count / total_count, (start_count + self.worker_count) / total_count)
 
-    def compute_weights(self, entries: Iterable[ReplicaEntry], demand: GeographyDemand, previous_weights: Mapping[str, float]) -> dict[str, float]:
+    def compute_weights(
+        self, entries: Iterable[ReplicaEntry], demand: GeographyDemand, previous_weights: Mapping[str, float]
+    ) -> dict[str, float]:
         """Return the part of each replica that belongs to this cell, by slot ID, where it is above 0.
 
         Each geography's replicas lie on a line in hash order, and each user of them gets an interval. So a

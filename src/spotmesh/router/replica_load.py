@@ -1,10 +1,13 @@
 """A worker's view of one replica's load and credit: the last Status, plus the Starts that it had not counted."""
 
 import time
+from typing import TYPE_CHECKING
 
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.load import Status, Workload, WorkloadKind
-from spotmesh.router.stream import Stream
+
+if TYPE_CHECKING:
+    from spotmesh.router.stream import Stream
 
 NO_NOTICE = float("inf")
 REFUSAL_DEADLINE_S = 0.18
@@ -38,7 +41,7 @@ class ReplicaLoad:
         self._unseen_count = 0.0
         """The other workers see the same Status, so each unreported Start is assumed to be matched by them."""
 
-    def record_start(self, stream: Stream) -> Workload:
+    def record_start(self, stream: "Stream") -> Workload:
         request = stream.request
         token_count = request.prompt_token_count + stream.token_count
         workload = Workload(token_count, self._choose_kind(stream), request.choice_count, request.is_flex)
@@ -83,10 +86,13 @@ class ReplicaLoad:
         is_idle = self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
         return is_idle or self.prefill_wait_s + token_count / self._prefill_tokens_per_s <= max_wait_s
 
-    def _choose_kind(self, stream: Stream) -> WorkloadKind:
+    def _choose_kind(self, stream: "Stream") -> WorkloadKind:
         if stream.is_resume:
             return "committed"
-        if stream.failed_link and time.monotonic() - stream.admitted_at + self._round_trip_s > REFUSAL_DEADLINE_S:
+        if (
+            stream.failed_link
+            and time.monotonic() - stream.admitted_at + self._round_trip_s > REFUSAL_DEADLINE_S
+        ):
             return "committed"
         return "hashed" if stream.request.affinity_key else "balanced"
 

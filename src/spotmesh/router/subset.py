@@ -21,7 +21,8 @@ from spotmesh.protocol.geography_demand import GeographyDemand
 from spotmesh.router.cells import Cell
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatcher import Dispatcher
-from spotmesh.router.replica_link import NO_NOTICE, ReplicaLink
+from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.router.replica_load import NO_NOTICE
 from spotmesh.router.shedding import normalize_to_range
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import open_link
@@ -58,7 +59,7 @@ class _Candidate:
         link = self.link
         if link is None or not link.revision:
             return self.failure_count == 0
-        return link.is_ready and not link.is_ejected and link.remaining_s == NO_NOTICE
+        return link.is_ready and not link.is_ejected and link.load.remaining_s == NO_NOTICE
 
 
 def _list_nearest_workers(config: ServiceConfig, region: str) -> list[tuple[str, int]]:
@@ -190,7 +191,9 @@ class LinkSubset:
         self._weights = self._cell.compute_weights(entries, self._demand, self._weights)
         self._dispatcher.balancer.set_cell(self._weights, self._cell.worker_count)
         for candidate in candidates:
-            candidate.is_pinned = candidate.is_home or (has_reuse and candidate.entry.slot_id in self._weights)
+            candidate.is_pinned = candidate.is_home or (
+                has_reuse and candidate.entry.slot_id in self._weights
+            )
         self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, each.rank))
         self._pinned_count = sum(candidate.is_pinned for candidate in candidates)
         self._ranked_for_reuse = has_reuse
