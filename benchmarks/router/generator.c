@@ -1,7 +1,7 @@
 /* Open-loop load generator. It checks every answer and prints one JSON object.
  *
  * Usage: generator FIRST_PORT-LAST_PORT LENGTHS_FILE RATE PRELOAD_US WINDOW_START_US WINDOW_END_US
- *                  USES_TLS RECONNECTS IS_STREAMING CANCELLED_SHARE
+ *                  TLS_GROUPS|none RECONNECTS IS_STREAMING CANCELLED_SHARE
  *
  * LENGTHS_FILE has one "prompt_bytes token_count" per line. Arrivals are Poisson, and latencies count from
  * the scheduled arrival. Sockets are polled, so that the proxy pays for no wake-up of this process, as with
@@ -335,9 +335,9 @@ int main(int argument_count, char **arguments) {
   read_lengths(arguments[2]);
   window_start_us = atoll(arguments[5]);
   window_end_us = atoll(arguments[6]);
-  if (atoi(arguments[7])) {
+  if (strcmp(arguments[7], "none")) {
     tls_context = SSL_CTX_new(TLS_client_method());
-    SSL_CTX_set1_groups_list(tls_context, "X25519");
+    SSL_CTX_set1_groups_list(tls_context, arguments[7]);
   }
   reconnects = atoi(arguments[8]);
   is_streaming = atoi(arguments[9]);

@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -29,6 +30,7 @@ from benchmarks.steal import stop_processes
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
+STORM_DURATION_S = 1.0
 # The router selects Reno for its own sockets, and this route gives every proxy the same.
 NETWORK_SETUP = "ip link set lo up && ip route replace local 127.0.0.1 dev lo table local congctl reno"
 
@@ -74,10 +76,25 @@ def start_generators(case, tools, deployment, window_start):
     command = [
         *(f"{tools.build_directory}/generator", port_range, "lengths", case.request_rate / len(cores)),
         *(int(time_s * 1e6) for time_s in (case.preload_s, window_start, window_start + case.window_s)),
-        *map(int, (case.has_client_tls, case.reconnects, case.is_streaming)),
+        "X25519:P-256" if case.has_client_tls else "none",
+        *map(int, (case.reconnects, case.is_streaming)),
         case.cancelled_share,
     ]
     return [deployment.start_process([core], *command, stdout=subprocess.PIPE) for core in cores]
+
+
+def run_storm(case, tools, deployment, start_time):
+    """Return the generator's results. Its clients prefer the most expensive of the common curves."""
+    Path("storm-lengths").write_text("100 1\n")
+    time.sleep(max(0.0, start_time - time.monotonic()))
+    start_us, port = int(time.monotonic() * 1e6), deployment.ports[0]
+    command = [
+        *(f"{tools.build_directory}/generator", f"{port}-{port}", "storm-lengths"),
+        *(case.storm_count / STORM_DURATION_S, 0, start_us, start_us + int(STORM_DURATION_S * 1e6)),
+        *("P-384:X25519:P-256" if case.has_client_tls else "none", 1, 1, 0),
+    ]
+    generator = deployment.start_process(deployment.replica_cores, *command, stdout=subprocess.PIPE)
+    return json.loads(generator.communicate()[0])
 
 
 def disturb_proxy(case, deployment, proxy_processes, window_start):
@@ -108,6 +125,9 @@ def measure_case(case, tools, cores):
         if process not in proxy_processes and len(affinity := process.cpu_affinity()) == 1:
             support_processes[affinity[0]].append(process)
     threading.Thread(target=disturb_proxy, args=(case, deployment, proxy_processes, window_start)).start()
+    storm = case.storm_count and ThreadPoolExecutor().submit(
+        run_storm, case, tools, deployment, window_start + 1
+    )
     before = sample_usage(case, proxy_processes, support_processes, window_start)
     after = sample_usage(case, proxy_processes, support_processes, window_start + case.window_s)
     grown_kib = read_resident_kib(proxy_processes) - idle_kib
@@ -136,7 +156,8 @@ def measure_case(case, tools, cores):
         gap_p99_ms=compute_quantile_ms(totals["gaps_us"], 0.99),
         refusal_max_ms=compute_quantile_ms(totals["refusal_times_us"], 1),
         refused_share=counts["refusals"] / counts["all_requests"],
-        error_count=counts["errors"],
+        storm_ttft_p99_ms=compute_quantile_ms(Counter(storm.result()["ttfts_us"]), 0.99) if storm else 0.0,
+        error_count=counts["errors"] + (storm.result()["counts"]["errors"] if storm else 0),
         memory_kib_per_stream=grown_kib / max(1, counts["open_streams"]) - kept_kib,
         support_utilization=max(support_cpu_s) / elapsed_s,
     )

@@ -50,6 +50,8 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
     """The proxy is stopped for this long, once per DISTURBANCE_INTERVAL_S of the window."""
     contention_s: float = 0.0
     """A busy loop shares the proxy's cores for this long, once per DISTURBANCE_INTERVAL_S of the window."""
+    storm_count: int = 0
+    """This many further clients connect at once, 1 s into the window, and ask for one token each."""
 
     def with_streams(self, stream_count):
         return msgspec.structs.replace(self, request_rate=stream_count / CHAT_DURATION_S)
@@ -87,6 +89,7 @@ class Result(msgspec.Struct, kw_only=True):
     """Of each stream's longest gap between tokens."""
     refusal_max_ms: float
     refused_share: float
+    storm_ttft_p99_ms: float
     error_count: int
     memory_kib_per_stream: float
     """Growth of resident memory, less the prompt and the text so far."""

@@ -5,7 +5,11 @@ import asyncio
 import contextlib
 import socket
 import ssl
+from collections.abc import Callable
+from typing import cast
 
+from spotmesh.router.client_poller import ClientPoller
+from spotmesh.router.tls_handshake import advance_handshake
 from spotmesh.runtime.buffers import RECEIVE_BUFFER
 
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -14,12 +18,23 @@ WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 class ClientSocket:
     """Subclasses override handle_data() and handle_close()."""
 
-    __slots__ = ("_descriptor", "_loop", "_socket", "is_closed", "is_closing", "send", "unsent")
+    __slots__ = (
+        "_handle_readable",
+        "_handshake_step",
+        "_is_handshaking",
+        "_loop",
+        "_poller",
+        "_socket",
+        "descriptor",
+        "is_closed",
+        "is_closing",
+        "send",
+        "unsent",
+    )
 
     def __init__(self, accepted: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         accepted.setblocking(False)
         if tls_context is not None:
-            # The first recv() calls perform the handshake.
             accepted = tls_context.wrap_socket(accepted, server_side=True, do_handshake_on_connect=False)
         self.send = accepted.send
         """May be called while `unsent` is empty, if what it does not take goes to buffer_unsent()."""
@@ -27,9 +42,17 @@ class ClientSocket:
         self.is_closing = False
         self.is_closed = False
         self._socket = accepted
-        self._descriptor = accepted.fileno()
+        self.descriptor = accepted.fileno()
         self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(self._descriptor, self.receive)
+        self._is_handshaking = tls_context is not None
+        self._handshake_step: asyncio.Future[type[OSError] | None] | None = None
+        """While it is set, another thread uses the socket."""
+
+    def start_reading(self, poller: ClientPoller, handle_readable: Callable[[], None]) -> None:
+        """handle_readable must call receive() or close()."""
+        self._poller = poller
+        self._handle_readable = handle_readable
+        self.resume_reading()
 
     def handle_data(self, data: bytes) -> None:
         raise NotImplementedError
@@ -46,11 +69,11 @@ class ClientSocket:
 
     def pause_reading(self) -> None:
         if not self.is_closed:
-            self._loop.remove_reader(self._descriptor)
+            self._poller.remove_reader(self.descriptor)
 
     def resume_reading(self) -> None:
         if not self.is_closed:
-            self._loop.add_reader(self._descriptor, self.receive)
+            self._poller.add_reader(self.descriptor, self._handle_readable)
 
     def write(self, data: bytes) -> None:
         """Send or buffer data. A failed send closes the socket later, never during this call."""
@@ -66,7 +89,7 @@ class ClientSocket:
     def buffer_unsent(self, data: bytes) -> None:
         if not self.is_closed:
             if not self.unsent:
-                self._loop.add_writer(self._descriptor, self._send_unsent)
+                self._loop.add_writer(self.descriptor, self._send_unsent)
             self.unsent += data
 
     def close_after_writes(self) -> None:
@@ -82,13 +105,20 @@ class ClientSocket:
     def close(self) -> None:
         if not self.is_closed:
             self.is_closed = self.is_closing = True
-            self._loop.remove_reader(self._descriptor)
-            if self.unsent:
-                self._loop.remove_writer(self._descriptor)
-            self._socket.close()
+            self._poller.remove_reader(self.descriptor)
+            del self._handle_readable  # It refers to this object, which is a reference cycle.
+            if self.unsent or self._is_handshaking:
+                self._loop.remove_writer(self.descriptor)
+            if self._handshake_step is None:
+                self._socket.close()
             self.handle_close()
 
     def receive(self) -> None:
+        if self.is_closed:
+            return
+        if self._is_handshaking:
+            self._start_handshake_step()
+            return
         try:
             size = self._socket.recv_into(RECEIVE_BUFFER.view)
         except WOULD_BLOCK:
@@ -101,6 +131,24 @@ class ClientSocket:
         elif not self.is_closing:
             self.handle_data(RECEIVE_BUFFER.view[:size].tobytes())
 
+    def _start_handshake_step(self) -> None:
+        self.pause_reading()
+        self._loop.remove_writer(self.descriptor)
+        self._handshake_step = advance_handshake(cast(ssl.SSLSocket, self._socket))
+        self._handshake_step.add_done_callback(self._finish_handshake_step)
+
+    def _finish_handshake_step(self, step: asyncio.Future[type[OSError] | None]) -> None:
+        self._handshake_step, error_type = None, step.result()
+        if self.is_closed:
+            self._socket.close()
+        elif error_type is ssl.SSLWantWriteError:
+            self._loop.add_writer(self.descriptor, self._start_handshake_step)
+        elif error_type in (None, ssl.SSLWantReadError):
+            self._is_handshaking = error_type is not None
+            self.resume_reading()
+        else:
+            self.close()
+
     def _send_unsent(self) -> None:
         try:
             del self.unsent[: self.send(self.unsent)]
@@ -110,7 +158,7 @@ class ClientSocket:
             self.close()
             return
         if not self.unsent:
-            self._loop.remove_writer(self._descriptor)
+            self._loop.remove_writer(self.descriptor)
             if self.is_closing:
                 self.close_after_writes()
         self.handle_write_progress()

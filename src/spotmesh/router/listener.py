@@ -1,51 +1,35 @@
-"""Accepts client connections for one worker."""
+"""Accepts client connections for one worker, and exchanges them with its siblings."""
 
 import asyncio
 import contextlib
+import errno
 import logging
 import resource
 import socket
 import ssl
 import struct
+from functools import partial
 
-from spotmesh.config.base import split_address
 from spotmesh.protocol.openai import ApiError
+from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.connection import Application, HttpConnection
 from spotmesh.router.responses import format_error_headers, format_response
+from spotmesh.router.siblings import LoadLevel, Sibling, SiblingGroup
 from spotmesh.runtime.sockets import disable_pacing
 
-ACCEPT_BATCH_SIZE = 256
-"""Per iteration of the event loop, which can take 100 ms while sends are late."""
-TLS_ACCEPT_BATCH_SIZE = 32
-"""A handshake takes 1 to 4 ms. Streams that it delays make their clients open even more connections."""
 ACCEPT_QUEUE_LENGTH = 512
-"""About 100 ms of work without TLS. After a pause, more stale requests would delay every new one."""
-ACCEPT_RETRY_S = 0.1
+"""About 100 ms of work. After a pause, more stale requests would delay every new one."""
 MIN_ABANDONED_AGE_MS = 1000
 """A client may close its side right after its request, as `nc` does, and still read the response."""
+KERNEL_UNSENT_BYTES = 64 << 10
+"""Without this bound, the kernel would buffer megabytes for each client that does not read."""
 _TCP_INFO = struct.Struct("B51xI")
 """tcpi_state and tcpi_last_data_recv of Linux's struct tcp_info."""
 _TCP_ESTABLISHED = 1
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the name."""
-KERNEL_UNSENT_BYTES = 64 << 10
-"""Without this bound, the kernel would buffer megabytes for each client that does not read."""
 
 logger = logging.getLogger(__name__)
-
-
-def bind_socket(address: str) -> socket.socket:
-    """Bind with SO_REUSEPORT, so that all workers, and a router's successor, share the port."""
-    family, _, _, _, socket_address = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
-    bound = socket.socket(family, socket.SOCK_STREAM)
-    try:
-        bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-        bound.bind(socket_address)
-    except OSError:
-        bound.close()
-        raise
-    return bound
 
 
 def _is_abandoned(accepted: socket.socket) -> bool:
@@ -55,69 +39,120 @@ def _is_abandoned(accepted: socket.socket) -> bool:
 
 
 class Listener:
-    def __init__(self, address: str, tls_context: ssl.SSLContext | None, application: Application) -> None:
+    """A busy worker passes connections to a sibling before it reads from them: a new one, or a plaintext one
+    on which the next request has arrived. The connection then stays there.
+    """
+
+    def __init__(
+        self,
+        group: SiblingGroup,
+        index: int,
+        poller: ClientPoller,
+        tls_context: ssl.SSLContext | None,
+        application: Application,
+    ) -> None:
+        self.handoff_target: Sibling | None = None
+        self.handoff_count = 0
+        self._group = group
+        self._index = index
+        self._poller = poller
+        self._own = group.siblings[index]
         self._tls_context = tls_context
         self._application = application
-        self._batch_size = ACCEPT_BATCH_SIZE if tls_context is None else TLS_ACCEPT_BATCH_SIZE
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_connections = min(application.limits.max_connections_per_worker, descriptor_limit * 9 // 10)
-        self._socket = bind_socket(address)
+        for sibling in group.siblings:
+            sibling.listening_socket.setblocking(False)
+            sibling.handoff_reader.setblocking(False)
+        listening_socket = self._own.listening_socket
         # Accepted sockets inherit these options.
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
-        disable_pacing(self._socket)
-        self._socket.setblocking(False)
-        self._socket.listen(ACCEPT_QUEUE_LENGTH)
+        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        listening_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+        disable_pacing(listening_socket)
+        listening_socket.listen(ACCEPT_QUEUE_LENGTH)
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
-        self._resume_accepting()
+        self._is_accepting = False
+        self._loop.add_reader(self._own.handoff_reader.fileno(), self._serve_handoffs, self._own)
+        self.run_tick(LoadLevel.HAS_ROOM, 1.0)
+
+    def run_tick(self, level: LoadLevel, weight: float) -> None:
+        """Publish this worker's state, and serve the connections that wait for stopped siblings."""
+        if self._is_closed:
+            return
+        if not self._is_accepting:
+            self._is_accepting = True
+            self._loop.add_reader(self._own.listening_socket.fileno(), self.accept_connections)
+        self._group.publish_state(self._index, level, weight)
+        self.handoff_target = self._group.choose_handoff_target(level)
+        self._serve_stopped_siblings()
 
     def close(self) -> None:
-        """Accept the connections that already wait, since closing the socket would reset them."""
-        while self._accept_connection([]):
-            pass
+        """Serve the connections that already wait, since they would be reset."""
+        self.handoff_target = None
+        self._group.clear_state(self._index)
+        self._serve_stopped_siblings()
         self._is_closed = True
-        self._loop.remove_reader(self._socket.fileno())
-        self._socket.close()
+        self._loop.remove_reader(self._own.listening_socket.fileno())
+        self._loop.remove_reader(self._own.handoff_reader.fileno())
+        self._own.stop_listening()
+        self._group.close()
 
-    def _resume_accepting(self) -> None:
-        if not self._is_closed:
-            self._loop.add_reader(self._socket.fileno(), self._serve_batch)
-
-    def accept_batch(self) -> list[HttpConnection]:
-        connections: list[HttpConnection] = []
-        for _ in range(self._batch_size):
-            if self._is_closed or not self._accept_connection(connections):
+    def accept_connections(self, sibling: Sibling | None = None) -> None:
+        """Empty an accept queue, by default this worker's own."""
+        listening_socket = (sibling or self._own).listening_socket
+        for _ in range(0 if self._is_closed else ACCEPT_QUEUE_LENGTH + 1):
+            try:
+                accepted = listening_socket.accept()[0]
+            except OSError as error:
+                # EINVAL is from a sibling that does not listen.
+                if error.errno not in (errno.EAGAIN, errno.EINVAL):
+                    logger.warning("accept failed, and is paused until the next tick: %s", error)
+                    self._loop.remove_reader(self._own.listening_socket.fileno())
+                    self._is_accepting = False
                 break
-        return connections
+            if _is_abandoned(accepted) or self._pass_descriptor(accepted.fileno()):
+                accepted.close()
+            else:
+                self._create_connection(accepted)
 
-    def _serve_batch(self) -> None:
-        # On a busy worker the requests have already arrived, and the next poll may be 100 ms away.
-        for connection in self.accept_batch():
+    def _serve_handoffs(self, sibling: Sibling) -> None:
+        """Read each request at once, so that none is passed twice."""
+        for received in sibling.receive_connections():
+            if connection := self._create_connection(received):
+                connection.receive()
+
+    def _serve_stopped_siblings(self) -> None:
+        for sibling in self._group.list_stopped_siblings():
+            self._serve_handoffs(sibling)
+            self.accept_connections(sibling)
+
+    def _pass_descriptor(self, descriptor: int) -> bool:
+        is_passed = self.handoff_target is not None and self.handoff_target.send_connection(descriptor)
+        self.handoff_count += is_passed
+        return is_passed
+
+    def _receive_or_hand_off(self, connection: HttpConnection) -> None:
+        can_move = self.handoff_target is not None and not connection.is_closing and connection.get_idle_s()
+        if can_move and self._pass_descriptor(connection.descriptor):
+            connection.close()
+        else:
             connection.receive()
 
-    def _accept_connection(self, connections: list[HttpConnection]) -> bool:
-        """Append the next connection unless it is refused. Return False if none could be accepted."""
-        try:
-            # After a pause the queue is full, and a dropped SYN costs a new client a second. So abandoned
-            # connections do not count toward the batch.
-            while _is_abandoned(accepted := self._socket.accept()[0]):
-                accepted.close()
-        except BlockingIOError:
-            return False
-        except OSError as error:
-            logger.warning("accept failed: %s", error)
-            self._loop.remove_reader(self._socket.fileno())
-            self._loop.call_later(ACCEPT_RETRY_S, self._resume_accepting)
-            return False
+    def _create_connection(self, accepted: socket.socket) -> HttpConnection | None:
         if len(self._application.connections) >= self._max_connections:
             self._refuse_connection(accepted)
-            return True
+            return None
         try:
-            connections.append(HttpConnection(accepted, self._tls_context, self._application))
+            connection = HttpConnection(accepted, self._tls_context, self._application)
         except OSError:
             accepted.close()
-        return True
+            return None
+        # The state of a TLS session cannot leave the process.
+        can_move = self._tls_context is None and len(self._group.siblings) > 1
+        handle_readable = partial(self._receive_or_hand_off, connection) if can_move else connection.receive
+        connection.start_reading(self._poller, handle_readable)
+        return connection
 
     def _refuse_connection(self, accepted: socket.socket) -> None:
         error = ApiError(503, "too_many_connections", f"This worker has {self._max_connections} connections.")

@@ -23,6 +23,8 @@ class WorkerReport(msgspec.Struct):
     ready_region_count: int
     ejected_link_count: int
     backlog_s: float
+    load: float
+    """1 is the most that the worker serves with smooth streams."""
     pressure: float
     flush_interval_s: float
     cpu_s: float

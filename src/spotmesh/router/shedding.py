@@ -1,29 +1,39 @@
-"""Decides whose requests are refused while capacity is short: the tenants with the most open streams.
+"""Decides whose requests are refused while capacity is short: those of the API keys with the most open
+streams, and within such a key, of the tenants with the most.
 
-Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold open_streams ** (1 - pressure)
-streams, so load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no
-estimate of any tenant's rate, which retries would distort.
+Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold key_streams ** (1 - pressure) streams, so
+load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no estimate of any
+tenant's rate, which retries would distort. A client chooses its tenants' names, so while keys compete, the cap
+continues below one stream, as the probability of admitting a tenant that has none.
 
-On a small fleet the utilization range is narrower than one stream, so pressure would rise only once no stream
-is free. So after a light tenant has found none, pressure also applies to the last few free streams, which
-reserves them for light tenants (trunk reservation). See journal/admission.md.
+On a small fleet the range of rising pressure is narrower than one stream. So after a light tenant has found no
+free stream, pressure also applies to the last few, which reserves them for light tenants (trunk reservation).
+See journal/admission.md.
 """
 
-from spotmesh.router.stream_limit import StreamLimit
+import random
+from collections.abc import Hashable
+from typing import Any, NamedTuple
 
-STREAM_UTILIZATION_RANGE = (1.015, 1.055)
-PREFILL_UTILIZATION_RANGE = (0.5, 0.95)
-WORKER_UTILIZATION_RANGE = (0.97, 1.0)
-"""Open streams over the worker's limit."""
+STREAM_SHEDDING_START = 0.96
+"""Of a limit on streams, the fleet's or the worker's. Lower values refuse the heaviest tenant at 3% spare."""
+PREFILL_SHEDDING_START = 0.5
+"""Of the target for the prefill wait. One prompt moves a queue far more than one stream moves a count."""
 OVERDUE_LIMIT_FACTOR = 0.25
 """A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
 MAX_RESERVED_STREAMS = 10
 """A constant, so that the reservation costs a large fleet nothing."""
 MAX_RESERVED_SHARE = 1 / 3
+"""So that the smallest fleets stay mostly in use."""
 RESERVATION_INCREASE = 0.3
-"""Pressure per refusal of a light tenant."""
-RESERVATION_DECREASE = 0.003
-"""Pressure per update, of which there are 10 per second."""
+"""Pressure per refusal of a light tenant. It is large because each worker sees few of them."""
+MEMORY_S = 30.0
+"""For this long after its request, a light tenant or another key is expected to return."""
+
+
+class Tenant(NamedTuple):
+    api_key_id: int
+    user: str
 
 
 def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
@@ -32,62 +42,70 @@ def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
     return min(1.0, max(0.0, (value - low) / (high - low)))
 
 
+def _decrement_count(counts: dict[Any, int], key: Hashable) -> None:
+    if remaining_count := counts.pop(key) - 1:
+        counts[key] = remaining_count
+
+
 class LoadShedder:
     def __init__(self) -> None:
         self.pressure = 0.0
-        self.is_pressure_local = False
-        """The pressure comes from this worker's stream limit, not from the fleet."""
-        self._stream_counts: dict[int, int] = {}
-        self._open_count = 0
-        self.committing_count = 0
-        """These streams only wait for the ledger. They cost no CPU time, so the limit does not count them."""
-        self.stream_limit = StreamLimit()
+        self._key_stream_counts: dict[int, int] = {}
+        self._tenant_stream_counts: dict[Tenant, int] = {}
+        self.open_count = 0
         self._refusal_pressure = 0.0
         self._reservation_weight = 0.0
         """How much of _refusal_pressure applies: 0 with the reserved streams free, 1 with half of them."""
+        self._competition_s = 0.0
+        """Positive while more than one key is active."""
 
-    @property
-    def is_worker_overloaded(self) -> bool:
-        return self._open_count - self.committing_count >= self.stream_limit.value
-
-    def update_pressure(
-        self, stream_utilization: float, prefill_utilization: float, backlog_s: float
-    ) -> None:
-        generating_count = self._open_count - self.committing_count
-        self.stream_limit.update_value(generating_count, backlog_s)
-        worker_pressure = normalize_to_range(
-            generating_count / self.stream_limit.value, WORKER_UTILIZATION_RANGE
-        )
-        fleet_pressure = max(
-            normalize_to_range(stream_utilization, STREAM_UTILIZATION_RANGE),
-            normalize_to_range(prefill_utilization, PREFILL_UTILIZATION_RANGE),
-            self._refusal_pressure * self._reservation_weight,
-        )
-        self.pressure = max(worker_pressure, fleet_pressure)
-        self.is_pressure_local = worker_pressure > fleet_pressure
-
-    def update_reservation(self, free_count: int, total_count: int) -> None:
+    def update_reservation(self, elapsed_s: float, free_count: int, total_count: int) -> None:
         """Call before update_pressure, with the free and the total streams of the worker's replicas."""
-        self._refusal_pressure = max(0.0, self._refusal_pressure - RESERVATION_DECREASE)
+        self._refusal_pressure = max(0.0, self._refusal_pressure - elapsed_s / MEMORY_S)
+        self._competition_s = (
+            MEMORY_S if len(self._key_stream_counts) > 1 else self._competition_s - elapsed_s
+        )
         reserved_count = max(1.0, min(MAX_RESERVED_STREAMS, MAX_RESERVED_SHARE * total_count))
         self._reservation_weight = 1 - normalize_to_range(free_count, (reserved_count / 2, reserved_count))
 
-    def record_capacity_refusal(self, tenant: int) -> None:
-        """Count only a tenant without a stream, beside one with streams: a sole tenant reserves nothing."""
-        if self._open_count and tenant not in self._stream_counts:
+    def update_pressure(self, stream_occupancy: float, prefill_occupancy: float) -> None:
+        """An occupancy is 1 at the limit at which every request is refused."""
+        self.pressure = max(
+            normalize_to_range(stream_occupancy, (STREAM_SHEDDING_START, 1.0)),
+            normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0)),
+            self._refusal_pressure * self._reservation_weight,
+        )
+
+    def record_capacity_refusal(self, tenant: Tenant) -> None:
+        """Count only a tenant that is lighter than others: a sole tenant reserves nothing."""
+        key_count, mean_count = self._key_stream_counts.get(tenant.api_key_id, 0), self._get_mean_key_count()
+        if key_count < mean_count:
+            self._competition_s = MEMORY_S
+        if key_count < mean_count or (key_count and tenant not in self._tenant_stream_counts):
             self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
 
-    def is_over_fair_share(self, tenant: int, is_overdue: bool = False) -> bool:
-        if not self.pressure or tenant not in self._stream_counts:
+    def is_over_fair_share(self, tenant: Tenant, is_overdue: bool = False) -> bool:
+        pressure, key_count = self.pressure, self._key_stream_counts.get(tenant.api_key_id)
+        if not pressure or not key_count:
             return False
-        limit = self._open_count ** (1 - self.pressure) * (OVERDUE_LIMIT_FACTOR if is_overdue else 1)
-        return bool(self._stream_counts[tenant] >= limit)
+        # The heaviest key is shed first, and at full pressure every key with at least an equal share.
+        max_count = max(self._key_stream_counts.values())
+        if key_count < max_count - pressure * (max_count - self._get_mean_key_count()):
+            return False
+        limit: float = key_count ** (1 - (2 * pressure if self._competition_s > 0 else pressure))
+        if stream_count := self._tenant_stream_counts.get(tenant):
+            return stream_count >= limit * (OVERDUE_LIMIT_FACTOR if is_overdue else 1)
+        return random.random() >= limit
 
-    def add_stream(self, tenant: int) -> None:
-        self._open_count += 1
-        self._stream_counts[tenant] = self._stream_counts.get(tenant, 0) + 1
+    def add_stream(self, tenant: Tenant) -> None:
+        self.open_count += 1
+        self._key_stream_counts[tenant.api_key_id] = self._key_stream_counts.get(tenant.api_key_id, 0) + 1
+        self._tenant_stream_counts[tenant] = self._tenant_stream_counts.get(tenant, 0) + 1
 
-    def remove_stream(self, tenant: int) -> None:
-        self._open_count -= 1
-        if remaining_count := self._stream_counts.pop(tenant) - 1:
-            self._stream_counts[tenant] = remaining_count
+    def remove_stream(self, tenant: Tenant) -> None:
+        self.open_count -= 1
+        _decrement_count(self._key_stream_counts, tenant.api_key_id)
+        _decrement_count(self._tenant_stream_counts, tenant)
+
+    def _get_mean_key_count(self) -> float:
+        return self.open_count / max(1, len(self._key_stream_counts))

@@ -1,4 +1,4 @@
-"""One worker process: serves clients on one core, and shares nothing with its siblings but the port."""
+"""One worker process: serves clients on one core, and shares only the port and connections with its siblings."""
 
 import asyncio
 import gc
@@ -12,19 +12,18 @@ import msgspec
 from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.router import errors, health
+from spotmesh.router.admission import TICK_INTERVAL_S
 from spotmesh.router.api import Api
-from spotmesh.router.batching import BatchingController
-from spotmesh.router.cpu_meter import CpuMeter
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
-from spotmesh.router.reconnects import ReconnectLimiter
+from spotmesh.router.siblings import SiblingGroup
 from spotmesh.router.subset import LinkSubset
-from spotmesh.runtime.credentials import create_tls_context, load_credentials
+from spotmesh.router.tls_handshake import create_client_tls_context
+from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
 
-TICK_INTERVAL_S = 0.1
 TICKS_PER_REPORT = 2
 TICKS_PER_SWEEP = 5
 START_TIMEOUT_S = 3.0
@@ -53,17 +52,21 @@ class _SupervisorLink(Link[SupervisorMessage]):
 
 
 class Worker:
-    def __init__(self, config: ServiceConfig, name: str, index: int) -> None:
+    def __init__(
+        self, config: ServiceConfig, name: str, index: int, group: SiblingGroup | None = None
+    ) -> None:
         self._router = router = config.routers[name]
         self._credentials = load_credentials(config.security)
-        self._tls_context = create_tls_context(router.tls, is_server=True) if router.tls else None
+        self._tls_context = create_client_tls_context(router.tls) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
-        self._reconnects = ReconnectLimiter(has_tls=router.tls is not None)
-        self._api = Api(config, self.dispatcher, self._reconnects)
+        self._admission = self.dispatcher.admission
+        self._admission.capacity.smooth_interval_s = router.max_flush_interval_s
+        self._api = Api(config, self.dispatcher)
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(self._api, self._subset)
-        self._batching = BatchingController(router.max_flush_interval_s)
-        self._cpu_meter = CpuMeter(time.monotonic())
+        self._index = index
+        self._group = group or SiblingGroup(router.address, router.worker_count)
+        self._listener: Listener | None = None
 
     async def run(self, supervisor_socket: socket.socket) -> None:
         """Serve until cancelled or until the supervisor is gone, then finish the open streams."""
@@ -80,8 +83,10 @@ class Worker:
             deadline = time.monotonic() + START_TIMEOUT_S
             while self._api.get_unready_reason() and time.monotonic() < deadline:
                 await asyncio.sleep(TICK_INTERVAL_S)
-            listener = Listener(self._router.address, self._tls_context, self._api)
-            self.dispatcher.on_pause = listener.accept_batch
+            self._listener = listener = Listener(
+                self._group, self._index, self._admission.poller, self._tls_context, self._api
+            )
+            self.dispatcher.on_pause = listener.accept_connections
             try:
                 done, _ = await asyncio.wait(
                     [*background, supervisor_closed], return_when=asyncio.FIRST_COMPLETED
@@ -96,6 +101,7 @@ class Worker:
                 stream.fail(errors.ROUTER_STOPPED)
             for task in (*background, supervisor_closed):
                 task.cancel()
+            self._group.close()
             await self._subset.close()
 
     async def _drain_connections(self) -> None:
@@ -112,24 +118,23 @@ class Worker:
             await asyncio.sleep(TICK_INTERVAL_S)
             now = time.monotonic()
             self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=now - due_at)
-            self._reconnects.update_limit()
+            self._adapt_to_load()
             if tick_count % TICKS_PER_REPORT == 0:
                 self._subset.update_links()
-                self._adapt_to_load(now)
                 self._send_report()
             if tick_count % TICKS_PER_SWEEP == 0:
                 self.dispatcher.check_stalls(TICKS_PER_SWEEP * TICK_INTERVAL_S)
                 for connection in [each for each in self._api.connections if each.deadline < now]:
                     connection.handle_deadline()
 
-    def _adapt_to_load(self, now: float) -> None:
-        cpu_share, wait_share = self._cpu_meter.measure_shares(now)
-        interval_s = self._batching.update_interval_s(cpu_share, self.dispatcher.backlog_s, wait_share)
-        self.dispatcher.set_flush_interval(interval_s)
-        totals = self.dispatcher.counters.totals
-        self.dispatcher.shedder.stream_limit.record_load(
-            cpu_share, interval_s, totals["admitted"], totals["refused"]
-        )
+    def _adapt_to_load(self) -> None:
+        admission, listener = self._admission, self._listener
+        self.dispatcher.set_flush_interval(admission.capacity.flush_interval_s)
+        if listener is not None:
+            listener.run_tick(admission.level, admission.get_weight())
+            admission.prefers_sibling = self._tls_context is not None and listener.handoff_target is not None
+            self.dispatcher.counters.totals["handoffs"] += listener.handoff_count
+            listener.handoff_count = 0
 
     def _send_report(self) -> None:
         dispatcher = self.dispatcher
@@ -141,14 +146,15 @@ class Worker:
                 counters=dispatcher.counters,
                 unready_reason=self._api.get_unready_reason(),
                 stream_count=len(dispatcher.streams),
-                committing_count=dispatcher.shedder.committing_count,
+                committing_count=self._admission.committing_count,
                 connection_count=len(self._api.connections),
                 ready_link_count=len(ready_links),
                 ready_replica_count=self._subset.estimate_ready_replicas(len(ready_links)),
                 ready_region_count=len({link.entry.region for link in ready_links}),
                 ejected_link_count=sum(link.is_ejected for link in dispatcher.links),
-                backlog_s=dispatcher.backlog_s,
-                pressure=dispatcher.shedder.pressure,
+                backlog_s=self._admission.backlog_s,
+                load=self._admission.capacity.load,
+                pressure=self._admission.shedder.pressure,
                 flush_interval_s=dispatcher.flush_interval_s,
                 cpu_s=time.process_time(),
             )
@@ -157,10 +163,15 @@ class Worker:
 
 
 def run_worker(
-    config: ServiceConfig, name: str, index: int, supervisor_socket: socket.socket, loop_factory: LoopFactory
+    config: ServiceConfig,
+    name: str,
+    index: int,
+    group: SiblingGroup,
+    supervisor_socket: socket.socket,
+    loop_factory: LoopFactory,
 ) -> None:
     async def serve_worker() -> None:
-        await Worker(config, name, index).run(supervisor_socket)
+        await Worker(config, name, index, group).run(supervisor_socket)
 
     # A collection delays every stream, so the young generations stay small. Streams and connections break
     # their own reference cycles, so full collections can be rare.

@@ -1,6 +1,7 @@
 """Starts a router's worker processes, restarts those that die or hang, and collects their reports."""
 
 import asyncio
+import contextlib
 import logging
 import multiprocessing
 import os
@@ -12,6 +13,7 @@ import msgspec
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.router.messages import SupervisorMessage, WorkerReport
+from spotmesh.router.siblings import SiblingGroup
 from spotmesh.router.worker import run_worker
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import Link, attach_link
@@ -62,7 +64,12 @@ class WorkerPool:
         self._credentials = credentials
         self._loop_factory = loop_factory
         self._workers: dict[int, tuple[BaseProcess, _WorkerLink]] = {}
+        self._group: SiblingGroup | None = None
         self._is_stopping = False
+
+    def get_weight(self) -> float:
+        """Return this router's weight for a load balancer: 1 while every worker has room, down to 0."""
+        return self._group.get_weight() if self._group else 0.0
 
     def get_pids(self) -> list[int | None]:
         return [process.pid for process, _ in self._workers.values()]
@@ -73,20 +80,24 @@ class WorkerPool:
 
     async def run(self) -> None:
         """Return once all workers have drained after stop(). Cancellation kills them."""
-        worker_count = self._config.routers[self._name].worker_count
-        await asyncio.gather(*map(self._supervise_worker, range(worker_count)))
+        router = self._config.routers[self._name]
+        with contextlib.closing(SiblingGroup(router.address, router.worker_count)) as group:
+            self._group = group
+            await asyncio.gather(
+                *(self._supervise_worker(group, each) for each in range(router.worker_count))
+            )
 
     def stop(self) -> None:
         self._is_stopping = True
         for process, _ in self._workers.values():
             process.terminate()
 
-    async def _supervise_worker(self, index: int) -> None:
+    async def _supervise_worker(self, group: SiblingGroup, index: int) -> None:
         while not self._is_stopping:
             own_socket, worker_socket = socket.socketpair()
             process = multiprocessing.get_context("spawn").Process(
                 target=run_worker,
-                args=(self._config, self._name, index, worker_socket, self._loop_factory),
+                args=(self._config, self._name, index, group, worker_socket, self._loop_factory),
                 name=f"worker-{index}",
             )
             with worker_socket:
@@ -102,6 +113,8 @@ class WorkerPool:
             finally:
                 process.kill()
                 process.join()
+                group.clear_state(index)
+                group.siblings[index].stop_listening()
                 del self._workers[index]
             if not self._is_stopping:
                 logger.error("worker %d ended with exit code %s; restarting it", index, process.exitcode)

@@ -1,0 +1,70 @@
+"""Measures what a worker's load costs, in the terms of the model in capacity.py."""
+
+import statistics
+import time
+from collections import deque
+from pathlib import Path
+from typing import NamedTuple
+
+from spotmesh.router.send_queue import SendTimes
+
+WINDOW_TICK_COUNT = 10
+"""One second: several flushes of every link, but little of a stream's duration."""
+SCHEDULER_STATISTICS_FILE = Path("/proc/self/schedstat")
+
+
+class Costs(NamedTuple):
+    stream_count: float
+    """The mean number of streams that caused these costs."""
+    round_cpu_s: float
+    """The CPU time of one send to every stream. It is spent once per flush interval."""
+    request_cpu_share: float
+    """All other CPU time, in cores: requests, refusals, frames and timers."""
+    slowdown: float
+    """Elapsed time over CPU time: above 1 while a hypervisor, a quota or other processes withhold the CPU."""
+
+
+class _Sample(NamedTuple):
+    duration_s: float
+    stream_count: int
+    cpu_s: float
+    wait_s: float
+    send_cpu_s: float
+    interval_cpu_s2: float
+
+
+def _read_run_queue_wait_s() -> float:
+    try:
+        return int(SCHEDULER_STATISTICS_FILE.read_bytes().split()[1]) / 1e9
+    except OSError:
+        # The kernel lacks CONFIG_SCHED_INFO, or the process has no free descriptor.
+        return 0.0
+
+
+class CostMeter:
+    def __init__(self, tick_interval_s: float) -> None:
+        self._clocks = (time.monotonic(), time.thread_time(), _read_run_queue_wait_s())
+        idle_sample = _Sample(tick_interval_s, 0, 0.0, 0.0, 0.0, 0.0)
+        self._samples = deque([idle_sample] * WINDOW_TICK_COUNT, maxlen=WINDOW_TICK_COUNT)
+        self._slowdowns = deque([1.0] * WINDOW_TICK_COUNT, maxlen=WINDOW_TICK_COUNT)
+
+    def measure_costs(self, stream_count: int, sends: SendTimes) -> Costs:
+        """Take one tick's sample, and return the costs over the window."""
+        clocks = (time.monotonic(), time.thread_time(), _read_run_queue_wait_s() or self._clocks[2])
+        duration_s, cpu_s, wait_s = (now - before for now, before in zip(clocks, self._clocks, strict=True))
+        self._clocks = clocks
+        self._samples.append(
+            _Sample(duration_s, stream_count, cpu_s, wait_s, sends.cpu_s, sends.interval_cpu_s2)
+        )
+        if sends.busy_cpu_s or not stream_count:
+            self._slowdowns.append(sends.busy_wall_s / sends.busy_cpu_s if sends.busy_cpu_s else 1.0)
+        total = _Sample(*map(sum, zip(*self._samples, strict=True)))
+        # The median ignores a single stall, which no reaction could undo. The wait for a CPU after a wake-up
+        # precedes the work, so only the scheduler's count includes it.
+        slowdown = max(statistics.median(self._slowdowns), 1 + total.wait_s / (total.cpu_s or 1.0))
+        return Costs(
+            stream_count=total.stream_count / WINDOW_TICK_COUNT,
+            round_cpu_s=total.interval_cpu_s2 / total.duration_s,
+            request_cpu_share=(total.cpu_s - total.send_cpu_s) / total.duration_s,
+            slowdown=slowdown,
+        )
