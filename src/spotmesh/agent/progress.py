@@ -1,92 +1,191 @@
-"""Measures an engine by its tokens, because health probes slow down under load and pass during a hang."""
+"""Measures an engine by its tokens, because health probes slow down under load and pass during a hang. No I/O.
 
+The speed is the tokens generated over the tokens that the rated figures predict. Time in which the engine has
+a reason to generate less does not count: a long prefill, which may block or slow the other streams, or signs
+of work such as SSE comments. Short prefills are part of the rated figures.
+"""
+
+import math
 from collections import deque
 from collections.abc import Hashable
+from dataclasses import dataclass
 
+from spotmesh.agent.prefill import PrefillQueue
 from spotmesh.config.service import ReplicaConfig
+from spotmesh.protocol.control import HUNG_SPEED
 
+SAMPLE_INTERVAL_S = 0.125
 SPEED_SAMPLE_COUNT = 3
+SPEED_WINDOW_S = SPEED_SAMPLE_COUNT * SAMPLE_INTERVAL_S
 MIN_EXPECTED_TOKENS = 6.0
 """Fewer expected tokens than this say more about the phase of the engine's steps than about its speed."""
+DURATION_TOLERANCE = 2.0
+"""A prefill, or the interval between two signs of work, may take this many times as long as predicted."""
+MIN_ACTIVITY_INTERVAL_S = 0.6
+
+
+@dataclass(slots=True, eq=False)
+class Progress:
+    """One generation. Its owner adds to token_count, and may set may_be_silent."""
+
+    due_at: float
+    """By this time, a working engine has sent the first token or another sign of work."""
+    active_at: float
+    has_long_prompt: bool
+    is_predicted_long: bool
+    """The prompt is long even without the part that is probably cached."""
+    token_count: int = 0
+    may_be_silent: bool = False
+    """The engine may keep the answer to itself for any time, as some do with a tool call."""
+    is_silent: bool = False
+    """It is doing so, or has lost the request. The engine's speed is measured without this generation."""
+    has_activity: bool = False
+    first_token_at: float | None = None
+    sampled_token_count: int = 0
+    missed_token_count: int = 0
+    """How far the fastest generation has advanced since this one's last token."""
 
 
 class ProgressMeter:
-    """Tracks the prefill queue and the token rate. Only generations that emit every token are metered."""
-
-    def __init__(self, replica: ReplicaConfig, now: float) -> None:
+    def __init__(self, replica: ReplicaConfig, prefill: PrefillQueue, now: float) -> None:
         self.speed = 1.0
         self.token_count = 0
+        """Up to the last sample."""
+        self.probed_prefill_tokens_per_s = math.inf
+        """The engine's rate on a cold prompt at its start, since the rated figure may be far too high."""
         self._replica = replica
-        self._prefill_ends_at = now
-        self._prefilling: dict[Hashable, tuple[int, float]] = {}
-        """Prompt tokens and expected time of the first token, in order of arrival."""
-        self._prefilling_token_count = 0
-        self._decoding: set[Hashable] = set()
-        self._decoding_s = 0.0
-        """Stream-seconds since the last sample, less the current generations times the sample interval."""
+        self._prefill = prefill
+        self._progresses: dict[Hashable, Progress] = {}
+        self._ended: list[tuple[Progress, float]] = []
         self._sampled_at = now
-        self._sampled_token_count = 0
+        self._explained_at = now
+        """When the engine last had a reason to generate less."""
         self._samples: deque[tuple[int, float]] = deque()
 
     @property
     def is_measuring(self) -> bool:
-        return bool(self._prefilling or self._decoding)
+        return any(not progress.is_silent for progress in self._progresses.values())
 
-    def get_prefill_wait_s(self, now: float) -> float:
-        """Return the wait that the rated figures predict, or the observed backlog if that is longer."""
-        wait_s = max(0.0, self._prefill_ends_at - now)
-        if not self._prefilling:
-            return wait_s
-        # The oldest prompt may be almost done, and so may those that only await their first token.
-        oldest_token_count, _ = next(iter(self._prefilling.values()))
-        backlog_s = (self._prefilling_token_count - oldest_token_count) / self._replica.prefill_tokens_per_s
-        return max(wait_s, backlog_s - self._replica.first_token_s)
+    @property
+    def has_missed_sample(self) -> bool:
+        """Tokens were expected in the last two samples, and there were none."""
+        recent = list(self._samples)[-2:]
+        return len(recent) == 2 and all(expected and not count for count, expected in recent)
 
-    def record_start(self, key: Hashable, prompt_token_count: int, is_metered: bool, now: float) -> None:
-        prefill_s = prompt_token_count / self._replica.prefill_tokens_per_s
-        self._prefill_ends_at = max(now, self._prefill_ends_at) + prefill_s
-        if is_metered:
-            self._prefilling[key] = (prompt_token_count, self._prefill_ends_at + self._replica.first_token_s)
-            self._prefilling_token_count += prompt_token_count
+    def record_start(self, key: Hashable, prompt_token_count: int, now: float) -> Progress:
+        """Call after the prompt has joined the prefill queue. prompt_token_count includes cached tokens."""
+        tokens_per_s = min(self._prefill.tokens_per_s, self.probed_prefill_tokens_per_s)
+        cold_s = DURATION_TOLERANCE * prompt_token_count / tokens_per_s
+        wait_s = self._prefill.get_wait_s(now) * self._prefill.tokens_per_s / tokens_per_s
+        progress = self._progresses[key] = Progress(
+            due_at=now + wait_s + cold_s + DURATION_TOLERANCE * self._replica.first_token_s,
+            active_at=now,
+            has_long_prompt=cold_s > SPEED_WINDOW_S,
+            is_predicted_long=min(cold_s, wait_s) > SPEED_WINDOW_S,
+        )
+        return progress
 
     def record_first_token(self, key: Hashable, now: float) -> None:
-        if self._remove_prefilling(key):
-            self._decoding.add(key)
-            self._decoding_s -= now - self._sampled_at
+        progress = self._progresses[key]
+        if progress.first_token_at is None:
+            progress.first_token_at = now
+
+    def record_activity(self, key: Hashable, now: float) -> None:
+        """The engine sent something other than a token."""
+        progress = self._progresses[key]
+        interval_s = max(now - progress.active_at, MIN_ACTIVITY_INTERVAL_S)
+        progress.due_at = max(progress.due_at, now + DURATION_TOLERANCE * interval_s)
+        progress.active_at, progress.has_activity = now, True
+        if self.speed < HUNG_SPEED:
+            self.reset_speed()
+
+    def expect_silence(self, key: Hashable) -> None:
+        """The engine will send nothing before its whole reply."""
+        progress = self._progresses[key]
+        progress.is_silent = progress.may_be_silent = True
 
     def record_end(self, key: Hashable, now: float) -> None:
-        self._remove_prefilling(key)
-        if key in self._decoding:
-            self._decoding.remove(key)
-            self._decoding_s += now - self._sampled_at
+        if progress := self._progresses.pop(key, None):
+            self._ended.append((progress, now))
+
+    def reset_speed(self) -> None:
+        self.speed = 1.0
+        self._samples.clear()
 
     def update_speed(self, stream_count: int, now: float) -> None:
         """Take one sample. The speed keeps its value while there is nothing to measure."""
-        interval_s = now - self._sampled_at
-        stream_s = self._decoding_s + len(self._decoding) * interval_s
-        for _, expected_at in self._prefilling.values():
-            overdue_s = now - expected_at - self._replica.first_token_s
-            if overdue_s <= 0:
-                break
-            stream_s += min(overdue_s, interval_s)
-        share = min(1.0, self._replica.rated_streams / max(1, stream_count))
-        self._samples.append(
-            (self.token_count - self._sampled_token_count, stream_s * share * self._replica.tokens_per_s)
+        token_count, stream_s, waiting = self._collect_tokens(now)
+        self.token_count += token_count
+        if any(_explains_delay(progress, token_count, now) for progress in waiting):
+            self._explained_at = now
+        elif self._explained_at < self._sampled_at:
+            if not token_count:
+                # While others get tokens, a late prompt is queued in a working engine.
+                stream_s += self._sum_overdue_s(waiting, now)
+            share = min(1.0, self._replica.rated_streams / max(1, stream_count))
+            self._add_sample(token_count, stream_s * share * self._replica.tokens_per_s)
+        self._sampled_at = now
+
+    def list_stalls(self, min_duration_s: float, max_silence_s: float, now: float) -> list[tuple[Hashable, float]]:
+        """Return the generations that a working engine leaves without tokens, and for how long it has.
+
+        One that has a reason to be silent is listed only after max_silence_s.
+        """
+        stalls = []
+        for key, progress in self._progresses.items():
+            duration_s = now - max(progress.active_at, progress.due_at, self._explained_at)
+            has_reason = progress.may_be_silent or (progress.has_long_prompt and progress.first_token_at is None)
+            if progress.is_silent and duration_s >= (max_silence_s if has_reason else min_duration_s):
+                stalls.append((key, duration_s))
+        return stalls
+
+    def _collect_tokens(self, now: float) -> tuple[int, float, list[Progress]]:
+        """Return the new tokens, the stream-seconds that should have had some, and who had none."""
+        token_count, stream_s, largest_count, waiting = 0, 0.0, 0, []
+        ended, self._ended = self._ended, []
+        for progress, end_at in [(each, now) for each in self._progresses.values()] + ended:
+            if count := progress.token_count - progress.sampled_token_count:
+                token_count += count
+                largest_count = max(largest_count, count)
+                progress.sampled_token_count, progress.missed_token_count = progress.token_count, 0
+                progress.active_at = progress.due_at = now
+                progress.is_silent = progress.has_activity = False
+            elif end_at == now:
+                waiting.append(progress)
+            if progress.first_token_at is not None and not progress.is_silent:
+                stream_s += end_at - max(self._sampled_at, progress.first_token_at)
+        for progress in waiting:
+            if now > progress.due_at:
+                progress.missed_token_count += largest_count
+                progress.is_silent |= progress.missed_token_count > 2 * MIN_EXPECTED_TOKENS
+        return token_count, stream_s, waiting
+
+    def _sum_overdue_s(self, waiting: list[Progress], now: float) -> float:
+        return sum(
+            max(0.0, now - max(self._sampled_at, progress.due_at))
+            for progress in waiting
+            if progress.first_token_at is None and not progress.is_silent
         )
-        self._decoding_s, self._sampled_at, self._sampled_token_count = 0.0, now, self.token_count
 
-        expected_count = sum(expected for _, expected in self._samples)
-        while len(self._samples) > SPEED_SAMPLE_COUNT and (
-            expected_count - self._samples[0][1] >= MIN_EXPECTED_TOKENS or not self._samples[0][1]
+    def _add_sample(self, token_count: int, expected_count: float) -> None:
+        samples = self._samples
+        samples.append((token_count, expected_count))
+        expected_count = sum(expected for _, expected in samples)
+        while len(samples) > SPEED_SAMPLE_COUNT and (
+            expected_count - samples[0][1] >= MIN_EXPECTED_TOKENS or not samples[0][1]
         ):
-            expected_count -= self._samples.popleft()[1]
+            expected_count -= samples.popleft()[1]
         if expected_count >= MIN_EXPECTED_TOKENS:
-            self.speed = sum(count for count, _ in self._samples) / expected_count
+            self.speed = sum(count for count, _ in samples) / expected_count
         if not self.is_measuring:
-            self._samples.clear()
+            samples.clear()
 
-    def _remove_prefilling(self, key: Hashable) -> bool:
-        entry = self._prefilling.pop(key, None)
-        if entry is not None:
-            self._prefilling_token_count -= entry[0]
-        return entry is not None
+
+def _explains_delay(progress: Progress, engine_token_count: int, now: float) -> bool:
+    """A prompt that was predicted to be cached may not be, so it explains silence, but not slowness."""
+    if now > progress.due_at:
+        return False
+    is_prefilling = progress.first_token_at is None
+    if engine_token_count:
+        return is_prefilling and progress.is_predicted_long
+    return progress.has_activity or (is_prefilling and progress.has_long_prompt)

@@ -1,18 +1,18 @@
 """Messages between a router worker and an agent. One link multiplexes all their streams.
 
-Text crosses the link as *chunks*: the JSON-escaped content of one engine event, without quotes, followed by
-a newline. Escaped JSON never contains a newline, so a worker turns any number of chunks into events with one
-bytes.replace(), and the same bytes are the prefix from which a cut stream resumes.
+The agent composes the bytes that the client receives, so a worker only writes them. With each output comes a
+transcript entry, which the worker stores unread and returns if the answer must continue on another replica.
 """
 
 from typing import Literal
 
 import msgspec
 
-from spotmesh.protocol.control import AgentState
+from spotmesh.protocol.load import Status, Warm, Workload
 
-Endpoint = Literal["chat", "completions"]
-CHUNK_TERMINATOR = b"\n"
+Endpoint = Literal["chat", "completions", "responses", "messages"]
+CutCause = Literal["rejected", "handover", "evicted", "unavailable", "engine_failure", "not_resumable"]
+"""`unavailable`: the engine did not take the request. `engine_failure`: it did, and then failed or died."""
 STATUS_INTERVAL_S = 0.2
 """An idle agent repeats its Status after this time, so silence on a link is a failure."""
 
@@ -27,18 +27,14 @@ class Start(Message, tag=0):
     endpoint: Endpoint
     body: bytes
     """The client's JSON, unchanged."""
-    prompt_token_count: int
-    """Estimated from the size of the prompt and the prefix."""
+    workload: Workload
     completion_id: str
     created: int
     is_resume: bool = False
-    """The request was admitted earlier: it uses the agent's slack instead of credit."""
-    prefix: str = ""
-    """The answer so far. The engine continues after it and does not repeat it."""
-    prefix_token_count: int = 0
+    """Another replica had accepted the request."""
+    transcript: bytes = b""
+    """The stream's earlier entries, concatenated. The engine continues after them."""
     is_streaming: bool = True
-    is_plain_text: bool = True
-    """The answer is one choice of text that the engine emits token by token."""
 
 
 class Cancel(Message, tag=1):
@@ -49,33 +45,32 @@ class SetFlushInterval(Message, tag=2):
     interval_s: float
 
 
-class TokenSurplus(Message, tag=3):
-    """The stream's chunks held this many more tokens than there were chunks."""
+class Seal(Message, tag=3):
+    """No replica can continue the stream's output, from this frame on."""
 
     stream_id: int
-    token_count: int
 
 
-class Event(Message, tag=4):
-    """One line of JSON that is more than plain text. The stream sends no chunk after it and cannot resume."""
+class Stall(Message, tag=4):
+    """The stream has had no token for duration_s, while the engine generated for others."""
 
     stream_id: int
-    payload: bytes
+    duration_s: float
 
 
 class Finish(Message, tag=5):
-    """The answer is whole. The counts describe the original prompt and the whole answer."""
+    """The answer is whole. The counts are this engine's, for metrics."""
 
     stream_id: int
-    finish_reason: str
+    end: bytes
+    """The events of a stream's completion marker, or the body of a non-streaming reply."""
     prompt_tokens: int
     completion_tokens: int
-    marker_events: tuple[bytes, ...] = ()
-    """If given, these JSON lines replace the finish and usage events that the router would compose."""
+    cached_tokens: int | None
 
 
 class Response(Message, tag=6):
-    """The engine's whole JSON reply: 200 to a non-streaming request, or a 4xx that blames the request."""
+    """The engine blames the request. body is a JSON error object."""
 
     stream_id: int
     status: int
@@ -83,45 +78,37 @@ class Response(Message, tag=6):
 
 
 class Cut(Message, tag=7):
-    """The stream ended early. `rejected` and `handover` do not count against the replica."""
+    """The stream ended early."""
 
     stream_id: int
-    cause: Literal["rejected", "handover", "engine_failure", "not_resumable"]
+    cause: CutCause
+    message: str = ""
+    """The engine's reason, for the client. It may quote the prompt, so it is never logged."""
 
 
-class Status(Message):
-    slot_id: str
-    revision: str
-    state: AgentState
-    stream_count: int
-    prefill_wait_s: float
-    speed: float
-    remaining_s: float | None
-    """Time until the agent hands its streams over, if it has a notice."""
-    link_count: int
-    received_start_count: int
-    received_prompt_token_count: int
-    start_limit: int
-    """Credit: the agent accepts new requests until the link's total of Starts reaches this number."""
-    prompt_token_limit: int
-
-
-RouterMessage = Start | Cancel | SetFlushInterval
-StreamMessage = TokenSurplus | Event | Finish | Response | Cut
+RouterMessage = Start | Cancel | SetFlushInterval | Warm
+StreamMessage = Seal | Stall | Finish | Response | Cut
 
 
 class AgentFrame(Message):
-    """Everything that an agent has for one worker. The chunks precede the messages."""
+    """Everything that an agent has for one worker. The outputs precede the messages."""
 
     stream_ids: list[int]
-    chunks: list[bytes]
+    """Without repeats."""
+    outputs: list[bytes]
+    """For each stream, an HTTP chunk of whole events, or nothing. Even nothing marks the first token."""
+    transcript: bytes
+    """encode_entries() of one entry per stream. A worker decodes it only for a resume."""
     messages: list[StreamMessage]
     status: Status | None
+    is_urgent: bool = False
+    """The outputs skip the worker's send queue. Only a stream's first outputs may be urgent."""
 
 
-def encode_chunk(text: str) -> bytes:
-    return msgspec.json.encode(text)[1:-1] + CHUNK_TERMINATOR
+encode_entries = msgspec.msgpack.Encoder().encode
+decode_entries = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
-def decode_chunks(chunks: bytes | bytearray) -> str:
-    return msgspec.json.decode(b'"' + chunks.replace(CHUNK_TERMINATOR, b"") + b'"', type=str)
+def format_chunk(data: bytes) -> bytes:
+    """Frame data, which must not be empty, for HTTP's chunked transfer coding."""
+    return b"%x\r\n%b\r\n" % (len(data), data)
