@@ -10,19 +10,13 @@ import subprocess
 import sys
 import tempfile
 import time
-import urllib.request
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import psutil
-import yaml
+from service import MODEL, PORT, Service
 
 EXAMPLE_DIRECTORY = Path(__file__).parent
-SPOTMESH = [sys.executable, "-m", "spotmesh"]
-MODEL = "smollm2-135m"
-PORT = int(os.environ.get("SPOTMESH_EXAMPLE_PORT", "18400"))
 KILL_AFTER_EVENT_COUNT = 20
-READY_TIMEOUT_S = 120
 COMMON_FIELDS = {
     "model": MODEL,
     "temperature": 0,
@@ -43,66 +37,6 @@ class Answer:
     token_counts: tuple[int, int] | None = None
     cut_offset: int = field(default=0, compare=False)
     longest_gap_s: float = field(default=0.0, compare=False)
-
-
-def fetch_text(url, token=""):
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
-    with urllib.request.urlopen(request, timeout=10) as response:
-        return response.read().decode()
-
-
-class Service:
-    def __init__(self, cache_directory, directory, stack):
-        subprocess.check_output([*SPOTMESH, "init", directory, "--model", MODEL, "--port", str(PORT)])
-        config_file = directory / "spotmesh.yaml"
-        config = yaml.safe_load(config_file.read_text())
-        command = [f"{cache_directory}/llama/bin/llama-server", "--model", f"{cache_directory}/model.gguf"]
-        command += ["--port", "{port}", "--threads", "2", "--parallel", "4", "--ctx-size", "4096"]
-        config["engine"] = {"url": "http://127.0.0.1:{port}", "command": command}
-        config["max_replicas"] = 3
-        config_file.write_text(yaml.safe_dump(config))
-        self.api_key = (directory / "secrets/api-keys").read_text().strip()
-        self._admin_token = (directory / "secrets/admin-token").read_text().strip()
-        self._processes = {}
-        for role, *options in (["market", "--engine", "configured"], ["ledger"], ["controller"], ["router"]):
-            with open(directory / f"{role}.log", "w") as log:
-                arguments = [*SPOTMESH, role, "--config", config_file, *options]
-                process = subprocess.Popen(arguments, cwd=directory, stdout=log, stderr=log)
-            self._processes[role] = stack.enter_context(process)
-            stack.callback(process.terminate)
-
-    def wait_until_healthy(self):
-        """Wait until the router has links to two ready replicas."""
-        deadline = time.monotonic() + READY_TIMEOUT_S
-        while time.monotonic() < deadline:
-            time.sleep(2)
-            for role, process in self._processes.items():
-                if process.poll() is not None:
-                    sys.exit(f"error: {role} exited with code {process.returncode}")
-            with contextlib.suppress(OSError):
-                if json.loads(self._call_router("/status"))["health"] == "healthy":
-                    return
-        sys.exit(f"error: the service is not healthy after {READY_TIMEOUT_S} s")
-
-    def count_resumes(self):
-        lines = self._call_router("/metrics").splitlines()
-        return next(
-            float(line.split()[1]) for line in lines if line.startswith("spotmesh_router_resumes_total")
-        )
-
-    def kill_busy_engine(self):
-        for process in psutil.Process(self._processes["market"].pid).children(recursive=True):
-            if process.name() == "llama-server":
-                port = process.cmdline()[process.cmdline().index("--port") + 1]
-                if any(
-                    slot["is_processing"] for slot in json.loads(fetch_text(f"http://127.0.0.1:{port}/slots"))
-                ):
-                    process.kill()
-                    return
-        sys.exit("error: no engine is generating")
-
-    def _call_router(self, path):
-        return fetch_text(f"http://127.0.0.1:{PORT + 1}{path}", self._admin_token)
 
 
 def stream_answer(command, environment, interrupt=None):
@@ -152,7 +86,9 @@ def main():
         "Node": ["node", EXAMPLE_DIRECTORY / "client.cjs"],
     }
     with contextlib.ExitStack() as stack:
-        service = Service(cache_directory, directory, stack)
+        command = [f"{cache_directory}/llama/bin/llama-server", "--model", f"{cache_directory}/model.gguf"]
+        command += ["--port", "{port}", "--threads", "2", "--parallel", "4", "--ctx-size", "4096"]
+        service = Service(directory, stack, engine={"url": "http://127.0.0.1:{port}", "command": command})
         print(f"logs are in {directory}")
         environment = os.environ | {
             "OPENAI_BASE_URL": f"http://127.0.0.1:{PORT}/v1",

@@ -1,7 +1,6 @@
 """The sleeping engine on a loop whose clock skips every wait."""
 
 import asyncio
-import json
 import math
 import selectors
 import subprocess
@@ -9,13 +8,21 @@ import sys
 
 import pytest
 
-from spotmesh.protocol.frames import Start, decode_chunks
 from spotmesh.sim.engine import SleepingEngine
 from spotmesh.sim.records.engine_log import HEADER, RECORD, EngineEvent, compute_request_key
+from tests.support.recorded_generation import RecordedGeneration, assemble_message
 from tests.support.recorded_run import create_scenario
 from tests.support.scripted_router import generate_reference_tokens
 
 SPEC = create_scenario().replica
+MESSAGES = [{"role": "user", "content": "abcd"}]
+TOOLS = [{"type": "function", "function": {"name": "write_file"}}]
+KINDS = {
+    "text": {"messages": MESSAGES},
+    "stop": {"prompt": "abcd", "stop": ["\n\n###", "a!"]},
+    "tools": {"messages": MESSAGES, "tools": TOOLS, "tool_choice": "auto"},
+    "reasoning": {"messages": MESSAGES, "reasoning_effort": "low"},
+}
 
 
 class SkippingSelector(selectors.DefaultSelector):
@@ -26,27 +33,6 @@ class SkippingSelector(selectors.DefaultSelector):
         return []
 
 
-class RecordedGeneration:
-    def __init__(self, loop, request):
-        self.request = request
-        self.text = ""
-        self.token_times = []
-        self.ending = None
-        self._loop = loop
-
-    def add_chunks(self, chunks, token_count):
-        assert self.ending is None
-        assert chunks.count(b"\n") == token_count
-        self.text += decode_chunks(chunks)
-        self.token_times += [self._loop.time()] * token_count
-
-    def finish(self, *arguments):
-        assert self.ending is None
-        self.ending = arguments
-
-    respond = cut = finish
-
-
 class Replica:
     def __init__(self, log_file, load_time_s=0.0):
         self.selector = SkippingSelector()
@@ -55,7 +41,7 @@ class Replica:
         self.errors = []
         self.loop.set_exception_handler(lambda _, context: self.errors.append(context))
         self.log_file = log_file
-        self.engine = SleepingEngine(SPEC, log_file, load_time_s)
+        self.engine = SleepingEngine(SPEC, log_file, load_time_s, cache_tokens=1000)
 
     def run(self, awaitable):
         return self.loop.run_until_complete(awaitable)
@@ -67,10 +53,11 @@ class Replica:
         self.loop.call_soon(function, *arguments)
         self.advance(0)
 
-    def start(self, body=None, endpoint="completions", *, max_tokens=31, **fields):
+    def start(self, body=None, after=None, output_count=None, *, max_tokens=31, **fields):
         body = {"prompt": "abcd", "max_tokens": max_tokens} if body is None else body
-        encoded = body if isinstance(body, bytes) else json.dumps(body).encode()
-        generation = RecordedGeneration(self.loop, Start(1, "id", endpoint, encoded, 1, "c", 0, **fields))
+        if isinstance(body, dict):
+            body = {"stream": True, "stream_options": {"include_usage": True}} | body
+        generation = RecordedGeneration(body, after, output_count, loop=self.loop, **fields)
         self.call(self.engine.start, generation)
         return generation
 
@@ -99,21 +86,66 @@ def test_answer_has_the_specified_tokens_and_timing(replica):
 
 def test_chat_prompt_joins_all_contents_and_max_tokens_defaults_to_16(replica):
     messages = [{"content": "ab"}, {"content": None}, {"content": [{"type": "text", "text": "cde"}]}]
-    generation = replica.start({"messages": messages}, "chat")
+    generation = replica.start({"messages": messages})
     replica.advance(2)
     assert generation.text == "".join(generate_reference_tokens("abcde", 16))
     assert generation.ending == ("length", 2, 16)
 
 
-@pytest.mark.parametrize("prefix_count", [1, 30, 31])
-def test_continuation_gives_the_same_answer_and_usage(replica, prefix_count):
-    tokens = list(generate_reference_tokens("abcd", 31))
-    generation = replica.start(
-        prefix="".join(tokens[:prefix_count]), prefix_token_count=prefix_count, is_resume=True
-    )
+@pytest.mark.parametrize("max_tokens", [1, 2, 9])
+@pytest.mark.parametrize("kind", KINDS)
+def test_each_kind_labels_the_same_tokens_and_continues_after_any_output(replica, kind, max_tokens):
+    tokens = list(generate_reference_tokens("abcd", max_tokens))
+    first, second = "".join(tokens[: max_tokens // 2]), "".join(tokens[max_tokens // 2 :])
+    expected = {"role": "assistant" * (kind != "stop"), "content": first + second}
+    if kind == "tools":
+        expected |= {
+            "content": first,
+            "tool_calls": [{"name": "write_file", "arguments": f'{{"text":"{second}"}}'}],
+        }
+    elif kind == "reasoning":
+        expected |= {"reasoning_content": first, "content": second}
+    body = KINDS[kind] | {"max_tokens": max_tokens}
+    uncut = replica.start(body)
     replica.advance(2)
-    assert generation.text == "".join(tokens[prefix_count:])
-    assert generation.ending == ("length", 1, 31)
+    assert "tool_calls" not in assemble_message(uncut.events)
+    for count in range(len(uncut.outputs) + 1):
+        resumed = replica.start(body, uncut, count)
+        replica.advance(2)
+        assert resumed.message == uncut.message == {name: value for name, value in expected.items() if value}
+        assert (
+            resumed.ending == uncut.ending == ("tool_calls" if kind == "tools" else "length", 1, max_tokens)
+        )
+        assert len(resumed.token_times) <= max_tokens - count
+
+
+def test_late_timer_crosses_from_content_into_a_call(replica):
+    body = KINDS["tools"] | {"max_tokens": 8}
+    punctual = replica.start(body)
+    replica.advance(2)
+    late = replica.start(body)
+    replica.advance(0.25)
+    replica.selector.time += 0.4
+    replica.advance(0.001)
+    assert late.message == punctual.message
+    assert [record[0] for record in replica.read_log()[1]].count(EngineEvent.CALL) == 2
+
+
+def test_cached_prefix_shortens_the_prefill_and_shows_in_usage(replica):
+    body = {"prompt": "a" * 1930, "max_tokens": 1}
+    generations = [replica.start(body), replica.start(body)]
+    replica.advance(2)
+    assert [item.token_times[0] for item in generations] == pytest.approx([0.683, 0.686], abs=0.002)
+    details = [item.marker[-1]["usage"]["prompt_tokens_details"] for item in generations]
+    assert details == [{"cached_tokens": 0}, {"cached_tokens": 480}]
+
+
+def test_cancelled_request_leaves_the_prefill_queue(replica):
+    long, short = replica.start({"prompt": "a" * 40_000}), replica.start()
+    replica.advance(1)
+    replica.call(replica.engine.cancel, long)
+    replica.advance(2)
+    assert short.token_times[0] == pytest.approx(1.201, abs=0.002)
 
 
 @pytest.mark.parametrize(
@@ -122,8 +154,8 @@ def test_continuation_gives_the_same_answer_and_usage(replica, prefix_count):
 def test_unreadable_body_gets_400(replica, body):
     generation = replica.start(body)
     replica.advance(0)
-    assert generation.ending[0] == 400
-    assert json.loads(generation.ending[1])["error"]["message"]
+    status, reply = generation.outcome.result()
+    assert status == 400 and reply["error"]["message"]
 
 
 def test_prefill_is_a_queue_and_first_tokens_do_not_wait_for_a_step(replica):
@@ -160,7 +192,7 @@ def test_ten_seconds_above_twice_the_rating_crash_the_engine_and_it_reloads(repl
     rejected = replica.start()
     replica.run(replica.engine.wait_until_ready())
     assert replica.loop.time() == pytest.approx(19 + SPEC.load_time_s)
-    assert rejected.ending == ("engine_failure",)
+    assert rejected.outcome.result() == "unavailable"
     assert generations[1].token_times[-1] <= 19
     generation = replica.start()
     replica.advance(2)
@@ -199,7 +231,7 @@ def test_cancelled_generation_gets_no_further_call_and_the_engine_goes_idle(repl
     replica.call(replica.engine.cancel, generation)
     text = generation.text
     replica.advance(2)
-    assert (generation.text, generation.ending) == (text, None)
+    assert (generation.text, generation.outcome.done()) == (text, False)
     assert not [timer for timer in replica.loop._scheduled if not timer.cancelled()]
 
 

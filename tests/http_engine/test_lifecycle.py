@@ -7,18 +7,19 @@ import pytest
 from spotmesh.agent.http_engine.engine import HttpEngine
 from spotmesh.config.base import ConfigError
 from spotmesh.config.engine import EngineConfig
-from tests.http_engine.harness import CHAT_BODY, RecordedGeneration, open_engine, run_generation, wait_until
+from tests.http_engine.harness import CHAT_BODY, open_engine, run_generation, wait_until
 from tests.support import model_server
 from tests.support.model_server import ANSWER
+from tests.support.recorded_generation import RecordedGeneration
 
 
-@pytest.mark.parametrize(("prefix", "token_interval_s"), [("", 600), ("", 0.5), ("def", 600)])
-async def test_cancel_closes_the_upstream_request(prefix, token_interval_s):
+@pytest.mark.parametrize("token_interval_s", [600, 0.5])
+async def test_cancel_closes_the_upstream_request(token_interval_s):
     """llama.cpp issue 24496: generation continued after the client left."""
     async with open_engine(token_interval_s=token_interval_s, answer="a " * 1000) as (server, engine):
-        generation = RecordedGeneration(CHAT_BODY, prefix, len(prefix.split()))
+        generation = RecordedGeneration(CHAT_BODY)
         engine.start(generation)
-        await wait_until(lambda: server.requests and (generation.chunks or token_interval_s == 600))
+        await wait_until(lambda: server.requests and (generation.outputs or token_interval_s == 600))
         assert server.open_request_count == 1
         engine.cancel(generation)
         await wait_until(lambda: server.open_request_count == 0)

@@ -13,7 +13,9 @@ import sys
 from dataclasses import dataclass, field
 
 ANSWER = 'def greet(name):\n    if name:\n        return "héllo \\ 世界"\n\n    return None\n'
-TURN_TOKEN_COUNT = 4
+TURN_TOKEN_COUNT = 5
+EMPTY_REASONING_TOKEN_COUNT = 4
+PROBE_TOKEN_LIMITS = (1, 2, 3)
 
 
 def tokenize(text):
@@ -36,7 +38,8 @@ def build_event(delta, finish_reason=None, index=0, **fields):
 class ModelServer:
     answer: str = ANSWER
     continuation: str = "exact"
-    """exact, echo, trim, trim_and_echo, reject_whitespace, or ignore (opens a new assistant message)."""
+    """exact, echo, trim, trim_and_echo, reject_whitespace, ignore (opens a new assistant message), or think
+    (like Qwen3, puts an empty reasoning block before a continued message)."""
     has_continuous_usage: bool = True
     has_timings: bool = False
     tokens_per_event: int = 1
@@ -71,7 +74,7 @@ class ModelServer:
             else:
                 status, parts = self._generate_reply(request)
             self.open_request_count += 1
-            interval_s = self.token_interval_s if request.get("max_tokens") != 1 else 0
+            interval_s = self.token_interval_s if request.get("max_tokens") not in PROBE_TOKEN_LIMITS else 0
             tasks = [
                 asyncio.create_task(self._send_reply(writer, status, parts, interval_s)),
                 asyncio.create_task(reader.read()),
@@ -107,6 +110,8 @@ class ModelServer:
             prefix = last["content"].strip() if "trim" in self.continuation else last["content"]
             echo = last["content"] if "echo" in self.continuation else ""
         token_count = sum(len(tokenize(message["content"])) + TURN_TOKEN_COUNT for message in messages)
+        if self.continuation == "think" and (prefix or "chat_template_kwargs" in request):
+            token_count += EMPTY_REASONING_TOKEN_COUNT
         return token_count + len(tokenize(prefix)), prefix, echo
 
     def _generate_reply(self, request):

@@ -2,16 +2,47 @@
 
 import asyncio
 
+from spotmesh.agent.answer.answer import Answer, Ending, Piece
+from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.config.engine import WITHHELD_OUTPUTS
+
+
+class ScriptedGeneration:
+    """Writes through the product's answer path. Other attributes are the Generation's, such as cut()."""
+
+    def __init__(self, generation, withheld):
+        self.generation = generation
+        self.answer = Answer(generation, EngineTraits(continues_messages=True), withheld)
+        self.prefix = self.answer.prefix.content
+        self._token_count = 0
+
+    def __getattr__(self, name):
+        return getattr(self.generation, name)
+
+    def add_text(self, text, token_count=1):
+        """Text that ends in whitespace waits for the next text."""
+        self._token_count += token_count
+        self.answer.add_text("content", text, token_count)
+
+    def add_delta(self, delta):
+        self._token_count += 1
+        self.answer.add_piece(Piece(delta, 1))
+
+    def finish(self, finish_reason="stop"):
+        self.answer.finish(Ending(finish_reason, self._token_count))
+
 
 class ScriptedEngine:
-    """Calls script(generation) soon after each start."""
+    """Calls script(ScriptedGeneration) soon after each start. With withheld=(), a tool call seals."""
 
-    streams_every_answer = True
+    can_resume = True
+    max_model_len = None
 
-    def __init__(self, script=lambda generation: None):
+    def __init__(self, script=lambda generation: None, withheld=WITHHELD_OUTPUTS):
         self.requests = []
         self.generations = []
         self._script = script
+        self._withheld = withheld
 
     async def wait_until_ready(self):
         pass
@@ -20,14 +51,15 @@ class ScriptedEngine:
         await asyncio.Future()
 
     def start(self, generation):
+        scripted = ScriptedGeneration(generation, self._withheld)
         self.requests.append(generation.request)
-        self.generations.append(generation)
-        asyncio.get_running_loop().call_soon(
-            lambda: generation in self.generations and self._script(generation)
-        )
+        self.generations.append(scripted)
+        asyncio.get_running_loop().call_soon(lambda: scripted in self.generations and self._script(scripted))
 
     def cancel(self, generation):
-        self.generations.remove(generation)
+        self.generations[:] = [
+            scripted for scripted in self.generations if scripted.generation is not generation
+        ]
 
     async def close(self):
         pass

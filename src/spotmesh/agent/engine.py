@@ -1,46 +1,60 @@
 """The interface between an agent and the model server behind it."""
 
-from collections.abc import Sequence
-from typing import Literal, Protocol
+from typing import NamedTuple, Protocol
 
-from spotmesh.protocol.frames import Start
+from spotmesh.protocol.frames import CutCause, Start
+
+
+class TokenCounts(NamedTuple):
+    prompt_tokens: int
+    """What this engine read, the prefix of a resume included. 0 if it did not say."""
+    completion_tokens: int
+    cached_tokens: int | None
+
+
+class OutputSource(Protocol):
+    def take_output(self) -> tuple[bytes, bytes]:
+        """Return the whole events since the last call, and what they add to the transcript."""
 
 
 class Generation(Protocol):
     """Receives one answer. Exactly one of finish(), respond() and cut() ends it, unless it is cancelled.
 
-    spotmesh.protocol.frames defines the arguments. Instances are hashable by identity.
+    Engines call it through spotmesh.agent.answer. Instances are hashable by identity.
     """
 
     @property
     def request(self) -> Start: ...
 
-    def add_chunks(self, chunks: bytes, token_count: int) -> None:
-        """Append whole chunks (see encode_chunk) that hold token_count tokens. This is the hot path."""
+    def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
+        """The engine generated tokens. source is None if they are withheld. This is the hot path."""
 
-    def add_token_surplus(self, token_count: int) -> None:
-        """Report, right after add_chunks(), its token_count less its number of chunks, if that is not 0."""
+    def record_activity(self) -> None:
+        """The engine sent something that need not be a token, such as a comment or its prefill progress."""
 
-    def add_event(self, payload: bytes) -> None:
-        """Append an event that is not plain text. All later output of this answer must use this method."""
+    def expect_silence(self) -> None:
+        """The engine will send nothing before its whole reply."""
 
-    def finish(
-        self,
-        finish_reason: str,
-        prompt_tokens: int,
-        completion_tokens: int,
-        marker_events: Sequence[bytes] = (),
-    ) -> None: ...
+    def seal(self) -> None:
+        """No engine can continue the output that follows."""
 
-    def respond(self, status: int, body: bytes) -> None: ...
+    def finish(self, end: bytes, counts: TokenCounts) -> None:
+        """end is a stream's completion marker, or the body of a non-streaming reply."""
 
-    def cut(self, cause: Literal["engine_failure", "not_resumable"]) -> None: ...
+    def respond(self, status: int, body: bytes) -> None:
+        """Reject the request, of which the client has seen nothing."""
+
+    def cut(self, cause: CutCause, message: str = "") -> None: ...
 
 
 class Engine(Protocol):
     @property
-    def streams_every_answer(self) -> bool:
-        """False if a non-streaming request yields no output before its respond()."""
+    def can_resume(self) -> bool:
+        """False if the engine cannot continue even a chat's plain text."""
+
+    @property
+    def max_model_len(self) -> int | None:
+        """The most tokens that a prompt and its answer may have, if the engine says."""
 
     async def wait_until_ready(self) -> None:
         """Start the server if necessary, and return once it can generate. Called again after a failure."""
@@ -49,7 +63,7 @@ class Engine(Protocol):
         """Return the cause when the server is dead. The agent then cancels and cuts all generations."""
 
     def start(self, generation: Generation) -> None:
-        """Begin an answer without blocking. A prefix that has reached max_tokens finishes with `length`."""
+        """Begin an answer without blocking, and without calling the generation."""
 
     def cancel(self, generation: Generation) -> None:
         """Stop generating. The engine makes no further call on this generation."""

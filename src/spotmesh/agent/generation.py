@@ -1,19 +1,31 @@
 """Passes one answer from the engine to the outbox of the worker that asked for it."""
 
 import time
-from collections.abc import Callable, Sequence
-from typing import Literal
+from collections.abc import Callable
 
+from spotmesh.agent.engine import OutputSource, TokenCounts
 from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
-from spotmesh.protocol.frames import Cut, Event, Finish, Response, Start, StreamMessage, TokenSurplus
+from spotmesh.protocol.frames import Cut, CutCause, Finish, Response, Seal, Start, StreamMessage
 
 NON_STREAMING_INTERVAL_S = 0.5
-"""The router needs a non-streaming answer's chunks only to detect a stall and to resume."""
+"""The router needs a non-streaming answer's transcript only to resume."""
 
 
 class ForwardedGeneration:
-    __slots__ = ("_first_output_at", "_is_batched", "_meter", "_on_end", "_outbox", "_stream_id", "request")
+    """Implements spotmesh.agent.engine.Generation."""
+
+    __slots__ = (
+        "_first_output_at",
+        "_has_token",
+        "_is_batched",
+        "_meter",
+        "_on_end",
+        "_outbox",
+        "_stream_id",
+        "counts",
+        "request",
+    )
 
     def __init__(
         self,
@@ -23,76 +35,79 @@ class ForwardedGeneration:
         on_end: Callable[["ForwardedGeneration"], None],
     ) -> None:
         self.request = request
+        self.counts: TokenCounts | None = None
+        """Set before on_end() if the answer is whole."""
         self._stream_id = request.stream_id
         self._outbox = outbox
         self._meter = meter
         self._on_end = on_end
+        self._has_token = False
         self._first_output_at: float | None = None
         self._is_batched = False
 
-    def add_chunks(self, chunks: bytes, token_count: int) -> None:
+    def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
         self._meter.token_count += token_count
-        outbox = self._outbox
-        if self._is_batched or self._begin_batching():
-            pending = outbox.chunks
-            pending[self._stream_id] = pending.get(self._stream_id, b"") + chunks
+        if not self._is_batched:
+            self._record_early_tokens(token_count, source)
+        elif source is not None:
+            outbox = self._outbox
+            outbox.sources[self._stream_id] = source
             if outbox.flush_handle is None:
                 outbox.schedule_flush()
-        else:
-            outbox.add_urgent_chunks(self._stream_id, chunks)
 
-    def _begin_batching(self) -> bool:
-        """Return False for the first chunks, and for the second if they just missed a flush.
+    def _record_early_tokens(self, token_count: int, source: OutputSource | None) -> None:
+        """The first token and the first output are urgent, and so is the second if it just missed a flush.
 
         Waiting for the next one would make the stream's first gap longer than the flush interval.
         """
         now, outbox = time.monotonic(), self._outbox
-        if self._first_output_at is None:
-            self._first_output_at = now
+        if token_count and not self._has_token:
+            self._has_token = True
             self._meter.record_first_token(self, now)
-            return False
-        self._is_batched = True
-        gap_s = now + outbox.get_flush_delay_s(now) - self._first_output_at
-        return gap_s <= outbox.flush_interval_s or not outbox.flush_interval_s
+            outbox.add_urgent_output(self._stream_id, source)
+        if source is None:
+            return
+        if not self._has_token:
+            outbox.add_output(self._stream_id, source)
+        elif self._first_output_at is None:
+            self._first_output_at = now
+            outbox.add_urgent_output(self._stream_id, source)
+        else:
+            self._is_batched = True
+            gap_s = now + outbox.get_flush_delay_s(now) - self._first_output_at
+            is_urgent = 0 < outbox.flush_interval_s < gap_s
+            (outbox.add_urgent_output if is_urgent else outbox.add_output)(self._stream_id, source)
 
-    def add_token_surplus(self, token_count: int) -> None:
-        self._add_message(TokenSurplus(self._stream_id, token_count))
+    def record_activity(self) -> None:
+        pass
 
-    def add_event(self, payload: bytes) -> None:
-        # Events are not tokens, so this answer no longer says anything about the engine's speed.
-        now = time.monotonic()
-        self._meter.record_end(self, now)
-        self._add_message(Event(self._stream_id, payload), is_urgent=self._first_output_at is None)
-        self._first_output_at = self._first_output_at or now
+    def expect_silence(self) -> None:
+        self._meter.record_end(self, time.monotonic())
 
-    def finish(
-        self,
-        finish_reason: str,
-        prompt_tokens: int,
-        completion_tokens: int,
-        marker_events: Sequence[bytes] = (),
-    ) -> None:
+    def seal(self) -> None:
+        self._add_message(Seal(self._stream_id), is_urgent=True)
+
+    def finish(self, end: bytes, counts: TokenCounts) -> None:
+        self.counts = counts
         self._on_end(self)
-        self._add_message(
-            Finish(self._stream_id, finish_reason, prompt_tokens, completion_tokens, tuple(marker_events))
-        )
+        self._add_message(Finish(self._stream_id, end, *counts))
 
     def respond(self, status: int, body: bytes) -> None:
         self._on_end(self)
         self._add_message(Response(self._stream_id, status, body))
 
-    def cut(self, cause: Literal["handover", "engine_failure", "not_resumable"]) -> None:
+    def cut(self, cause: CutCause, message: str = "") -> None:
         self._on_end(self)
-        self._add_message(Cut(self._stream_id, cause), is_urgent=True)
+        self._add_message(Cut(self._stream_id, cause, message), is_urgent=True)
 
     def _add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
         self._outbox.add_message(message, is_urgent=is_urgent)
 
 
 class NonStreamingGeneration(ForwardedGeneration):
-    """Forwards chunks once per NON_STREAMING_INTERVAL_S, and before any message."""
+    """Forwards the transcript once per NON_STREAMING_INTERVAL_S, and before a cut."""
 
-    __slots__ = ("_forward_at", "_held_chunks")
+    __slots__ = ("_forward_at", "_source")
 
     def __init__(
         self,
@@ -102,22 +117,19 @@ class NonStreamingGeneration(ForwardedGeneration):
         on_end: Callable[[ForwardedGeneration], None],
     ) -> None:
         super().__init__(request, outbox, meter, on_end)
-        self._held_chunks = b""
+        self._source: OutputSource | None = None
         self._forward_at = 0.0
 
-    def add_chunks(self, chunks: bytes, token_count: int) -> None:
-        self._meter.token_count += token_count
-        self._held_chunks += chunks
-        if (now := time.monotonic()) >= self._forward_at:
+    def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
+        self._source = source or self._source
+        if (now := time.monotonic()) < self._forward_at:
+            super().record_tokens(token_count, None)
+        else:
             # All generations forward at the same instants, so that they share frames.
             self._forward_at = now + -now % NON_STREAMING_INTERVAL_S
-            self._forward_chunks()
+            super().record_tokens(token_count, self._source)
 
-    def _forward_chunks(self) -> None:
-        if self._held_chunks:
-            super().add_chunks(self._held_chunks, 0)
-            self._held_chunks = b""
-
-    def _add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
-        self._forward_chunks()
-        super()._add_message(message, is_urgent=is_urgent)
+    def cut(self, cause: CutCause, message: str = "") -> None:
+        if self._source is not None:
+            self._outbox.add_output(self._stream_id, self._source)
+        super().cut(cause, message)

@@ -4,8 +4,9 @@ import asyncio
 import functools
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
+from spotmesh.agent.engine import OutputSource
 from spotmesh.protocol.frames import STATUS_INTERVAL_S, AgentFrame, Status, StreamMessage
 
 MIN_STATUS_INTERVAL_S = 0.05
@@ -17,25 +18,41 @@ def _get_flush_phase_s() -> float:
     return random.uniform(0, 1000)
 
 
+def _take_outputs(sources: Mapping[int, OutputSource | None]) -> tuple[list[bytes], list[bytes]]:
+    """Return each source's events as one HTTP chunk, and each source's transcript."""
+    outputs, entries = [], []
+    for source in sources.values():
+        events, entry = source.take_output() if source is not None else (b"", b"")
+        outputs.append(events and b"%x\r\n%b\r\n" % (len(events), events))
+        entries.append(entry)
+    return outputs, entries
+
+
 class Outbox:
     def __init__(self, send: Callable[[AgentFrame], None], build_status: Callable[[], Status]) -> None:
         self.flush_interval_s = 0.0
-        self.chunks: dict[int, bytes] = {}
+        self.sources: dict[int, OutputSource] = {}
+        """The streams that have output for the next flush."""
         self.flush_handle: asyncio.Handle | None = None
         self._send = send
         self._build_status = build_status
         self._loop = asyncio.get_running_loop()
-        self._urgent_chunks: dict[int, bytes] = {}
+        self._urgent_sources: dict[int, OutputSource | None] = {}
         self._messages: list[StreamMessage] = []
         self._is_urgent_frame_scheduled = False
         self._status_sent_at = 0.0
 
-    def add_urgent_chunks(self, stream_id: int, chunks: bytes) -> None:
-        """Send these at once, in a frame of their own, so that the other streams' batches stay whole.
+    def add_output(self, stream_id: int, source: OutputSource) -> None:
+        self.sources[stream_id] = source
+        if self.flush_handle is None:
+            self.schedule_flush()
 
-        The stream must have nothing in `chunks`.
+    def add_urgent_output(self, stream_id: int, source: OutputSource | None) -> None:
+        """Send it at once, in a frame of its own, so that the other streams' batches stay whole.
+
+        Without a source, an empty output tells the worker of a first token that is withheld.
         """
-        self._urgent_chunks[stream_id] = self._urgent_chunks.get(stream_id, b"") + chunks
+        self._urgent_sources[stream_id] = source or self._urgent_sources.get(stream_id)
         self.schedule_status()
 
     def add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
@@ -72,13 +89,15 @@ class Outbox:
         status = None
         if now - self._status_sent_at >= MIN_STATUS_INTERVAL_S:
             status, self._status_sent_at = self._build_status(), now
-        self._send(AgentFrame(list(self.chunks), list(self.chunks.values()), self._messages, status))
-        self.chunks.clear()
-        self._messages = []
+        sources, messages = self.sources, self._messages
+        self.sources, self._messages = {}, []
+        self._send(AgentFrame(list(sources), *_take_outputs(sources), messages, status, is_urgent=False))
 
     def _send_urgent_frame(self) -> None:
         if self._is_urgent_frame_scheduled:
             self._is_urgent_frame_scheduled = False
             self._status_sent_at = time.monotonic()
-            chunks, self._urgent_chunks = self._urgent_chunks, {}
-            self._send(AgentFrame(list(chunks), list(chunks.values()), [], self._build_status()))
+            sources, self._urgent_sources = self._urgent_sources, {}
+            self._send(
+                AgentFrame(list(sources), *_take_outputs(sources), [], self._build_status(), is_urgent=True)
+            )

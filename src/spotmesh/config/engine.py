@@ -1,6 +1,6 @@
 """The OpenAI-compatible server that an agent starts or attaches to."""
 
-from typing import Annotated
+from typing import Annotated, Literal, get_args
 from urllib.parse import urlsplit
 
 import msgspec
@@ -9,6 +9,9 @@ from spotmesh.config.base import Section, is_loopback
 
 PORT_PLACEHOLDER = "{port}"
 """In url and command: a free port, for hosts that run several replicas."""
+
+WithheldOutput = Literal["tool_calls", "structured_output"]
+WITHHELD_OUTPUTS: tuple[WithheldOutput, ...] = get_args(WithheldOutput)
 
 
 class EngineConfig(Section, frozen=True):
@@ -20,6 +23,10 @@ class EngineConfig(Section, frozen=True):
     """Polled for liveness. It must stay cheap under load, which SGLang's /health does not."""
     api_key_file: str | None = None
     """The bearer token that the server requires, if any."""
+    withhold: tuple[WithheldOutput, ...] = WITHHELD_OUTPUTS
+    """Output that the server cannot continue is sent when the answer is whole, so that a cut can generate it
+    again. Remove a kind if clients must show it as it arrives: a cut inside it then ends the stream with an
+    error (journal/resumable-answers.md)."""
 
     def __post_init__(self) -> None:
         if PORT_PLACEHOLDER in self.url and not any(PORT_PLACEHOLDER in word for word in self.command):

@@ -6,17 +6,27 @@ replica needs no other code. One timer serves every stream, and none runs while 
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 from zlib import crc32
 
+from spotmesh.agent.answer.answer import Answer, Ending
+from spotmesh.agent.answer.errors import (
+    EngineUnavailableError,
+    NotResumableError,
+    RequestRejectedError,
+    end_with_error,
+)
+from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
-from spotmesh.protocol.frames import CHUNK_TERMINATOR
-from spotmesh.sim.engine_request import encode_error, parse_body
+from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
+from spotmesh.sim.engine_request import parse_engine_request
+from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.prefill_queue import PrefillQueue
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.tokens import TOKEN_FORMAT, count_prompt_tokens, generate_tokens
+from spotmesh.sim.tokens import TOKEN_FORMAT, count_prompt_tokens
 
 UNHEALTHY_LOAD = 1.5
 CRASH_LOAD = 2.0
@@ -24,6 +34,7 @@ CRASH_DELAY_S = 10.0
 MAX_CATCH_UP_S = 0.5
 """A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
 _TIMER_RESOLUTION_S = 0.001
+TRAITS = EngineTraits(continues_messages=True, continues_reasoning=True, keeps_reasoning=True)
 
 
 class EngineSpec(Protocol):
@@ -41,34 +52,21 @@ class EngineSpec(Protocol):
     def prefill_tokens_per_s(self) -> float: ...
 
 
-class _Stream:
-    __slots__ = (
-        "add_chunks",
-        "cached_tokens",
-        "generation",
-        "max_tokens",
-        "prompt_tokens",
-        "remaining_count",
-        "state",
-    )
-
-    def __init__(self, generation: Generation, prompt: bytes, max_tokens: int) -> None:
-        self.generation = generation
-        self.add_chunks = generation.add_chunks
-        self.prompt_tokens = count_prompt_tokens(len(prompt))
-        self.cached_tokens = 0
-        self.max_tokens = max_tokens
-        self.state = crc32(generation.request.prefix.encode(), crc32(prompt))
-        self.remaining_count = max_tokens - generation.request.prefix_token_count
-        """0 once the stream has finished or was cancelled."""
-
-
 class SleepingEngine:
     """Implements spotmesh.agent.engine.Engine. load_time_s is for the first load; infinity fails it."""
 
-    streams_every_answer = True
+    can_resume = True
+    max_model_len = None
 
-    def __init__(self, spec: EngineSpec, log_file: Path, load_time_s: float, cache_tokens: int = 0) -> None:
+    def __init__(
+        self,
+        spec: EngineSpec,
+        log_file: Path,
+        load_time_s: float,
+        cache_tokens: int = 0,
+        withheld: Collection[WithheldOutput] = WITHHELD_OUTPUTS,
+    ) -> None:
+        self._withheld = withheld
         self._spec = spec
         self._cache_tokens = cache_tokens
         self._log = EngineLogWriter(log_file)
@@ -77,11 +75,11 @@ class SleepingEngine:
         self._is_overloaded = False
         self._is_closed = False
         self._crashed = asyncio.Event()
-        self._streams: dict[Generation, _Stream] = {}
+        self._streams: dict[Generation, EngineStream] = {}
         self._ending: set[Generation] = set()
-        self._prefill = PrefillQueue[_Stream](spec.prefill_tokens_per_s, cache_tokens)
-        self._joining: list[_Stream] = []
-        self._decoding: list[_Stream] = []
+        self._prefill = PrefillQueue[EngineStream](spec.prefill_tokens_per_s, cache_tokens)
+        self._joining: list[EngineStream] = []
+        self._decoding: list[EngineStream] = []
         self._next_step = math.inf
         self._speed = 1.0
         self._engine_time_origin = 0.0
@@ -121,21 +119,20 @@ class SleepingEngine:
 
     def start(self, generation: Generation) -> None:
         request = generation.request
-        if not self._is_ready:
-            self._end_soon(generation, lambda: generation.cut("engine_failure"))
-            return
         try:
-            prompt, max_tokens = parse_body(request.endpoint, request.body)
-        except ValueError as error:
-            body = encode_error(str(error))
-            self._end_soon(generation, lambda: generation.respond(400, body))
+            if not self._is_ready:
+                raise EngineUnavailableError("the engine is loading")
+            answer = Answer(generation, TRAITS, self._withheld)
+            if answer.is_at_limit:
+                self._end_soon(generation, partial(answer.finish, Ending("length", 0)))
+                return
+            engine_request = parse_engine_request(answer.plan_from_text(), answer.request.is_chat)
+        except (EngineUnavailableError, NotResumableError, RequestRejectedError) as error:
+            self._end_soon(generation, partial(end_with_error, generation, error))
             return
-        stream = _Stream(generation, prompt, max_tokens)
-        if stream.remaining_count <= 0:
-            self._end_soon(generation, lambda: generation.finish("length", stream.prompt_tokens, max_tokens))
-            return
+        stream = EngineStream(generation, answer, engine_request, self._log)
         now = self._get_engine_time()
-        prefill = self._prefill.add_prompt(stream, prompt + request.prefix.encode(), now)
+        prefill = self._prefill.add_prompt(stream, engine_request.prompt, now)
         kind = EngineEvent.RESUME if request.is_resume else EngineEvent.START
         self._log.write(kind, compute_request_key(request.request_id), prefill.starts_at - now)
         self._streams[generation] = stream
@@ -147,7 +144,7 @@ class SleepingEngine:
         self._ending.discard(generation)
         stream = self._streams.pop(generation, None)
         if stream is not None:
-            stream.remaining_count = 0
+            stream.stop()
             self._log.write(EngineEvent.CANCEL, compute_request_key(generation.request.request_id))
             self._prefill.cancel_prompt(stream, self._get_engine_time())
             self._update_load()
@@ -198,7 +195,11 @@ class SleepingEngine:
         while (first_token_time := self._get_first_token_time()) <= now:
             prefill = self._prefill.entries.popleft()
             stream = prefill.owner
-            stream.cached_tokens = prefill.cached_tokens
+            if not stream.remaining_count:
+                continue
+            prompt_tokens = count_prompt_tokens(len(prefill.prompt))
+            self._log.add_prompt_tokens(prompt_tokens, prefill.cached_tokens)
+            stream.answer.record_prompt(prompt_tokens, prefill.cached_tokens)
             self._emit_tokens([stream], 1)
             if not stream.remaining_count:
                 continue
@@ -222,7 +223,7 @@ class SleepingEngine:
         self._joining = []
         self._next_step = self._next_step + step_count * interval_s if self._decoding else math.inf
 
-    def _emit_tokens(self, streams: list[_Stream], step_count: int) -> None:
+    def _emit_tokens(self, streams: list[EngineStream], step_count: int) -> None:
         token_count = 0
         for stream in streams:
             remaining_count = stream.remaining_count
@@ -233,15 +234,11 @@ class SleepingEngine:
                 stream.state = crc32(token, state)
                 stream.remaining_count = remaining_count - 1
                 token_count += 1
-                stream.add_chunks(token + CHUNK_TERMINATOR, 1)
+                stream.add_text(stream.label, token.decode(), 1)
             elif remaining_count:
-                tokens, stream.state = generate_tokens(stream.state, min(step_count, remaining_count))
-                stream.remaining_count -= len(tokens)
-                self._log.add_tokens(len(tokens))
-                stream.add_chunks(CHUNK_TERMINATOR.join(tokens) + CHUNK_TERMINATOR, len(tokens))
-                if not stream.remaining_count and stream.generation in self._streams:
-                    del self._streams[stream.generation]
-                    stream.generation.finish("length", stream.prompt_tokens, stream.max_tokens)
+                stream.emit_tokens(step_count)
+                if not stream.remaining_count and self._streams.pop(stream.generation, None):
+                    stream.finish()
         self._log.add_tokens(token_count)
 
     def _update_load(self) -> None:
@@ -262,7 +259,7 @@ class SleepingEngine:
     def _stop(self, cause: EngineEvent) -> None:
         self._is_ready = False
         for stream in self._streams.values():
-            stream.remaining_count = 0
+            stream.stop()
         self._streams.clear()
         self._ending.clear()
         self._prefill = PrefillQueue(self._spec.prefill_tokens_per_s, self._cache_tokens)

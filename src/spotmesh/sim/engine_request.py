@@ -1,12 +1,17 @@
-"""What the sleeping engine reads from a request's body."""
+"""What the sleeping engine reads from a request."""
 
-from typing import Annotated
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
-from spotmesh.protocol.frames import Endpoint
+from spotmesh.agent.answer.deltas import CONTENT, JsonObject
+from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.sim.tokens import TOKEN_BYTES
 
 DEFAULT_MAX_TOKENS = 16
+REASONING = "reasoning_content"
+ARGUMENTS = "arguments"
+
 _TokenLimit = Annotated[int, msgspec.Meta(ge=1)] | None
 
 
@@ -15,6 +20,9 @@ class _Body(msgspec.Struct, kw_only=True):
     max_completion_tokens: _TokenLimit = None
     n: Annotated[int, msgspec.Meta(ge=1, le=1)] | None = None
 
+    def get_token_limit(self) -> int:
+        return self.max_completion_tokens or self.max_tokens or DEFAULT_MAX_TOKENS
+
 
 class _ContentPart(msgspec.Struct):
     text: str
@@ -22,6 +30,7 @@ class _ContentPart(msgspec.Struct):
 
 class _Message(msgspec.Struct):
     content: str | list[_ContentPart] | None = None
+    reasoning_content: str | None = None
 
     def get_text(self) -> str:
         if isinstance(self.content, list):
@@ -29,34 +38,63 @@ class _Message(msgspec.Struct):
         return self.content or ""
 
 
+class _Function(msgspec.Struct):
+    name: str
+
+
+class _Tool(msgspec.Struct):
+    function: _Function
+
+
 class _ChatBody(_Body):
     messages: list[_Message]
+    continue_final_message: bool | None = None
+    tools: list[_Tool] | None = None
+    tool_choice: Literal["none", "auto", "required"] | JsonObject | None = None
+    reasoning_effort: str | None = None
 
 
 class _CompletionsBody(_Body):
     prompt: str
 
 
-_CHAT_DECODER = msgspec.json.Decoder(_ChatBody)
-_COMPLETIONS_DECODER = msgspec.json.Decoder(_CompletionsBody)
+class Phase(NamedTuple):
+    label: str
+    token_count: int
 
 
-def parse_body(endpoint: Endpoint, body: bytes) -> tuple[bytes, int]:
-    """Return the prompt and max_tokens. Raises ValueError if the engine cannot serve the body."""
-    request: _ChatBody | _CompletionsBody
+class EngineRequest(NamedTuple):
+    prompt: bytes
+    phases: list[Phase]
+    """The tokens to generate, in order. None is empty."""
+    tool_name: str = ""
+
+
+def parse_engine_request(fields: JsonObject, is_chat: bool) -> EngineRequest:
     try:
-        if endpoint == "chat":
-            request = _CHAT_DECODER.decode(body)
-            prompt = "".join([message.get_text() for message in request.messages])
-        else:
-            request = _COMPLETIONS_DECODER.decode(body)
-            prompt = request.prompt
-    except RecursionError:
-        raise ValueError("the body is nested too deeply") from None
-    return prompt.encode(), request.max_completion_tokens or request.max_tokens or DEFAULT_MAX_TOKENS
+        if is_chat:
+            return _plan_chat(msgspec.convert(fields, _ChatBody))
+        body = msgspec.convert(fields, _CompletionsBody)
+    except msgspec.ValidationError as error:
+        raise RequestRejectedError(400, str(error)) from None
+    return EngineRequest(body.prompt.encode(), [Phase(CONTENT, body.get_token_limit())])
 
 
-def encode_error(message: str) -> bytes:
-    return msgspec.json.encode(
-        {"error": {"message": message, "type": "invalid_request_error", "param": None, "code": None}}
+def _plan_chat(body: _ChatBody) -> EngineRequest:
+    """The label changes halfway through the whole answer, of which a continued message is the beginning."""
+    texts = [message.get_text() for message in body.messages]
+    given_count = 0
+    if body.continue_final_message:
+        texts[-1] = (body.messages[-1].reasoning_content or "") + texts[-1]
+        given_count = len(texts[-1]) // TOKEN_BYTES
+    labels, tool_name = (CONTENT, CONTENT), ""
+    if body.tools and body.tool_choice != "none":
+        labels, tool_name = (CONTENT, ARGUMENTS), body.tools[0].function.name
+    elif body.reasoning_effort not in (None, "none"):
+        labels = (REASONING, CONTENT)
+    token_count = body.get_token_limit()
+    first_count = max(0, (given_count + token_count) // 2 - given_count) if labels[0] != labels[1] else 0
+    phases = [Phase(labels[0], first_count), Phase(labels[1], token_count - first_count)]
+    return EngineRequest(
+        "".join(texts).encode(), [phase for phase in phases if phase.token_count > 0], tool_name
     )

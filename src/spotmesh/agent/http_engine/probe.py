@@ -1,69 +1,176 @@
-"""Measures how a server continues an assistant message, which depends on its version and chat template.
+"""Measures what a server can continue, which depends on its version and chat template.
 
-No result depends on what the model generates. The requests are streams, as resumes are, because llama.cpp
-repeats the message in a non-streaming reply but not in a stream.
+The requests are streams, as resumes are, because llama.cpp repeats the message in a non-streaming reply but
+not in a stream. What the model writes can make a result false, and never true by mistake.
 """
 
-from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
 
-from spotmesh.agent.http_engine.errors import RequestRejectedError, UpstreamError
-from spotmesh.agent.http_engine.replies import JsonObject, parse_reply
-from spotmesh.agent.http_engine.request import CONTINUATION_FIELDS, ServerTraits
-from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, EventParser
-from spotmesh.protocol.frames import Endpoint
+import msgspec
 
-FetchBody = Callable[[Endpoint, JsonObject], Awaitable[bytes]]
+from spotmesh.agent.answer.continuation import CONTINUATION_FIELDS
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject, merge_delta
+from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
+from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
+from spotmesh.agent.http_engine.replies import parse_reply
 
-COMMON_FIELDS = {"max_tokens": 1, "stream": True, "stream_options": {"include_usage": True}}
+COMMON_FIELDS = {"max_tokens": 1, "temperature": 0, "stream": True, "stream_options": {"include_usage": True}}
 QUESTION = {"role": "user", "content": "Count."}
 PREFIX = "one two three"
-PREFIX_TOKEN_COUNTS = (3, 4)
-"""Closing the message and opening another adds at least two more tokens."""
+PREFIX_TOKEN_COUNTS = range(1, 5)
+"""What PREFIX adds to the prompt when it is continued. It may replace an opening of a reasoning block.
+Closing the message and opening another adds at least five tokens."""
+NO_THINKING = {"chat_template_kwargs": {"enable_thinking": False}}
+"""Qwen3's template puts an empty reasoning block before a continued message. With this, it always does."""
+SCHEMA = {
+    "type": "object",
+    "properties": {"a": {"const": PREFIX + " four"}},
+    "required": ["a"],
+    "additionalProperties": False,
+}
 
 
-class ProbeResult(NamedTuple):
-    text: str = ""
+@dataclass
+class ProbeResult:
+    message: JsonObject = field(default_factory=dict)
     prompt_token_count: int = 0
     """0 if the server rejected the request or reported no usage."""
     has_timings: bool = False
+    has_early_output: bool = False
+    """Output preceded the event with the finish_reason."""
+
+    @property
+    def content(self) -> str:
+        return str(self.message.get(CONTENT, ""))
+
+    def add_payload(self, payload: bytes) -> None:
+        reply = parse_reply(payload)[1]
+        self.has_timings |= reply.timings is not None
+        if reply.usage:
+            self.prompt_token_count = reply.usage.prompt_tokens
+        for choice in reply.choices or ():
+            self.has_early_output |= bool(choice.get_output()) and not choice.finish_reason
+            merge_delta(self.message, choice.get_output())
 
 
-def _parse_stream(body: bytes) -> ProbeResult:
-    payloads = EventParser().parse_bytes(body)
-    if not payloads or payloads[-1] != DONE_PAYLOAD:
-        raise UpstreamError("the stream ended before [DONE]")
-    replies = [parse_reply(payload)[1] for payload in payloads[:-1]]
-    return ProbeResult(
-        "".join(choice.get_text() for reply in replies for choice in reply.choices or ()),
-        max((reply.usage.prompt_tokens for reply in replies if reply.usage), default=0),
-        any(reply.timings for reply in replies),
-    )
+class _ModelMeta(msgspec.Struct):
+    n_ctx: int | None = None
 
 
-async def probe_server(fetch_body: FetchBody, model: str) -> ServerTraits:
-    """Raise UpstreamError or RequestRejectedError if neither endpoint generates a token."""
+class _Model(msgspec.Struct):
+    id: str = ""
+    max_model_len: int | None = None
+    meta: _ModelMeta | None = None
 
-    async def generate_token(endpoint: Endpoint, fields: JsonObject) -> ProbeResult:
-        return _parse_stream(await fetch_body(endpoint, {"model": model, **COMMON_FIELDS, **fields}))
 
-    async def continue_message(content: str) -> ProbeResult:
-        messages = [QUESTION, {"role": "assistant", "content": content}]
-        try:
-            return await generate_token("chat", {"messages": messages, **CONTINUATION_FIELDS})
-        except RequestRejectedError:
-            return ProbeResult()
+class _ModelList(msgspec.Struct):
+    data: list[_Model]
 
+
+@contextlib.contextmanager
+def _ignore_refusal() -> Iterator[None]:
+    """Servers refuse a feature with 400 or with 500. One that is down must be probed again."""
     try:
-        unprefixed = await generate_token("chat", {"messages": [QUESTION]})
+        yield
+    except EngineUnavailableError:
+        raise
+    except (EngineError, RequestRejectedError):
+        pass
+
+
+async def _generate(client: ServerClient, fields: JsonObject) -> ProbeResult:
+    result = ProbeResult()
+    path = CHAT_PATH if "messages" in fields else COMPLETIONS_PATH
+    await client.read_payloads(path, {"model": client.model, **COMMON_FIELDS, **fields}, result.add_payload)
+    return result
+
+
+async def _try_generating(client: ServerClient, fields: JsonObject) -> ProbeResult:
+    with _ignore_refusal():
+        return await _generate(client, fields)
+    return ProbeResult()
+
+
+def _build_continuation(content: str, reasoning: str = "") -> JsonObject:
+    message = {"role": "assistant", CONTENT: content}
+    if reasoning:
+        message |= dict.fromkeys(REASONING_LABELS, reasoning)
+    return {"messages": [QUESTION, message], **CONTINUATION_FIELDS}
+
+
+async def probe_server(client: ServerClient) -> EngineTraits:
+    """Raise EngineError or RequestRejectedError if neither endpoint generates a token."""
+    try:
+        plain = await _generate(client, {"messages": [QUESTION]})
     except RequestRejectedError:
         # A base model has no chat template.
-        return ServerTraits(has_timings=(await generate_token("completions", {"prompt": PREFIX})).has_timings)
-    prefixed = await continue_message(PREFIX)
-    padded = await continue_message(PREFIX + "\n")
-    return ServerTraits(
-        continues_messages=prefixed.prompt_token_count - unprefixed.prompt_token_count in PREFIX_TOKEN_COUNTS,
-        echoes_prefix=prefixed.text.startswith(PREFIX),
-        keeps_trailing_whitespace=padded.prompt_token_count > prefixed.prompt_token_count,
-        has_timings=unprefixed.has_timings,
+        plain, traits = await _generate(client, {"prompt": PREFIX}), EngineTraits()
+    else:
+        traits = await _probe_messages(client, plain)
+        traits = replace(traits, continues_token_ids=await _probe_token_ids(client))
+    stop_fields = {"max_tokens": 3, "ignore_eos": True, "stop": "\x01" * 200}
+    stopped = await _try_generating(client, {"prompt": PREFIX, **stop_fields})
+    if not stopped.prompt_token_count:
+        stopped = await _try_generating(client, _build_continuation(PREFIX) | stop_fields)
+    return replace(traits, has_timings=plain.has_timings, delays_text_for_stop=not stopped.has_early_output)
+
+
+async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTraits:
+    continued = await _try_generating(client, _build_continuation(PREFIX))
+    added_count = continued.prompt_token_count - plain.prompt_token_count
+    if added_count not in PREFIX_TOKEN_COUNTS:
+        opened = await _try_generating(client, {"messages": [QUESTION], **NO_THINKING})
+        filled = await _try_generating(client, _build_continuation(PREFIX) | NO_THINKING)
+        added_count = filled.prompt_token_count - opened.prompt_token_count
+    if added_count not in PREFIX_TOKEN_COUNTS or not continued.prompt_token_count:
+        return EngineTraits()
+    unflagged = await _try_generating(client, {"messages": _build_continuation(PREFIX)["messages"]})
+    inside = await _try_generating(client, _build_continuation("", PREFIX))
+    longer = await _try_generating(client, _build_continuation("", f"{PREFIX} {PREFIX}"))
+    after = await _try_generating(client, _build_continuation(PREFIX, PREFIX))
+    schema_format = {"type": "json_schema", "json_schema": {"name": "probe", "schema": SCHEMA}}
+    partial_json = '{"a": "' + PREFIX
+    constrained = await _try_generating(
+        client, _build_continuation(partial_json) | {"response_format": schema_format, "max_tokens": 2}
     )
+    reasoning = "".join(str(inside.message.get(label, "")) for label in REASONING_LABELS)
+    return EngineTraits(
+        continues_messages=True,
+        continues_by_default=unflagged.prompt_token_count == continued.prompt_token_count,
+        echoes_prefix=continued.content.startswith(PREFIX),
+        continues_reasoning=(
+            bool(reasoning)
+            and PREFIX not in reasoning
+            and longer.prompt_token_count > inside.prompt_token_count
+        ),
+        keeps_reasoning=(
+            after.prompt_token_count > continued.prompt_token_count and after.message.keys() <= {CONTENT}
+        ),
+        continues_schemas=constrained.content.removeprefix(partial_json).startswith(" f"),
+    )
+
+
+async def _probe_token_ids(client: ServerClient) -> bool:
+    with _ignore_refusal():
+        fields = {"model": client.model, "messages": [QUESTION]}
+        if prompt_ids := await client.fetch_prompt_ids(fields):
+            token_ids = prompt_ids + prompt_ids[-2:]
+            extended = await _generate(
+                client, fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}
+            )
+            is_accepted = extended.prompt_token_count == len(token_ids)
+            return is_accepted and QUESTION[CONTENT] in await client.fetch_token_text(prompt_ids)
+    return False
+
+
+async def fetch_max_model_len(client: ServerClient) -> int | None:
+    """Return the most tokens that a prompt and its answer may have, if the server lists that."""
+    with _ignore_refusal(), contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+        models = msgspec.json.decode(await client.fetch_body("/v1/models"), type=_ModelList).data
+        # llama.cpp lists its one model under the file's name.
+        for model in sorted(models, key=lambda model: model.id != client.model)[:1]:
+            return model.max_model_len or (model.meta.n_ctx if model.meta else None)
+    return None

@@ -1,192 +1,124 @@
-"""Translates a server's events into calls on a Generation. Performs no I/O.
-
-Plain text becomes chunks, from which a router can resume. From the first event that is more than plain text,
-events pass through whole. Finish and usage events are held until [DONE], and become the completion marker.
-"""
+"""Translates the events of a server's stream into calls on an Answer. Performs no I/O."""
 
 from collections.abc import Set
 
-import msgspec
+from spotmesh.agent.answer.answer import Answer, Ending, Piece
+from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject
+from spotmesh.agent.answer.errors import EngineError
+from spotmesh.agent.answer.output import NO_EXTRAS, Extras
+from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
 
-from spotmesh.agent.engine import Generation
-from spotmesh.agent.http_engine.errors import NotResumableError, UpstreamError
-from spotmesh.agent.http_engine.replies import Choice, JsonObject, Reply, Usage, parse_reply
-from spotmesh.agent.http_engine.request import UpstreamRequest
-from spotmesh.agent.http_engine.sse import DONE_PAYLOAD
-from spotmesh.protocol.frames import Start, encode_chunk
+_EVENT_FIELDS = frozenset({"id", "object", "created", "model", "choices", "usage", "prompt_token_ids"})
+_REPEATED_EVENT_FIELDS = frozenset({"system_fingerprint", "service_tier"})
+"""The same in every event, so the completion marker alone carries them."""
+_CHOICE_FIELDS = frozenset({"index", "delta", "text", "finish_reason", "token_ids", "prompt_token_ids"})
+_TIMING_OPTIONS = {"timings_per_token": "timings", "return_progress": "prompt_progress"}
+"""llama.cpp's options, and the event field that each adds."""
 
-PLAIN_EVENT_FIELDS = frozenset(
-    {"id", "object", "created", "model", "choices", "usage", "system_fingerprint", "service_tier"}
-)
-PLAIN_CHOICE_FIELDS = frozenset({"index", "delta", "text", "finish_reason"})
-PLAIN_DELTA_FIELDS = frozenset({"role", "content"})
-
-
-def encode_reply(fields: JsonObject, start: Start, request: UpstreamRequest) -> bytes:
-    """Give the reply the identity that the client has seen in earlier events, maybe from another replica."""
-    identity = {"id": start.completion_id, "created": start.created}
-    if "model" in request.fields:
-        identity["model"] = request.fields["model"]
-    return msgspec.json.encode(fields | identity)
+COUNTING_OPTIONS = {"include_usage": True, "continuous_usage_stats": True}
+"""Every event gets a running count, because one event may hold several tokens."""
 
 
-def _has_other_fields(fields: JsonObject, names: Set[str]) -> bool:
-    return any(fields[name] not in (None, "", [], {}) for name in fields.keys() - names)
-
-
-def _is_plain_text(fields: JsonObject, choices: list[Choice]) -> bool:
-    if len(choices) != 1 or choices[0].index != 0:
-        return False
-    delta, choice_fields = choices[0].delta or {}, fields["choices"][0]
-    if _has_other_fields(delta, PLAIN_DELTA_FIELDS) or not isinstance(delta.get("content") or "", str):
-        return False
-    if choices[0].finish_reason:
-        # The event joins the completion marker, where fields such as stop_reason and timings survive.
-        return not choice_fields.get("logprobs")
-    return not (
-        _has_other_fields(fields, PLAIN_EVENT_FIELDS) or _has_other_fields(choice_fields, PLAIN_CHOICE_FIELDS)
-    )
+def _get_other_fields(fields: JsonObject, names: Set[str]) -> JsonObject:
+    return {name: fields[name] for name in fields.keys() - names if fields[name] not in (None, "", [], {})}
 
 
 class StreamRelay:
-    def __init__(self, generation: Generation, request: UpstreamRequest) -> None:
-        self.is_finished = False
+    """Call finish_answer() after the server's [DONE]."""
+
+    def __init__(self, answer: Answer, traits: EngineTraits) -> None:
+        request = answer.request
+        self._answer = answer
+        self._includes_stop_text = bool(request.stop_strings) and traits.delays_text_for_stop
+        self._hidden_fields = _EVENT_FIELDS | _REPEATED_EVENT_FIELDS
+        self.options: JsonObject = {"stream": True}
+        """What the agent adds to the client's request. The client does not see the results."""
+        self.options["stream_options"] = (request.fields.get("stream_options") or {}) | COUNTING_OPTIONS
+        if request.uses_token_ids or self._includes_stop_text:
+            self.options["return_token_ids"] = True
+        if self._includes_stop_text:
+            # The server then sends text without delay, and the Answer holds what may begin a stop string.
+            self.options["include_stop_str_in_output"] = True
+        for option, field in _TIMING_OPTIONS.items():
+            if traits.has_timings and not request.fields.get(option):
+                self.options[option] = True
+                self._hidden_fields |= {field}
         self.has_output = False
-        self._generation = generation
-        self._start = generation.request
-        self._request = request
-        self._is_passing_through = request.includes_continuous_usage
-        self._echoed_text = request.echoed_text
-        self._regenerated_text = request.regenerated_text
-        self._role_event: JsonObject | None = None
-        self._finish_events: list[JsonObject] = []
-        self._usage_event: JsonObject = {}
-        self._usage: Usage | None = None
-        self._finish_reasons: dict[int, str | None] = {}
-        self._accounted_token_count = 0
-        self._regenerated_token_count = 0
-        self._delivered_token_count = 0
-        self._is_over_limit = False
+        self._token_count = 0
+        self._last_choice: Choice | None = None
+        self._last_piece: Piece | None = None
+        self._end_extras = Extras({}, {})
+        self._usage_fields: JsonObject = {}
 
-    def handle_event(self, payload: bytes) -> None:
-        if payload == DONE_PAYLOAD:
-            self._finish_answer()
-            return
+    def handle_payload(self, payload: bytes) -> None:
         fields, reply = parse_reply(payload)
-        if reply.usage:
-            self._usage, self._usage_event = reply.usage, fields
-            if not self._request.includes_continuous_usage:
-                fields = {name: value for name, value in fields.items() if name != "usage"}
-        if not reply.choices:
-            if not reply.usage and _has_other_fields(fields, PLAIN_EVENT_FIELDS):
-                self._pass_through(fields, is_final=any(self._finish_reasons.values()))
-            return
-        is_final = False
-        for choice in reply.choices:
-            reason = choice.finish_reason or self._finish_reasons.get(choice.index)
-            self._finish_reasons[choice.index] = reason
-            is_final = is_final or bool(reason)
-        if self._request.hides_timings and not is_final:
-            fields.pop("timings", None)
-        if self._is_passing_through or self._finish_events or not _is_plain_text(fields, reply.choices):
-            self._pass_through(fields, is_final=is_final)
+        if counts := reply.get_prompt_counts():
+            self._answer.record_prompt(*counts)
+        choices = reply.choices or [Choice()]
+        if len(choices) > 1 or choices[0].index:
+            raise EngineError("the server sent a choice that was not requested")
+        choice = choices[0]
+        delta = choice.get_output()
+        if not all(isinstance(delta[label], str) for label in delta.keys() & TEXT_LABELS):
+            raise EngineError("the server sent text that is not a string")
+        piece = Piece(delta, self._count_new_tokens(reply, choice, delta), choice.token_ids or ())
+        choice_fields = _get_other_fields(fields["choices"][0], _CHOICE_FIELDS) if reply.choices else {}
+        if self._last_choice and delta:
+            raise EngineError("the server sent output after its finish_reason")
+        if reply.usage and (self._last_choice or choice.finish_reason or not reply.choices):
+            self._usage_fields = {"usage": fields["usage"]}
+            if not reply.choices:
+                self._usage_fields |= _get_other_fields(fields, _EVENT_FIELDS)
+                return
+        if choice.finish_reason or self._last_choice:
+            self._last_choice, self._last_piece = self._last_choice or choice, self._last_piece or piece
+            self._end_extras.event.update(_get_other_fields(fields, _EVENT_FIELDS))
+            self._end_extras.choice.update(choice_fields)
         else:
-            self._handle_plain_text(fields, reply, reply.choices[0])
+            self._add_piece(piece, Extras(_get_other_fields(fields, self._hidden_fields), choice_fields))
 
-    def _pass_through(self, fields: JsonObject, *, is_final: bool) -> None:
-        if self._start.prefix and fields.get("choices"):
-            # A reasoning or tool-call parser that starts mid-answer may misread plain text.
-            raise NotResumableError("the continuation is more than plain text")
-        if is_final:
-            self._finish_events.append(fields)
-            return
-        self._is_passing_through = True
-        for event in (*self._take_role_event(), fields):
-            self._generation.add_event(encode_reply(event, self._start, self._request))
-        self.has_output = True
+    def get_stop_token_id(self) -> int | None:
+        """Return the token that ended the answer, if include_stop_str_in_output may have added its text."""
+        choice = self._last_choice
+        if not (self._includes_stop_text and choice and choice.token_ids and choice.get_output()):
+            return None
+        is_token_stop = choice.finish_reason != "length" and not isinstance(choice.stop_reason, str)
+        return choice.token_ids[-1] if is_token_stop else None
 
-    def _take_role_event(self) -> list[JsonObject]:
-        """Return the opening event if no chunk has made the router compose one."""
-        event, self._role_event = self._role_event, None
-        return [event] if event and not self.has_output and not self._start.prefix else []
+    def finish_answer(self, stop_token_text: str = "") -> None:
+        choice = self._last_choice
+        if not (choice and choice.finish_reason):
+            raise EngineError("the server sent [DONE] before a finish_reason")
+        stop_text = stop_token_text
+        if self._includes_stop_text and isinstance(choice.stop_reason, str):
+            stop_text = choice.stop_reason
+        ending = Ending(
+            choice.finish_reason,
+            self._token_count,
+            self._last_piece,
+            stop_text,
+            self._end_extras,
+            self._usage_fields,
+        )
+        self._answer.finish(ending)
 
-    def _handle_plain_text(self, fields: JsonObject, reply: Reply, choice: Choice) -> None:
-        if text := self._skip_echo(choice.get_text()):
-            total = reply.get_generated_token_count()
-            token_count = 1 if total is None else max(0, total - self._accounted_token_count)
-            self._accounted_token_count += token_count
-            self._deliver_text(text, token_count)
-        if choice.finish_reason:
-            no_text: JsonObject = {"delta": {}} if self._start.endpoint == "chat" else {"text": ""}
-            fields["choices"][0].update(no_text)
-            self._finish_events.append(fields)
-        elif choice.delta and choice.delta.get("role") and not choice.get_text():
-            self._role_event = fields
+    def _count_new_tokens(self, reply: Reply, choice: Choice, delta: JsonObject) -> int:
+        total = reply.get_generated_token_count()
+        if total is None:
+            total = self._token_count + (len(choice.token_ids or ()) or bool(delta))
+        new_count, self._token_count = max(0, total - self._token_count), total
+        return new_count
 
-    def _skip_echo(self, text: str) -> str:
-        text, self._echoed_text = _remove_overlap(text, self._echoed_text)
-        return text
-
-    def _deliver_text(self, text: str, token_count: int) -> None:
-        text, self._regenerated_text = _remove_overlap(text, self._regenerated_text)
-        if not text:
-            self._regenerated_token_count += token_count
-            return
-        limit = self._request.remaining_token_count
-        if self._is_over_limit or (limit is not None and self._delivered_token_count + token_count > limit):
-            self._is_over_limit = True
-            return
-        self.has_output = True
-        self._delivered_token_count += token_count
-        self._generation.add_chunks(encode_chunk(text), token_count)
-        if token_count != 1:
-            self._generation.add_token_surplus(token_count - 1)
-
-    def _count_tokens(self) -> tuple[int, int]:
-        """Return the counts of the client's prompt and of the whole answer."""
-        start = self._start
-        usage = self._usage or Usage(start.prompt_token_count, self._accounted_token_count)
-        given_token_count = max(0, start.prefix_token_count - self._regenerated_token_count)
-        completion_tokens = given_token_count + usage.completion_tokens
-        if self._is_over_limit:
-            completion_tokens = start.prefix_token_count + self._delivered_token_count
-        return max(0, usage.prompt_tokens - given_token_count), completion_tokens
-
-    def _finish_answer(self) -> None:
-        reasons = [reason for _, reason in sorted(self._finish_reasons.items()) if reason]
-        if not reasons or len(reasons) < len(self._finish_reasons):
-            raise UpstreamError("the server sent [DONE] before a finish_reason for every choice")
-        if self._echoed_text or self._regenerated_text:
-            raise NotResumableError("the continuation ended before the end of the prefix")
-        remaining_token_count = self._request.remaining_token_count
-        prompt_tokens, completion_tokens = self._count_tokens()
-        if remaining_token_count is not None:
-            limit = self._start.prefix_token_count + remaining_token_count
-            if self._is_over_limit or completion_tokens > limit:
-                completion_tokens = min(completion_tokens, limit)
-                reasons[0] = self._finish_events[0]["choices"][0]["finish_reason"] = "length"
-        events = [*self._take_role_event(), *self._finish_events]
-        if self._request.includes_usage:
-            events.append(self._build_usage_event(prompt_tokens, completion_tokens))
-        self.is_finished = True
-        marker_events = [encode_reply(event, self._start, self._request) for event in events]
-        self._generation.finish(reasons[0], prompt_tokens, completion_tokens, marker_events)
-
-    def _build_usage_event(self, prompt_tokens: int, completion_tokens: int) -> JsonObject:
-        event = self._usage_event or self._finish_events[-1]
-        # After a resume, details such as cached_tokens would describe the extended prompt.
-        details = {} if self._start.prefix else event.get("usage") or {}
-        counts = {
-            "prompt_tokens": prompt_tokens,
-            "completion_tokens": completion_tokens,
-            "total_tokens": prompt_tokens + completion_tokens,
-        }
-        return event | {"choices": [], "usage": details | counts}
-
-
-def _remove_overlap(text: str, expected_text: str) -> tuple[str, str]:
-    """Return both strings without their common start, which must be the whole of one of them."""
-    length = min(len(text), len(expected_text))
-    if text[:length] != expected_text[:length]:
-        raise NotResumableError("the continuation diverges from the end of the prefix")
-    return text[length:], expected_text[length:]
+    def _add_piece(self, piece: Piece, extras: Extras) -> None:
+        answer, request = self._answer, self._answer.request
+        if not request.is_streaming:
+            self._end_extras.event.update(extras.event)
+            self._end_extras.choice.update(extras.choice)
+        elif request.includes_continuous_usage and piece.delta:
+            extras.event["usage"] = answer.build_usage(self._token_count, {})
+        if not request.is_streaming or not (extras.event or extras.choice):
+            extras = NO_EXTRAS
+        if piece.delta or piece.token_count or extras is not NO_EXTRAS:
+            self.has_output = True
+            answer.add_piece(piece._replace(extras=extras))

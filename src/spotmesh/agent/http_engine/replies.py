@@ -1,31 +1,46 @@
 """The parts of a server's replies that the agent interprets. All other fields pass through."""
 
-from typing import Any
-
 import msgspec
 
-from spotmesh.agent.http_engine.errors import RequestRejectedError, UpstreamError
-
-JsonObject = dict[str, Any]
+from spotmesh.agent.answer.deltas import CONTENT, JsonObject
+from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
+from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, ServerEvent
 
 COMPLETE_FINISH_REASONS = frozenset(
     {"stop", "length", "tool_calls", "function_call", "content_filter"}
-    | {"repetition", "eos_token", "stop_sequence"}  # vLLM and TGI
+    | {"eos", "eos_token", "end_turn", "stop_sequence", "tool_use", "refusal", "repetition"}
+    | {"max_tokens", "max_length", "model_length"}
 )
 """An allowlist, because servers report a shutdown as `abort`, `error` or `server_interrupted` under a 200."""
 
-REPLICA_FAULT_STATUSES = frozenset({401, 403, 407, 408, 429})
+UNAVAILABLE_STATUSES = frozenset({401, 403, 407, 408, 429, 503})
 """These concern the agent's credentials or the server's load, and not the client's request."""
-
+REQUEST_ERROR_TYPES = frozenset({"invalid_request_error", "BadRequestError", "validation"})
 MAX_ERROR_MESSAGE_LENGTH = 1000
+
+_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+_decode_object = msgspec.json.Decoder(JsonObject).decode
+
+
+class PromptDetails(msgspec.Struct):
+    cached_tokens: int | None = None
 
 
 class Usage(msgspec.Struct):
     prompt_tokens: int = 0
-    completion_tokens: int = 0
+    completion_tokens: int | None = None
+    prompt_tokens_details: PromptDetails | None = None
+
+    @property
+    def cached_tokens(self) -> int | None:
+        return self.prompt_tokens_details.cached_tokens if self.prompt_tokens_details else None
 
 
 class Timings(msgspec.Struct):
+    """llama.cpp's counts. prompt_n excludes cache_n."""
+
+    cache_n: int | None = None
+    prompt_n: int = 0
     predicted_n: int | None = None
 
 
@@ -34,10 +49,13 @@ class Choice(msgspec.Struct):
     finish_reason: str | None = None
     text: str | None = None
     delta: JsonObject | None = None
+    token_ids: list[int] | None = None
+    stop_reason: str | int | None = None
 
-    def get_text(self) -> str:
-        content = (self.delta or {}).get("content", self.text)
-        return content if isinstance(content, str) else ""
+    def get_output(self) -> JsonObject:
+        """Return the delta without its role and its empty fields."""
+        delta = {CONTENT: self.text} if self.delta is None else self.delta
+        return {name: value for name, value in delta.items() if value and name != "role"}
 
 
 class Reply(msgspec.Struct):
@@ -53,38 +71,61 @@ class Reply(msgspec.Struct):
             return self.usage.completion_tokens
         return self.timings.predicted_n if self.timings else None
 
+    def get_prompt_counts(self) -> tuple[int, int | None] | None:
+        """Return the prompt's tokens and the cached ones among them, if this event has their final values."""
+        if self.usage and self.usage.prompt_tokens:
+            return self.usage.prompt_tokens, self.usage.cached_tokens
+        if (timings := self.timings) and timings.predicted_n and timings.cache_n is not None:
+            return timings.cache_n + timings.prompt_n, timings.cache_n
+        return None
 
-def create_status_error(status: int, body: bytes) -> Exception:
-    if not 400 <= status < 500 or status in REPLICA_FAULT_STATUSES:
-        return UpstreamError(f"the server replied with status {status}")
+
+def create_reply_error(status: int | None, body: bytes) -> Exception:
+    """Return the exception for an error reply, or for an error event (status None)."""
     try:
-        fields = msgspec.json.decode(body, type=JsonObject)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        fields = _decode_object(body)
+    except _DECODE_ERRORS:
         fields = {}
     error = fields.get("error")
-    if not isinstance(error, dict):
-        message = error or fields.get("message") or body.decode(errors="replace")
-        error = {
-            "message": str(message)[:MAX_ERROR_MESSAGE_LENGTH],
-            "type": "invalid_request_error",
-            "param": None,
-            "code": None,
-        }
-    return RequestRejectedError(status, msgspec.json.encode({"error": error}))
+    details = error if isinstance(error, dict) else fields
+    message = details.get("message") or error or fields.get("detail") or body.decode(errors="replace")
+    message = str(message)[:MAX_ERROR_MESSAGE_LENGTH]
+    if status is None:
+        code = str(details.get("code"))
+        is_request_error = str(details.get("type") or details.get("error_type")) in REQUEST_ERROR_TYPES
+        status = int(code) if code.isdecimal() and len(code) == 3 else 400 if is_request_error else 500
+    if 400 <= status < 500 and status not in UNAVAILABLE_STATUSES:
+        return RequestRejectedError(status, error if isinstance(error, dict) else message)
+    error_type = EngineUnavailableError if status in UNAVAILABLE_STATUSES else EngineError
+    # What a server says about the agent's credentials is not for clients.
+    return error_type(f"the server replied with status {status}", message if status >= 500 else "")
 
 
 def parse_reply(payload: bytes) -> tuple[JsonObject, Reply]:
     """Return all fields and a typed view of them. Raise if payload is malformed, an error or an abort."""
     try:
-        fields = msgspec.json.decode(payload, type=JsonObject)
+        try:
+            fields = _decode_object(payload)
+        except UnicodeDecodeError:
+            fields = _decode_object(payload.decode(errors="replace"))
         reply = msgspec.convert(fields, Reply)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise UpstreamError(f"the server sent a malformed reply ({type(error).__name__})") from None
+    except _DECODE_ERRORS as error:
+        raise EngineError(f"the server sent a malformed reply ({type(error).__name__})") from None
+    if "prompt_progress" in fields:
+        # Until the first token, llama.cpp reports the counts of the slot's previous request.
+        reply.timings = None
     if fields.get("error") or fields.get("object") == "error":
-        details = fields.get("error") or fields
-        code = details.get("code") if isinstance(details, dict) else None
-        raise create_status_error(code if isinstance(code, int) else 500, payload)
+        raise create_reply_error(None, payload)
     for choice in reply.choices or ():
         if choice.finish_reason and choice.finish_reason not in COMPLETE_FINISH_REASONS:
-            raise UpstreamError(f"the server ended the answer with finish_reason {choice.finish_reason!r}")
+            raise EngineError(f"the server ended the answer with finish_reason {choice.finish_reason!r}")
     return fields, reply
+
+
+def get_payload(event: ServerEvent) -> bytes | None:
+    """Return None for an event that only keeps the connection alive. Raise for an error event."""
+    if event.name == b"error":
+        raise create_reply_error(None, event.data)
+    payload = event.data.strip()
+    is_reply = event.name in (b"", b"message") or b'"choices"' in payload or payload == DONE_PAYLOAD
+    return payload if payload and is_reply else None

@@ -1,32 +1,59 @@
-"""An incremental parser of server-sent events."""
+"""An incremental parser of server-sent events, as section 9.2.6 of the HTML standard defines them."""
 
-from spotmesh.agent.http_engine.errors import UpstreamError
+import codecs
+from typing import NamedTuple
+
+from spotmesh.agent.answer.errors import EngineError
 
 DONE_PAYLOAD = b"[DONE]"
-MAX_EVENT_BYTES = 16 << 20
+MAX_EVENT_BYTES = 256 << 20
+"""Bounds the memory that a broken server can take. No model's context fills it."""
+
+
+class ServerEvent(NamedTuple):
+    name: bytes
+    """Empty if the event has no `event` field."""
+    data: bytes
 
 
 class EventParser:
-    """Lines end in LF or CRLF. An event without its terminating blank line is never returned."""
+    """An event without its terminating blank line is never returned."""
 
     def __init__(self) -> None:
-        self._partial_line = b""
+        self._partial_line = bytearray()
+        self._is_first_line = True
+        self._follows_carriage_return = False
+        self._name = b""
         self._data_lines: list[bytes] = []
         self._data_byte_count = 0
 
-    def parse_bytes(self, data: bytes) -> list[bytes]:
-        """Return the data field of each event that these bytes complete."""
-        *lines, self._partial_line = (self._partial_line + data).split(b"\n")
+    def parse_bytes(self, data: bytes) -> list[ServerEvent]:
+        """Return the events that data completes."""
+        if not data:
+            return []
+        if self._follows_carriage_return:
+            data = data.removeprefix(b"\n")
+        self._follows_carriage_return = data.endswith(b"\r")
+        lines = data.splitlines()
+        partial_line = lines.pop() if lines and not data.endswith((b"\n", b"\r")) else b""
+        if lines and self._partial_line:
+            lines[0] = bytes(self._partial_line + lines[0])
+            self._partial_line.clear()
+        self._partial_line += partial_line
+        if lines and self._is_first_line:
+            lines[0], self._is_first_line = lines[0].removeprefix(codecs.BOM_UTF8), False
         events = []
         for line in lines:
-            line = line.removesuffix(b"\r")
-            if line.startswith(b"data:"):
-                self._data_lines.append(line[5:].removeprefix(b" "))
+            field, _, value = line.partition(b":")
+            if field == b"data":
+                self._data_lines.append(value.removeprefix(b" "))
                 self._data_byte_count += len(line)
-            elif not line and self._data_lines:
-                events.append(b"\n".join(self._data_lines))
-                self._data_lines.clear()
-                self._data_byte_count = 0
+            elif field == b"event":
+                self._name = value.removeprefix(b" ")
+            elif not line:
+                if self._data_lines:
+                    events.append(ServerEvent(self._name, b"\n".join(self._data_lines)))
+                self._name, self._data_lines, self._data_byte_count = b"", [], 0
         if self._data_byte_count + len(self._partial_line) > MAX_EVENT_BYTES:
-            raise UpstreamError(f"an event exceeds {MAX_EVENT_BYTES} bytes")
+            raise EngineError(f"an event exceeds {MAX_EVENT_BYTES} bytes")
         return events

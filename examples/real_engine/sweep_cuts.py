@@ -1,0 +1,168 @@
+"""Cuts a real model's answers at many events, through spotmesh, and checks what the OpenAI SDK assembles.
+
+Usage: python sweep_cuts.py SERVER_URL [--cuts N] [--temperature T]
+
+The server must serve, as `coder`, a model that reasons and calls tools (docs/engines.md). Two replicas reach
+it through a proxy. For each cut, the proxy replays the start of the uncut answer and resets the connection.
+The router then resumes on the other replica, and the server generates the rest.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import aiohttp
+import openai
+from aiohttp import web
+from service import MODEL, PORT, Service
+from sweep_requests import REQUESTS, find_defect
+
+CONCURRENCY = 4
+MIN_CONTINUED_SHARE = 0.98
+SLOW_REPLICA = {
+    "load_time_s": 10,
+    "rated_streams": 8,
+    "tokens_per_s": 1,
+    "first_token_s": 20,
+    "prefill_tokens_per_s": 200,
+}
+"""A 3B model on a few cores."""
+
+
+class CuttingProxy:
+    """Reads the request's `user`, which is KIND/uncut or KIND/EVENT_COUNT."""
+
+    def __init__(self, server_url):
+        self.events_by_kind = {}
+        self._server_url = server_url
+        self._seen_users = set()
+
+    async def handle_request(self, request):
+        body = await request.read()
+        user = json.loads(body or "{}").get("user", "")
+        kind, _, cut = user.partition("/")
+        is_first_attempt = user not in self._seen_users
+        self._seen_users.add(user)
+        response = web.StreamResponse()
+        if cut.isdecimal() and is_first_attempt:
+            await response.prepare(request)
+            await response.write(b"".join(self.events_by_kind[kind][: int(cut)]))
+            await asyncio.sleep(0.1)
+            request.transport.abort()
+            return response
+        url, headers, reply_body = self._server_url + request.path, {"Content-Type": "application/json"}, b""
+        async with aiohttp.request(request.method, url, data=body, headers=headers) as reply:
+            response.set_status(reply.status)
+            await response.prepare(request)
+            async for data in reply.content.iter_any():
+                reply_body += data
+                if cut == "uncut":
+                    self.events_by_kind[kind] = [event + b"\n\n" for event in reply_body.split(b"\n\n")[:-1]]
+                await response.write(data)
+        return response
+
+
+async def fetch_answer(client, kind, cut, temperature):
+    """Return the assembled message, the finish reason and the usage."""
+    fields = REQUESTS[kind] | {"temperature": temperature, "user": f"{kind}/{cut}"}
+    options = {
+        "model": MODEL,
+        "stream": True,
+        "stream_options": {"include_usage": True},
+        "extra_body": fields,
+    }
+    if "messages" in fields:
+        stream = await client.chat.completions.create(messages=fields["messages"], **options)
+    else:
+        stream = await client.completions.create(prompt=fields["prompt"], **options)
+    message, finish_reason, usage = {}, None, None
+    async for event in stream:
+        usage = event.usage or usage
+        for choice in event.choices:
+            finish_reason = choice.finish_reason or finish_reason
+            delta = choice.delta.to_dict() if "messages" in fields else {"content": choice.text}
+            if calls := delta.pop("tool_calls", None):
+                message.setdefault("tool_calls", []).extend(call["function"] for call in calls)
+            message |= {name: message.get(name, "") + text for name, text in delta.items() if text}
+    return message, finish_reason, (usage.prompt_tokens, usage.completion_tokens)
+
+
+async def judge_cut(client, kind, cut, temperature, uncut):
+    try:
+        answer = await fetch_answer(client, kind, cut, temperature)
+    except openai.APIError as error:
+        print(f"{kind}/{cut}: error: {error.message}", flush=True)
+        return "error"
+    if answer == uncut:
+        return "identical"
+    (message, _, usage), (uncut_message, _, uncut_usage) = answer, uncut
+    defect = find_defect(REQUESTS[kind], message, uncut_message)
+    if usage[0] != uncut_usage[0] or usage[1] > REQUESTS[kind]["max_tokens"]:
+        defect = "wrong usage"
+    text, uncut_text = (json.dumps(item, ensure_ascii=False) for item in (answer, uncut))
+    is_equal = [first == second for first, second in zip(text, uncut_text, strict=False)]
+    offset = max(0, [*is_equal, False].index(False) - 30)
+    print(f"{kind}/{cut}: {defect or 'different'}\n  uncut {uncut_text[offset:][:100]}", flush=True)
+    print(f"  cut   {text[offset:][: 1000 if defect else 100]}", flush=True)
+    return "wrong" if defect else "different"
+
+
+async def sweep_cuts(client, proxy, cut_count, temperature):
+    semaphore = asyncio.Semaphore(CONCURRENCY)
+
+    async def run_limited(coroutine):
+        async with semaphore:
+            return await coroutine
+
+    answers = await asyncio.gather(
+        *(run_limited(fetch_answer(client, kind, "uncut", temperature)) for kind in REQUESTS)
+    )
+    totals = Counter()
+    for index, (kind, uncut) in enumerate(zip(REQUESTS, answers, strict=True)):
+        print(f"{kind}: {uncut}", flush=True)
+        cuts = range(1, len(proxy.events_by_kind[kind]))
+        count = min(len(cuts), -(-max(1, cut_count - totals.total()) // (len(REQUESTS) - index)))
+        cuts = [cuts[position * len(cuts) // count] for position in range(count)]
+        counts = Counter(
+            await asyncio.gather(
+                *(run_limited(judge_cut(client, kind, cut, temperature, uncut)) for cut in cuts)
+            )
+        )
+        print(f"== {kind}: {dict(counts)}", flush=True)
+        totals += counts
+    return totals
+
+
+async def run_sweep(options):
+    proxy = CuttingProxy(options.server_url.rstrip("/"))
+    runner = web.ServerRunner(web.Server(proxy.handle_request, handler_cancellation=True))
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    directory = Path(tempfile.mkdtemp(prefix="spotmesh-sweep-"))
+    print(f"logs are in {directory}", flush=True)
+    with contextlib.ExitStack() as stack:
+        engine = {"url": f"http://127.0.0.1:{runner.addresses[0][1]}"}
+        service = Service(
+            directory, stack, engine=engine, replica=SLOW_REPLICA, ttft_target_s=120, max_replicas=2
+        )
+        await asyncio.to_thread(service.wait_until_healthy)
+        base_url = f"http://127.0.0.1:{PORT}/v1"
+        async with openai.AsyncOpenAI(base_url=base_url, api_key=service.api_key, max_retries=0) as client:
+            totals = await sweep_cuts(client, proxy, options.cuts, options.temperature)
+        resume_count = service.count_resumes()
+    await runner.cleanup()
+    print(f"== {totals.total()} cuts, {resume_count:.0f} resumes: {dict(totals)}")
+    return not totals["wrong"] and 1 - totals["error"] / totals.total() >= MIN_CONTINUED_SHARE
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("server_url")
+    parser.add_argument("--cuts", type=int, default=240)
+    parser.add_argument("--temperature", type=float, default=0.0)
+    sys.exit(0 if asyncio.run(run_sweep(parser.parse_args())) else 1)

@@ -1,0 +1,1 @@
+"""One answer from request to completion marker, for every engine. Performs no I/O."""

@@ -1,0 +1,295 @@
+"""Decides which of an engine's tokens the client may see, so that another engine can continue after them.
+
+An answer is in one of three states, and only moves down this list:
+
+    DELIVERING   Text goes out, except while it ends in whitespace or in the start of a stop string.
+    WITHHOLDING  Output that no engine can continue has begun. It goes out with the completion marker.
+    SEALED       Such output went out at once, so a cut ends the stream with an error.
+
+What is held is not in the transcript. After a cut the next engine generates it again.
+"""
+
+import enum
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+from spotmesh.agent.answer.continuation import (
+    Continuation,
+    continue_from_text,
+    continue_from_token_ids,
+    find_text_obstacle,
+)
+from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, merge_delta
+from spotmesh.agent.answer.errors import NotResumableError
+from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
+from spotmesh.agent.answer.request import parse_answer_request
+from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.answer.transcript import RESTART_ENTRY, SEAL_ENTRY, Entry, Prefix, decode_transcript
+from spotmesh.agent.engine import Generation, TokenCounts
+from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
+
+_WHITESPACE = frozenset(filter(str.isspace, map(chr, range(0x3001))))
+"""Templates trim it, and tokenizers merge it with what follows, so a prefix must not end in it."""
+
+
+class _State(enum.Enum):
+    DELIVERING = enum.auto()
+    WITHHOLDING = enum.auto()
+    SEALED = enum.auto()
+
+
+class Piece(NamedTuple):
+    """One event of the engine. It is delivered whole or not at all, so that text and token IDs agree."""
+
+    delta: JsonObject
+    """Without role and without empty fields."""
+    token_count: int
+    token_ids: Sequence[int] = ()
+    extras: Extras = NO_EXTRAS
+
+
+class Ending(NamedTuple):
+    finish_reason: str
+    completion_tokens: int
+    """What this engine generated."""
+    last_piece: Piece | None = None
+    stop_text: str = ""
+    """The engine left this at the end of its output only because the agent asked it to."""
+    extras: Extras = NO_EXTRAS
+    usage_fields: JsonObject | None = None
+    """The engine's usage event, without its identity."""
+
+
+class Answer:
+    """The constructor raises RequestRejectedError. Other methods raise NotResumableError."""
+
+    def __init__(
+        self,
+        generation: Generation,
+        traits: EngineTraits,
+        withheld: Collection[WithheldOutput] = WITHHELD_OUTPUTS,
+    ) -> None:
+        self.request = parse_answer_request(generation.request, traits)
+        self._generation = generation
+        self._traits = traits
+        self._withheld = withheld if self.request.is_streaming else WITHHELD_OUTPUTS
+        stops = self.request.stop_strings
+        self._stop_prefixes = tuple({stop[: length + 1] for stop in stops for length in range(len(stop))})
+        self._held_characters = _WHITESPACE.union(*stops) if stops else _WHITESPACE
+        transcript = generation.request.transcript
+        self._reset(decode_transcript(transcript) if transcript else Prefix())
+
+    def _reset(self, prefix: Prefix) -> None:
+        self.prefix = prefix
+        self._output = AnswerOutput(self._generation.request, self.request, prefix.has_output)
+        self._state = _State.DELIVERING
+        self._continuation = Continuation(self.request.fields)
+        self._echoed_text = ""
+        self._labels = set(prefix.texts)
+        self._open_label: str | None = None
+        """Text with this label needs no further decision."""
+        self._held_pieces: list[Piece] = []
+        self._held_text = ""
+        self._withheld_delta: JsonObject = {}
+        self._last_label = CONTENT
+        self._prompt_tokens = 0
+        self._cached_tokens: int | None = None
+
+    def restart(self) -> None:
+        """Discard the answer so far. Only for a non-streaming request, whose client has seen none of it."""
+        self._reset(Prefix())
+        self._output.add_entry(RESTART_ENTRY)
+
+    @property
+    def is_at_limit(self) -> bool:
+        """Whether the cut came between the last token that max_tokens allows and the completion marker."""
+        limit = self.request.get_token_limit()
+        return limit is not None and self.prefix.token_count >= limit and not self.prefix.is_sealed
+
+    def plan_from_text(self) -> JsonObject:
+        """Return the fields of the engine's request."""
+        try:
+            self._check_prefix()
+            self._continuation = continue_from_text(self.request, self.prefix, self._traits)
+        except NotResumableError:
+            if self.request.is_streaming:
+                raise
+            self.restart()
+        self._echoed_text = self._continuation.echoed_text
+        return self._continuation.fields
+
+    def plan_from_token_ids(self, prompt_ids: list[int], detokenized_text: str) -> JsonObject:
+        self._check_prefix()
+        continuation = continue_from_token_ids(self.request, self.prefix, prompt_ids, detokenized_text)
+        if continuation is None:
+            return self.plan_from_text()
+        self._continuation = continuation
+        return continuation.fields
+
+    def _check_prefix(self) -> None:
+        prefix, request = self.prefix, self.request
+        if prefix.is_sealed or (prefix.has_output and request.is_opaque):
+            raise NotResumableError("the client has output that cannot be continued")
+        if not request.constrained_labels.isdisjoint(prefix.texts):
+            raise NotResumableError("the engine would start the grammar again")
+
+    def record_prompt(self, prompt_tokens: int, cached_tokens: int | None) -> None:
+        """Take the engine's counts for its prompt, before its first token if it reports them by then."""
+        prefix = self.prefix
+        if not self._prompt_tokens:
+            if self._continuation.prompt_tokens not in (None, prompt_tokens):
+                raise NotResumableError("the engine ignored the prefix's token IDs")
+            is_appended = prefix.texts and self.request.is_chat and not self.request.has_prefill
+            if is_appended and prompt_tokens <= prefix.prompt_tokens:
+                raise NotResumableError("the chat template dropped the prefix")
+            if not prefix.has_output:
+                self._output.prompt_tokens = prompt_tokens
+        self._prompt_tokens = prompt_tokens
+        if cached_tokens is not None:
+            self._cached_tokens = cached_tokens
+
+    def add_text(self, label: str, text: str, token_count: int) -> None:
+        """Like add_piece() for non-empty text with one of TEXT_LABELS. This is the hot path."""
+        if label == self._open_label and text[-1] not in self._held_characters:
+            output = self._output
+            output.text += text
+            output.token_count += token_count
+            self._generation.record_tokens(token_count, output)
+        else:
+            self.add_piece(Piece({label: text}, token_count))
+
+    def add_piece(self, piece: Piece) -> None:
+        self._open_label = None
+        if self._state is not _State.WITHHOLDING:
+            self._check_continuation(piece)
+            if self._state is _State.DELIVERING and (kind := self._find_unresumable_kind(piece.delta)):
+                if kind in self._withheld:
+                    self._withhold_pieces()
+                else:
+                    self._seal()
+        has_output = False
+        if self._state is _State.WITHHOLDING:
+            self._withhold_delta(piece.delta)
+        else:
+            self._held_pieces.append(piece)
+            if has_output := self._can_end_prefix(piece):
+                self._release_pieces()
+        self._generation.record_tokens(piece.token_count, self._output if has_output else None)
+
+    def finish(self, ending: Ending) -> None:
+        self._withhold_pieces()
+        if ending.last_piece:
+            self._check_continuation(ending.last_piece)
+            self._withhold_delta(ending.last_piece.delta)
+            self._generation.record_tokens(ending.last_piece.token_count, None)
+        if self._echoed_text:
+            raise NotResumableError("the continuation ended inside the echo of the prefix")
+        delta = self._withheld_delta
+        if ending.stop_text:
+            _remove_suffix(delta, self._last_label, ending.stop_text)
+        usage_fields = ending.usage_fields or {}
+        usage = self.build_usage(ending.completion_tokens, usage_fields.get("usage") or {})
+        format_end = self._output.format_marker if self.request.is_streaming else self._output.format_reply
+        end = format_end(delta, ending.finish_reason, ending.extras, usage_fields | {"usage": usage})
+        counts = TokenCounts(self._prompt_tokens, usage["completion_tokens"], self._cached_tokens)
+        self._generation.finish(end, counts)
+
+    def build_usage(self, completion_tokens: int, engine_usage: JsonObject) -> JsonObject:
+        """Return usage for the client's prompt and the whole answer."""
+        prefix = self.prefix
+        prompt_tokens = self._prompt_tokens or self._generation.request.workload.prompt_token_count
+        prompt_tokens = prefix.prompt_tokens or max(0, prompt_tokens - prefix.token_count)
+        completion_tokens += prefix.token_count
+        # After a resume, the engine's details would describe the extended prompt and the rest of the answer.
+        usage = {} if prefix.texts else dict(engine_usage)
+        if self._cached_tokens is not None:
+            usage.setdefault(
+                "prompt_tokens_details", {"cached_tokens": min(self._cached_tokens, prompt_tokens)}
+            )
+        return usage | {
+            "prompt_tokens": prompt_tokens,
+            "completion_tokens": completion_tokens,
+            "total_tokens": prompt_tokens + completion_tokens,
+        }
+
+    def _check_continuation(self, piece: Piece) -> None:
+        """Remove the echo of the prefix from piece, and raise if piece does not continue the prefix."""
+        if not self.prefix.texts:
+            return
+        delta = piece.delta
+        if self._continuation.prompt_tokens and not self._prompt_tokens:
+            raise NotResumableError("the engine did not confirm the prefix's token IDs")
+        if self.prefix.last_label == CONTENT and not TEXT_LABELS.isdisjoint(delta.keys() - {CONTENT}):
+            raise NotResumableError("reasoning follows content in a continuation")
+        if self._echoed_text and delta:
+            text = delta.pop(CONTENT, "")
+            length = min(len(text), len(self._echoed_text))
+            if not length or text[:length] != self._echoed_text[:length]:
+                raise NotResumableError("the echo differs from the prefix")
+            self._echoed_text = self._echoed_text[length:]
+            if text[length:]:
+                delta[CONTENT] = text[length:]
+
+    def _find_unresumable_kind(self, delta: JsonObject) -> WithheldOutput | str | None:
+        request = self.request
+        if not delta.keys() <= TEXT_LABELS:
+            return "tool_calls"
+        if not request.constrained_labels.isdisjoint(delta):
+            return "structured_output"
+        if self._labels.issuperset(delta) or not request.is_streaming:
+            return None
+        self._labels.update(delta)
+        if request.is_opaque:
+            return "the request is opaque"
+        if request.uses_token_ids:
+            return None
+        has_reasoning, has_content = bool(self._labels - {CONTENT}), CONTENT in self._labels
+        return find_text_obstacle(request, self._traits, has_reasoning=has_reasoning, has_content=has_content)
+
+    def _can_end_prefix(self, piece: Piece) -> bool:
+        """Return whether a resume could start after piece, the last of the held pieces."""
+        if not piece.delta:
+            # Its token may be part of a character, or markup that a parser is still reading.
+            return not piece.token_count and len(self._held_pieces) == 1
+        if not piece.delta.keys() <= TEXT_LABELS:
+            return True
+        self._held_text += "".join(piece.delta.values())
+        return not (self._held_text[-1].isspace() or self._held_text.endswith(self._stop_prefixes))
+
+    def _release_pieces(self) -> None:
+        output = self._output
+        for delta, token_count, token_ids, extras in self._held_pieces:
+            if self._state is _State.SEALED:
+                output.add_delta(delta, extras, None)
+            elif len(delta) == 1 and not token_ids and extras is NO_EXTRAS:
+                ((label, text),) = delta.items()
+                output.begin_run(label)
+                output.text += text
+                output.token_count += token_count
+                self._open_label = label
+            elif delta or token_count or extras is not NO_EXTRAS:
+                output.add_delta(delta, extras, Entry(token_count, delta, list(token_ids)))
+        self._held_pieces.clear()
+        self._held_text = ""
+
+    def _withhold_pieces(self) -> None:
+        self._state = _State.WITHHOLDING
+        for piece in self._held_pieces:
+            self._withhold_delta(piece.delta)
+        self._held_pieces.clear()
+
+    def _withhold_delta(self, delta: JsonObject) -> None:
+        self._last_label = next(reversed(delta), self._last_label)
+        merge_delta(self._withheld_delta, delta)
+
+    def _seal(self) -> None:
+        self._state = _State.SEALED
+        self._output.add_entry(SEAL_ENTRY)
+        self._generation.seal()
+
+
+def _remove_suffix(delta: JsonObject, label: str, suffix: str) -> None:
+    if label == "tool_calls":
+        delta, label = delta[label][-1].get("function") or {}, "arguments"
+    if isinstance(delta.get(label), str):
+        delta[label] = delta[label].removesuffix(suffix)

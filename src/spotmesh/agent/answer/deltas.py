@@ -1,0 +1,37 @@
+"""The fields of a streamed message, and how a client accumulates them."""
+
+from typing import Any
+
+JsonObject = dict[str, Any]
+
+CONTENT = "content"
+REASONING_LABELS = ("reasoning_content", "reasoning")
+TEXT_LABELS = frozenset({CONTENT, *REASONING_LABELS})
+"""The fields of a delta that an engine can continue. A completion's text counts as content."""
+
+_IDENTIFYING_FIELDS = frozenset({"id", "type"})
+
+
+def merge_delta(message: JsonObject, delta: JsonObject) -> None:
+    """Concatenate strings, merge objects, and merge the items of arrays by `index`. Takes over delta."""
+    for name, value in delta.items():
+        current = message.get(name)
+        if isinstance(value, str) and isinstance(current, str):
+            message[name] = (current or value) if name in _IDENTIFYING_FIELDS else current + value
+        elif isinstance(value, dict) and isinstance(current, dict):
+            merge_delta(current, value)
+        elif isinstance(value, list) and isinstance(current, list):
+            _merge_items(current, value)
+        elif value is not None:
+            message[name] = value
+
+
+def _merge_items(items: list[Any], additions: list[Any]) -> None:
+    for addition in additions:
+        index = addition.get("index") if isinstance(addition, dict) else None
+        for item in reversed(items) if index is not None else ():
+            if isinstance(item, dict) and item.get("index") == index:
+                merge_delta(item, addition)
+                break
+        else:
+            items.append(addition)

@@ -1,0 +1,47 @@
+"""The ways in which an answer ends without being whole. str(error) never contains a prompt or an answer."""
+
+import msgspec
+
+from spotmesh.agent.engine import Generation
+from spotmesh.protocol.frames import CutCause
+
+
+class EngineError(Exception):
+    """The engine took the request and failed. Another replica may succeed."""
+
+    def __init__(self, summary: str, engine_message: str = "") -> None:
+        super().__init__(summary)
+        self.engine_message = engine_message
+        """The engine's own explanation. It may quote the request, so it goes to the client and to no log."""
+
+
+class EngineUnavailableError(EngineError):
+    """The engine did not take the request, which is therefore not to blame."""
+
+
+class NotResumableError(Exception):
+    """The engine cannot continue the prefix without repeating or losing output."""
+
+
+class RequestRejectedError(Exception):
+    """The request is at fault. body is JSON in OpenAI's error shape."""
+
+    def __init__(self, status: int, error: dict[str, object] | str) -> None:
+        super().__init__(f"the request was rejected with status {status}")
+        if isinstance(error, str):
+            error = {"message": error, "type": "invalid_request_error", "param": None, "code": None}
+        self.status = status
+        self.engine_message = str(error.get("message"))
+        self.body = msgspec.json.encode({"error": error})
+
+
+def end_with_error(generation: Generation, error: Exception) -> None:
+    if isinstance(error, RequestRejectedError):
+        generation.respond(error.status, error.body)
+    elif isinstance(error, NotResumableError):
+        generation.cut("not_resumable", str(error))
+    elif isinstance(error, EngineError):
+        cause: CutCause = "unavailable" if isinstance(error, EngineUnavailableError) else "engine_failure"
+        generation.cut(cause, error.engine_message or str(error))
+    else:
+        generation.cut("engine_failure", f"the agent failed ({type(error).__name__})")

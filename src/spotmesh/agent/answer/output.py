@@ -1,0 +1,143 @@
+"""Encodes an answer as the client receives it: events, the completion marker, or one whole reply."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import CONTENT, JsonObject
+from spotmesh.agent.answer.request import AnswerRequest
+from spotmesh.agent.answer.transcript import CONTENT_ENTRY_FORMAT, Entry, decode_transcript, encode_entry
+from spotmesh.protocol.frames import Start
+
+DONE_EVENT = b"data: [DONE]\n\n"
+_TEXT_PLACEHOLDER = "\0"
+
+_encode_json = msgspec.json.Encoder().encode
+
+
+class Extras(NamedTuple):
+    """The fields of an engine's event, and of its choice, that the agent does not interpret."""
+
+    event: JsonObject
+    choice: JsonObject
+
+
+NO_EXTRAS = Extras({}, {})
+
+
+def format_event(event: JsonObject) -> bytes:
+    return b"data: %b\n\n" % _encode_json(event)
+
+
+def build_identity(start: Start, fields: JsonObject) -> JsonObject:
+    """Return the fields that stay the same when an answer moves to another replica."""
+    return {"id": start.completion_id, "created": start.created, "model": fields.get("model")}
+
+
+class AnswerOutput:
+    """Buffers what is ready for the client, with the transcript that describes it.
+
+    `text` and `token_count` are a run of tokens with one label. A flush sends the run as one event.
+    """
+
+    def __init__(self, start: Start, request: AnswerRequest, has_role: bool) -> None:
+        self.label = CONTENT
+        self.text = ""
+        self.token_count = 0
+        self.prompt_tokens = 0
+        """Goes into the next entry of the transcript."""
+        self._request = request
+        self._needs_role = request.is_chat and not has_role
+        self._head = build_identity(start, request.fields)
+        self._head["object"] = "chat.completion.chunk" if request.is_chat else "text_completion"
+        self._events: list[bytes] = []
+        self._entries: list[bytes] = []
+        self._taken_entries = [start.transcript]
+        """Kept for a non-streaming reply."""
+        self._event_affixes: tuple[bytes, bytes] | None = None
+        """What surrounds the run's text in an event. None while a flush has more than the run to send."""
+
+    def take_output(self) -> tuple[bytes, bytes]:
+        """Return whole events and their transcript, and empty the buffer. This is the hot path."""
+        if (affixes := self._event_affixes) and self.text:
+            text, token_count = _encode_json(self.text), self.token_count
+            self.text, self.token_count = "", 0
+            entry = CONTENT_ENTRY_FORMAT % (token_count, text)
+            if self.label != CONTENT:
+                entry = b'[%d,{"%b":%b}]\n' % (token_count, self.label.encode(), text)
+            return text.join(affixes), entry
+        self._close_run()
+        events, entries = b"".join(self._events), b"".join(self._entries)
+        self._events, self._entries = [], []
+        if not self._request.is_streaming:
+            self._taken_entries.append(entries)
+        elif not self._needs_role and not self.prompt_tokens:
+            template = format_event(self._build_event({self.label: _TEXT_PLACEHOLDER}))
+            head, _, tail = template.rpartition(_encode_json(_TEXT_PLACEHOLDER))
+            self._event_affixes = head, tail
+        return events, entries
+
+    def begin_run(self, label: str) -> None:
+        if label != self.label:
+            self._close_run()
+            self.label = label
+
+    def add_delta(self, delta: JsonObject, extras: Extras, entry: Entry | None) -> None:
+        self._close_run()
+        self._append_delta(delta, extras, entry)
+
+    def add_entry(self, entry: bytes) -> None:
+        self._close_run()
+        self._entries.append(entry)
+
+    def format_marker(
+        self, delta: JsonObject, finish_reason: str, extras: Extras, usage_fields: JsonObject
+    ) -> bytes:
+        """Return the events that complete a stream. delta is what was withheld."""
+        self._close_run()
+        events = [self._build_event(delta)] if delta or self._needs_role else []
+        events.append(self._build_event({}, extras, finish_reason))
+        if self._request.includes_usage:
+            events.append(usage_fields | self._head | {"choices": []})
+        return b"".join(map(format_event, events)) + DONE_EVENT
+
+    def format_reply(
+        self, delta: JsonObject, finish_reason: str, extras: Extras, usage_fields: JsonObject
+    ) -> bytes:
+        """Return the body of a non-streaming reply. delta is what was withheld."""
+        self._close_run()
+        texts = decode_transcript(b"".join(self._taken_entries + self._entries)).texts
+        message = delta | {label: text + delta.get(label, "") for label, text in texts.items()}
+        choice = {"index": 0, "logprobs": None, **extras.choice, "finish_reason": finish_reason}
+        reply = extras.event | usage_fields | self._head | {"choices": [choice]}
+        if not self._request.is_chat:
+            choice["text"] = message.get(CONTENT, "")
+            return _encode_json(reply)
+        for call in message.get("tool_calls", ()):
+            call.pop("index", None)
+        choice["message"] = {"role": "assistant", CONTENT: None if "tool_calls" in message else "", **message}
+        return _encode_json(reply | {"object": "chat.completion"})
+
+    def _close_run(self) -> None:
+        self._event_affixes = None
+        if self.text:
+            texts = {self.label: self.text}
+            self._append_delta(texts, NO_EXTRAS, Entry(self.token_count, texts))
+            self.text, self.token_count = "", 0
+
+    def _append_delta(self, delta: JsonObject, extras: Extras, entry: Entry | None) -> None:
+        if self._request.is_streaming and (delta or extras is not NO_EXTRAS):
+            self._events.append(format_event(self._build_event(delta, extras)))
+        if entry is not None:
+            entry.prompt_tokens, self.prompt_tokens = self.prompt_tokens, 0
+            self._entries.append(encode_entry(entry))
+
+    def _build_event(
+        self, delta: JsonObject, extras: Extras = NO_EXTRAS, finish_reason: str | None = None
+    ) -> JsonObject:
+        if self._needs_role:
+            self._needs_role = False
+            delta = {"role": "assistant", **delta}
+        body = {"delta": delta} if self._request.is_chat else {"text": delta.get(CONTENT, "")}
+        choice = {"index": 0, **body, **extras.choice, "finish_reason": finish_reason}
+        return {**self._head, "choices": [choice], **extras.event}

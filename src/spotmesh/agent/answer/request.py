@@ -1,0 +1,143 @@
+"""Reads from a client's request what decides how its answer is delivered and continued.
+
+A field that is not named here is taken not to constrain the output.
+"""
+
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject
+from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.protocol.frames import Start
+
+TOKEN_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens")
+DEFAULT_COMPLETIONS_MAX_TOKENS = 16
+"""OpenAI's, vLLM's and SGLang's default. It is made explicit so that a resume can subtract from it."""
+MAX_STOP_LENGTH = 1024
+"""Of all stop strings together. Every token that might begin one is compared with all their prefixes."""
+
+GRAMMAR_FIELDS = (
+    *("structured_outputs", "structural_tag", "guided_json", "guided_regex", "guided_choice"),
+    *("guided_grammar", "grammar", "json_schema", "regex", "ebnf"),
+)
+"""A continuation would start these grammars again."""
+_CHOICE_COUNT_FIELDS = ("n", "best_of", "n_cmpl")
+_OPAQUE_FIELDS = ("echo", "use_beam_search", "return_token_ids", "return_hidden_states", "n_probs", "audio")
+_LOGPROBS_FIELDS = ("logprobs", "prompt_logprobs")
+
+
+@dataclass
+class AnswerRequest:
+    fields: JsonObject
+    """The client's fields, with an explicit token limit."""
+    is_chat: bool
+    is_streaming: bool
+    includes_usage: bool
+    includes_continuous_usage: bool
+    stop_strings: tuple[str, ...]
+    has_prefill: bool
+    """The engine continues the client's own last message."""
+    has_schema: bool
+    constrained_labels: frozenset[str]
+    """The text that follows a grammar which this engine cannot continue."""
+    uses_token_ids: bool
+    is_opaque: bool
+    """The answer is more than one message, or cannot be assembled from deltas. It passes through unread."""
+
+    def get_token_limit(self) -> int | None:
+        limits = (self.fields.get(name) for name in TOKEN_LIMIT_FIELDS)
+        return next((limit for limit in limits if isinstance(limit, int) and limit > 0), None)
+
+
+def parse_answer_request(start: Start, traits: EngineTraits) -> AnswerRequest:
+    try:
+        fields = msgspec.json.decode(start.body, type=JsonObject)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise RequestRejectedError(400, "The request body is not a valid JSON object.") from None
+    is_chat, is_streaming = start.endpoint == "chat", fields.get("stream") is True
+    _normalize_token_limit(fields, is_chat)
+    options = fields.get("stream_options") or {}
+    if not isinstance(options, dict):
+        raise RequestRejectedError(400, "stream_options must be an object.")
+    messages = _get_messages(fields) if is_chat else []
+    has_prefill = _has_prefill(fields, messages, traits)
+    stop_strings = _get_stop_strings(fields.get("stop"))
+    response_format = fields.get("response_format")
+    has_schema = isinstance(response_format, dict) and response_format.get("type") != "text"
+    constrained_labels: frozenset[str] = frozenset()
+    if any(fields.get(name) not in (None, "") for name in GRAMMAR_FIELDS):
+        constrained_labels = TEXT_LABELS
+    elif has_schema and not (is_chat and traits.continues_schemas):
+        constrained_labels = frozenset({CONTENT})
+    is_opaque = (
+        _has_opaque_fields(fields)
+        or sum(map(len, stop_strings)) > MAX_STOP_LENGTH
+        or (bool(stop_strings) and traits.delays_text_for_stop and not traits.continues_token_ids)
+        # llama.cpp repeats a prefill in a whole reply, but not in a stream.
+        or (has_prefill and not is_streaming)
+    )
+    return AnswerRequest(
+        fields=fields,
+        is_chat=is_chat,
+        is_streaming=is_streaming,
+        includes_usage=bool(options.get("include_usage")),
+        includes_continuous_usage=bool(
+            options.get("include_usage") and options.get("continuous_usage_stats")
+        ),
+        stop_strings=() if is_opaque or fields.get("include_stop_str_in_output") else stop_strings,
+        has_prefill=has_prefill,
+        has_schema=has_schema,
+        constrained_labels=constrained_labels,
+        uses_token_ids=is_chat and traits.continues_token_ids and _accepts_token_ids(fields, messages),
+        is_opaque=is_opaque,
+    )
+
+
+def _normalize_token_limit(fields: JsonObject, is_chat: bool) -> None:
+    if (limit := fields.pop("n_predict", None)) is not None:
+        # Only llama.cpp knows this name, and a resume needs a limit that the first server also applied.
+        fields.pop("max_completion_tokens", None)
+        fields["max_tokens"] = limit
+    if not is_chat and fields.keys().isdisjoint(TOKEN_LIMIT_FIELDS):
+        fields["max_tokens"] = DEFAULT_COMPLETIONS_MAX_TOKENS
+
+
+def _get_messages(fields: JsonObject) -> list[JsonObject]:
+    messages = fields.get("messages")
+    if not isinstance(messages, list) or not messages or not all(isinstance(item, dict) for item in messages):
+        raise RequestRejectedError(400, "messages must be a non-empty array of objects.")
+    return messages
+
+
+def _has_prefill(fields: JsonObject, messages: list[JsonObject], traits: EngineTraits) -> bool:
+    if not messages or messages[-1].get("role") != "assistant":
+        return False
+    return traits.continues_by_default or bool(fields.get("continue_final_message"))
+
+
+def _get_stop_strings(stop: Any) -> tuple[str, ...]:
+    return tuple(
+        text for text in (stop if isinstance(stop, list) else [stop]) if text and isinstance(text, str)
+    )
+
+
+def _has_opaque_fields(fields: JsonObject) -> bool:
+    return (
+        isinstance(fields.get("prompt"), list)
+        or any(fields.get(name) not in (None, 1) for name in _CHOICE_COUNT_FIELDS)
+        or any(fields.get(name) for name in _OPAQUE_FIELDS)
+        # 0 asks for the sampled token's log probability.
+        or any(fields.get(name) is not None and fields[name] is not False for name in _LOGPROBS_FIELDS)
+    )
+
+
+def _accepts_token_ids(fields: JsonObject, messages: list[JsonObject]) -> bool:
+    """vLLM ignores the IDs if a message has a part that is not text."""
+    contents = (message.get("content") for message in messages)
+    parts = (part for content in contents if isinstance(content, list) for part in content)
+    return not fields.get("kv_transfer_params") and all(
+        isinstance(part, dict) and part.get("type") == "text" for part in parts
+    )

@@ -1,0 +1,25 @@
+"""What an engine can continue. It depends on the server, its version and the chat template."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class EngineTraits:
+    continues_messages: bool = False
+    """It continues the content of a trailing assistant message under continue_final_message."""
+    continues_by_default: bool = False
+    """It does so without that flag too."""
+    echoes_prefix: bool = False
+    """Its stream repeats the continued message first."""
+    continues_reasoning: bool = False
+    """It continues the reasoning of a trailing assistant message that has no content."""
+    keeps_reasoning: bool = False
+    """The model sees that message's reasoning when it continues the content."""
+    continues_schemas: bool = False
+    """The grammar of response_format starts after the continued content, not at its beginning."""
+    continues_token_ids: bool = False
+    """It reports token IDs, and accepts them in place of the rendered messages."""
+    delays_text_for_stop: bool = False
+    """With `stop`, its text lags its tokens by a number of characters, so events end inside tokens."""
+    has_timings: bool = False
+    """It ignores continuous_usage_stats, but can put counts and prefill progress in events (llama.cpp)."""

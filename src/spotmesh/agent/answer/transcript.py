@@ -1,0 +1,79 @@
+"""What a client has received, as JSON lines. Routers store it unread and return it with a resume."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS
+
+SEAL_ENTRY = b'"seal"\n'
+"""The client has output that the transcript does not describe."""
+RESTART_ENTRY = b'"restart"\n'
+"""The preceding entries are void. Only a non-streaming answer can start again."""
+CONTENT_ENTRY_FORMAT = b"[%d,%b]\n"
+"""An Entry of a token count and JSON-encoded content, for the hot path."""
+
+
+class Entry(msgspec.Struct, array_like=True, gc=False):
+    token_count: int
+    texts: str | dict[str, str]
+    """By label. A string is content."""
+    token_ids: list[int] = []
+    prompt_tokens: int = 0
+    """The engine's count for the client's prompt, in the first entry."""
+
+
+@dataclass
+class Prefix:
+    """The answer so far."""
+
+    texts: dict[str, str] = field(default_factory=dict)
+    last_label: str = CONTENT
+    token_count: int = 0
+    token_ids: list[int] = field(default_factory=list)
+    prompt_tokens: int = 0
+    """0 if the engine did not report it in time."""
+    has_output: bool = False
+    is_sealed: bool = False
+    has_reasoning_after_content: bool = False
+
+    @property
+    def content(self) -> str:
+        return self.texts.get(CONTENT, "")
+
+    @property
+    def has_reasoning(self) -> bool:
+        return any(label in self.texts for label in REASONING_LABELS)
+
+
+_decode_lines = msgspec.json.Decoder(Entry | Literal["seal", "restart"]).decode_lines
+
+
+def encode_entry(entry: Entry) -> bytes:
+    return msgspec.json.encode(entry) + b"\n"
+
+
+def decode_transcript(transcript: bytes) -> Prefix:
+    prefix = Prefix()
+    parts: dict[str, list[str]] = defaultdict(list)
+    for entry in _decode_lines(transcript):
+        if entry == "restart":
+            prefix = Prefix()
+            parts.clear()
+        elif entry == "seal":
+            prefix.is_sealed = True
+        else:
+            texts = {CONTENT: entry.texts} if isinstance(entry.texts, str) else entry.texts
+            if CONTENT in parts and texts.keys() - {CONTENT}:
+                prefix.has_reasoning_after_content = True
+            for label, text in texts.items():
+                parts[label].append(text)
+                prefix.last_label = label
+            prefix.has_output = True
+            prefix.token_count += entry.token_count
+            prefix.token_ids += entry.token_ids
+            prefix.prompt_tokens = prefix.prompt_tokens or entry.prompt_tokens
+    prefix.texts = {label: "".join(pieces) for label, pieces in parts.items()}
+    return prefix

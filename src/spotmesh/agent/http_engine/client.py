@@ -1,0 +1,133 @@
+"""HTTP requests to the model server."""
+
+import contextlib
+from collections.abc import AsyncIterator, Callable
+
+import aiohttp
+import msgspec
+
+from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError
+from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS
+from spotmesh.agent.http_engine.replies import create_reply_error, get_payload, parse_reply
+from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, MAX_EVENT_BYTES, EventParser, ServerEvent
+
+CHAT_PATH = "/v1/chat/completions"
+COMPLETIONS_PATH = "/v1/completions"
+
+
+class _Detokenized(msgspec.Struct):
+    prompt: str
+
+
+async def _read_body(response: aiohttp.ClientResponse) -> bytes:
+    body = bytearray()
+    async for data in response.content.iter_any():
+        body += data
+        if len(body) > MAX_EVENT_BYTES:
+            raise EngineError(f"a reply exceeds {MAX_EVENT_BYTES} bytes")
+    return bytes(body)
+
+
+class ServerClient:
+    """Methods raise EngineError or RequestRejectedError. Cancelling one closes its connection."""
+
+    def __init__(self, url: str, model: str, api_key: str | None) -> None:
+        self.url = url
+        self.model = model
+        headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
+        if api_key:
+            headers["Authorization"] = f"Bearer {api_key}"
+        # A reused connection may be one that the server is closing, which would look like a failure.
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            headers=headers,
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
+
+    async def fetch_body(self, path: str, fields: JsonObject | None = None) -> bytes:
+        """POST fields, or GET if there are none."""
+        async with self._open_reply(path, fields) as response:
+            return await _read_body(response)
+
+    async def read_events(
+        self,
+        path: str,
+        fields: JsonObject,
+        handle_event: Callable[[ServerEvent], bool],
+        record_activity: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Pass on events until handle_event returns True. Any bytes are activity, comments included."""
+        parser = EventParser()
+        async with self._open_reply(path, fields) as response:
+            async for data in response.content.iter_any():
+                record_activity()
+                if any(map(handle_event, parser.parse_bytes(data))):
+                    return
+        raise EngineError("the stream ended before its last event")
+
+    async def read_payloads(
+        self,
+        path: str,
+        fields: JsonObject,
+        handle_payload: Callable[[bytes], None],
+        record_activity: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Pass on the JSON of each event that precedes [DONE]."""
+
+        def handle_event(event: ServerEvent) -> bool:
+            payload = get_payload(event)
+            if payload and payload != DONE_PAYLOAD:
+                handle_payload(payload)
+            return payload == DONE_PAYLOAD
+
+        await self.read_events(path, fields, handle_event, record_activity)
+
+    async def fetch_prompt_ids(self, fields: JsonObject) -> list[int]:
+        """Return the token IDs of a chat's prompt, or none if the server does not report them.
+
+        /tokenize would ignore fields that change the prompt, such as reasoning_effort and tool_choice. This
+        request generates one token instead, and leaves the prompt in the prefix cache for the continuation.
+        """
+        payloads = await self._generate_one_token(CHAT_PATH, fields | {"return_token_ids": True})
+        token_ids = parse_reply(payloads[0])[0].get("prompt_token_ids") if payloads else None
+        return token_ids if isinstance(token_ids, list) else []
+
+    async def fetch_prompt_count(self, path: str, fields: JsonObject) -> int:
+        payloads = await self._generate_one_token(path, fields | {"stream_options": {"include_usage": True}})
+        usages = [parse_reply(payload)[1].usage for payload in payloads]
+        return max((usage.prompt_tokens for usage in usages if usage), default=0)
+
+    async def fetch_token_text(self, token_ids: list[int]) -> str:
+        body = await self.fetch_body("/detokenize", {"model": self.model, "tokens": token_ids})
+        try:
+            return msgspec.json.decode(body, type=_Detokenized).prompt
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            raise EngineError("the reply of /detokenize has no prompt") from None
+
+    async def _generate_one_token(self, path: str, fields: JsonObject) -> list[bytes]:
+        fields = {
+            name: value for name, value in fields.items() if name not in ("min_tokens", *TOKEN_LIMIT_FIELDS)
+        }
+        payloads: list[bytes] = []
+        await self.read_payloads(path, fields | {"stream": True, "max_tokens": 1}, payloads.append)
+        return payloads
+
+    @contextlib.asynccontextmanager
+    async def _open_reply(
+        self, path: str, fields: JsonObject | None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        method, data = ("GET", None) if fields is None else ("POST", msgspec.json.encode(fields))
+        try:
+            async with self.session.request(
+                method, self.url + path, data=data, allow_redirects=False
+            ) as reply:
+                if reply.status != 200:
+                    raise create_reply_error(reply.status, await _read_body(reply))
+                yield reply
+        except aiohttp.ClientConnectorError as error:
+            raise EngineUnavailableError(f"cannot connect to {self.url}: {error.strerror}") from None
+        except aiohttp.ClientError as error:
+            # aiohttp's messages may quote the bytes of a reply.
+            raise EngineError(f"the connection to the server failed ({type(error).__name__})") from None

@@ -1,0 +1,74 @@
+"""Passes on an answer that cannot be continued, such as one with several choices. Performs no I/O."""
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.errors import EngineError, NotResumableError
+from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
+from spotmesh.agent.answer.raw_output import RawOutput
+from spotmesh.agent.answer.request import AnswerRequest
+from spotmesh.agent.engine import Generation, TokenCounts
+from spotmesh.agent.http_engine.replies import Usage, parse_reply
+
+
+def _get_token_counts(usage: Usage | None) -> TokenCounts:
+    usage = usage or Usage()
+    return TokenCounts(usage.prompt_tokens, usage.completion_tokens or 0, usage.cached_tokens)
+
+
+class OpaqueRelay:
+    """Events wait for the first token, so that a cut before it is harmless. Final ones wait for [DONE]."""
+
+    def __init__(self, generation: Generation, request: AnswerRequest) -> None:
+        self._generation = generation
+        self._request = request
+        self._identity = build_identity(generation.request, request.fields)
+        self._output = RawOutput(generation)
+        self._opening_events: list[bytes] = []
+        self._finish_events: list[bytes] = []
+        self._usage_event = b""
+        self._usage: Usage | None = None
+        self._is_finished_by_index: dict[int, bool] = {}
+        self.options: JsonObject = {}
+        """What the agent adds to the client's request."""
+        if request.is_streaming:
+            if generation.request.transcript:
+                raise NotResumableError("the client has output that cannot be continued")
+            options = request.fields.get("stream_options") or {}
+            self.options["stream_options"] = (options if request.includes_usage else {}) | {
+                "include_usage": True
+            }
+
+    @property
+    def has_output(self) -> bool:
+        return self._output.is_sealed
+
+    def handle_payload(self, payload: bytes) -> None:
+        fields, reply = parse_reply(payload)
+        event, choices = format_event(fields | self._identity), reply.choices or []
+        self._usage = reply.usage or self._usage
+        for choice in choices:
+            is_finished = self._is_finished_by_index.get(choice.index, False)
+            self._is_finished_by_index[choice.index] = is_finished or bool(choice.finish_reason)
+        if reply.usage and not choices:
+            self._usage_event = event if self._request.includes_usage else b""
+        elif any(self._is_finished_by_index[choice.index] for choice in choices):
+            self._finish_events.append(event)
+        elif self._output.is_sealed or any(choice.get_output() for choice in choices):
+            self._output.seal()
+            self._output.add_events(b"".join(self._opening_events) + event, 1)
+            self._opening_events.clear()
+        else:
+            self._opening_events.append(event)
+
+    def finish_answer(self) -> None:
+        if not self._is_finished_by_index or not all(self._is_finished_by_index.values()):
+            raise EngineError("the server sent [DONE] before a finish_reason for every choice")
+        marker = b"".join([*self._opening_events, *self._finish_events, self._usage_event, DONE_EVENT])
+        self._generation.finish(marker, _get_token_counts(self._usage))
+
+    def finish_reply(self, body: bytes) -> None:
+        fields, reply = parse_reply(body)
+        if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
+            raise EngineError("the reply lacks a finish_reason")
+        self._generation.finish(msgspec.json.encode(fields | self._identity), _get_token_counts(reply.usage))

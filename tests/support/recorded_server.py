@@ -1,0 +1,34 @@
+"""Records a real model server's replies, and replays them for the same requests."""
+
+import contextlib
+import json
+import lzma
+
+import aiohttp
+from aiohttp import web
+
+
+@contextlib.asynccontextmanager
+async def serve_recording(recording_file, upstream_url=None):
+    """Yield a URL. With upstream_url, forward each new request and write recording_file at the end."""
+    replies = {} if upstream_url else json.loads(lzma.decompress(recording_file.read_bytes()))
+
+    async def handle_request(request):
+        body = await request.read()
+        key = f"{request.method} {request.path} {json.dumps(json.loads(body or 'null'), sort_keys=True)}"
+        if upstream_url and key not in replies:
+            url, headers = upstream_url + request.path, {"Content-Type": "application/json"}
+            async with aiohttp.request(request.method, url, data=body, headers=headers) as reply:
+                replies[key] = reply.status, await reply.text()
+        status, text = replies.get(key, (500, f"no recorded reply to {key}"))
+        return web.Response(status=status, text=text)
+
+    runner = web.ServerRunner(web.Server(handle_request, access_log=None))
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    try:
+        yield f"http://127.0.0.1:{runner.addresses[0][1]}"
+    finally:
+        await runner.cleanup()
+    if upstream_url:
+        recording_file.write_bytes(lzma.compress(json.dumps(replies, indent=0).encode()))
