@@ -35,7 +35,7 @@ class Replica:
         self.address = reserve_address()
         self._scenario, self._totals = scenario, totals
         self._cache = PrefixCache(scenario.replica.cache_tokens)
-        self._prefill_ends_at, self._stream_count = 0.0, 0
+        self._prefill_ends_at = 0.0
 
     async def handle_request(self, request):
         if request.method == "GET":
@@ -49,11 +49,12 @@ class Replica:
         is_late = ttft_s > self._scenario.service.ttft_target_s
         self._totals.update(served=1, late=is_late, prompt_tokens=token_count, cached_tokens=cached_count)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
-        await response.prepare(request)
-        await asyncio.sleep(ttft_s)
-        await response.write(EVENT)
-        await asyncio.sleep(body["max_tokens"] / spec.tokens_per_s)
-        await response.write_eof(b"data: [DONE]\n\n")
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            await asyncio.sleep(ttft_s)
+            await response.write(EVENT)
+            await asyncio.sleep(body["max_tokens"] / spec.tokens_per_s)
+            await response.write_eof(b"data: [DONE]\n\n")
         return response
 
 

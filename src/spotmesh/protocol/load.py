@@ -15,8 +15,7 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
 
     prompt_token_count: int
     """Estimated from the size of the prompt and of the answer so far, cached or not."""
-    kind: Endpoint = Literal["chat", "completions"]
-WorkloadKind = "balanced"
+    kind: WorkloadKind = "balanced"
     """`balanced` is placed by load, against credit. `hashed` belongs to a conversation, so only the agent
     can tell what it costs. `committed` can no longer be refused, and uses the agent's slack. `warm` only
     fills the cache."""

@@ -137,7 +137,12 @@ class Balancer:
     ) -> ReplicaLink | None:
         duration_s = self._estimate_duration_s(request, 0)
         if request.affinity_key:
-            max_wait_s = self._get_max_hashed_wait_s(request.prompt_token_count)
+            prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
+            max_wait_s = min(
+                self._bounds.idle_prefill_wait_s + MAX_WAIT_PER_SAVED_S * prefill_s,
+                # After a rejection, the next agent may have to accept the request even if it is not cached.
+                self._bounds.max_prefill_wait_s - (elapsed_s + prefill_s if failed_link else 0),
+            )
             for link in self._list_hashed_links(request, duration_s, failed_link):
                 if (
                     link.load.reported_prefill_wait_s <= max_wait_s
@@ -216,11 +221,6 @@ class Balancer:
                 yield link
             elif link is failed_link:
                 failed_link = None
-
-    def _get_max_hashed_wait_s(self, token_count: int) -> float:
-        bounds = self._bounds
-        saved_s = token_count / bounds.prefill_tokens_per_s
-        return min(bounds.max_prefill_wait_s, bounds.idle_prefill_wait_s + MAX_WAIT_PER_SAVED_S * saved_s)
 
     def _list_links_without_credit(
         self, links: list[ReplicaLink], token_count: int, elapsed_s: float

@@ -15,7 +15,7 @@ from spotmesh.router.directory import ReplicaEntry
 
 MAX_CELL_WORKERS = 32
 """Bounds a replica's links. A worker's links are then bounded by the replicas that this many workers fill."""
-MAX_LOCAL_UTILIZATION = 0.4
+MAX_LOCAL_UTILIZATION = 0.2
 """A geography borrows replicas only above this load, and never more than its share of the fleet."""
 
 
