@@ -3,9 +3,8 @@
 import asyncio
 import json
 
-from spotmesh.protocol.load import Workload
-
 from spotmesh.protocol.frames import Start
+from spotmesh.protocol.load import Workload
 
 
 def parse_events(data):
@@ -90,6 +89,9 @@ class RecordedGeneration:
 
     def record_activity(self):
         self.activity_count += 1
+
+    def allow_silence(self):
+        pass
 
     def expect_silence(self):
         self.is_silent = True

@@ -1,6 +1,7 @@
 """An engine whose answers a test writes."""
 
 import asyncio
+import math
 
 from spotmesh.agent.answer.answer import Answer, Ending, Piece
 from spotmesh.agent.answer.traits import EngineTraits
@@ -37,6 +38,8 @@ class ScriptedEngine:
 
     can_resume = True
     max_model_len = None
+    prefill_tokens_per_s = math.inf
+    last_error = None
 
     def __init__(self, script=lambda generation: None, withheld=WITHHELD_OUTPUTS):
         self.requests = []

@@ -30,7 +30,10 @@ class Generation(Protocol):
         """The engine generated tokens. source is None if they are withheld. This is the hot path."""
 
     def record_activity(self) -> None:
-        """The engine sent something that need not be a token, such as a comment or its prefill progress."""
+        """The engine sent something other than a token, such as a comment or its prefill progress."""
+
+    def allow_silence(self) -> None:
+        """The engine may keep part of the answer to itself for any time, as some do with a tool call."""
 
     def expect_silence(self) -> None:
         """The engine will send nothing before its whole reply."""
@@ -56,6 +59,14 @@ class Engine(Protocol):
     def max_model_len(self) -> int | None:
         """The most tokens that a prompt and its answer may have, if the engine says."""
 
+    @property
+    def prefill_tokens_per_s(self) -> float:
+        """Measured on a cold prompt at the engine's start. Infinity if it was too fast to measure."""
+
+    @property
+    def last_error(self) -> str | None:
+        """Why the server last exited or failed. None until then, and once it is ready again."""
+
     async def wait_until_ready(self) -> None:
         """Start the server if necessary, and return once it can generate. Called again after a failure."""
 
@@ -63,7 +74,7 @@ class Engine(Protocol):
         """Return the cause when the server is dead. The agent then cancels and cuts all generations."""
 
     def start(self, generation: Generation) -> None:
-        """Begin an answer without blocking, and without calling the generation."""
+        """Begin an answer without blocking. It neither has output nor ends before this returns."""
 
     def cancel(self, generation: Generation) -> None:
         """Stop generating. The engine makes no further call on this generation."""

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from spotmesh.agent.engine import OutputSource, TokenCounts
 from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
-from spotmesh.protocol.frames import Cut, CutCause, Finish, Response, Seal, Start, StreamMessage
+from spotmesh.protocol.frames import Cut, CutCause, Finish, Response, Seal, Stall, Start, StreamMessage
 
 NON_STREAMING_INTERVAL_S = 0.5
 """The router needs a non-streaming answer's transcript only to resume."""
@@ -21,7 +21,9 @@ class ForwardedGeneration:
         "_is_batched",
         "_meter",
         "_on_end",
+        "_on_first_token",
         "_outbox",
+        "_progress",
         "_stream_id",
         "counts",
         "request",
@@ -32,6 +34,7 @@ class ForwardedGeneration:
         request: Start,
         outbox: Outbox,
         meter: ProgressMeter,
+        on_first_token: Callable[["ForwardedGeneration", float], None],
         on_end: Callable[["ForwardedGeneration"], None],
     ) -> None:
         self.request = request
@@ -40,13 +43,18 @@ class ForwardedGeneration:
         self._stream_id = request.stream_id
         self._outbox = outbox
         self._meter = meter
+        self._on_first_token = on_first_token
         self._on_end = on_end
         self._has_token = False
         self._first_output_at: float | None = None
         self._is_batched = False
 
+    def record_start(self, now: float) -> None:
+        """Call before the engine starts it."""
+        self._progress = self._meter.record_start(self, self.request.workload.prompt_token_count, now)
+
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
-        self._meter.token_count += token_count
+        self._progress.token_count += token_count
         if not self._is_batched:
             self._record_early_tokens(token_count, source)
         elif source is not None:
@@ -64,12 +72,11 @@ class ForwardedGeneration:
         if token_count and not self._has_token:
             self._has_token = True
             self._meter.record_first_token(self, now)
+            self._on_first_token(self, now)
             outbox.add_urgent_output(self._stream_id, source)
         if source is None:
             return
-        if not self._has_token:
-            outbox.add_output(self._stream_id, source)
-        elif self._first_output_at is None:
+        if self._first_output_at is None or self._progress.token_count == token_count:
             self._first_output_at = now
             outbox.add_urgent_output(self._stream_id, source)
         else:
@@ -79,10 +86,16 @@ class ForwardedGeneration:
             (outbox.add_urgent_output if is_urgent else outbox.add_output)(self._stream_id, source)
 
     def record_activity(self) -> None:
-        pass
+        self._meter.record_activity(self, time.monotonic())
+
+    def allow_silence(self) -> None:
+        self._progress.may_be_silent = True
 
     def expect_silence(self) -> None:
-        self._meter.record_end(self, time.monotonic())
+        self._meter.expect_silence(self)
+
+    def report_stall(self, duration_s: float) -> None:
+        self._add_message(Stall(self._stream_id, duration_s), is_urgent=True)
 
     def seal(self) -> None:
         self._add_message(Seal(self._stream_id), is_urgent=True)
@@ -114,9 +127,10 @@ class NonStreamingGeneration(ForwardedGeneration):
         request: Start,
         outbox: Outbox,
         meter: ProgressMeter,
+        on_first_token: Callable[[ForwardedGeneration, float], None],
         on_end: Callable[[ForwardedGeneration], None],
     ) -> None:
-        super().__init__(request, outbox, meter, on_end)
+        super().__init__(request, outbox, meter, on_first_token, on_end)
         self._source: OutputSource | None = None
         self._forward_at = 0.0
 

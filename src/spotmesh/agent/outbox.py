@@ -7,7 +7,14 @@ import time
 from collections.abc import Callable, Mapping
 
 from spotmesh.agent.engine import OutputSource
-from spotmesh.protocol.frames import STATUS_INTERVAL_S, AgentFrame, Status, StreamMessage
+from spotmesh.protocol.frames import (
+    STATUS_INTERVAL_S,
+    AgentFrame,
+    StreamMessage,
+    encode_entries,
+    format_chunk,
+)
+from spotmesh.protocol.load import Status
 
 MIN_STATUS_INTERVAL_S = 0.05
 
@@ -18,14 +25,14 @@ def _get_flush_phase_s() -> float:
     return random.uniform(0, 1000)
 
 
-def _take_outputs(sources: Mapping[int, OutputSource | None]) -> tuple[list[bytes], list[bytes]]:
-    """Return each source's events as one HTTP chunk, and each source's transcript."""
+def _take_outputs(sources: Mapping[int, OutputSource | None]) -> tuple[list[bytes], bytes]:
+    """Return each source's events as one HTTP chunk, and their transcript entries."""
     outputs, entries = [], []
     for source in sources.values():
         events, entry = source.take_output() if source is not None else (b"", b"")
-        outputs.append(events and b"%x\r\n%b\r\n" % (len(events), events))
+        outputs.append(events and format_chunk(events))
         entries.append(entry)
-    return outputs, entries
+    return outputs, encode_entries(entries)
 
 
 class Outbox:

@@ -57,6 +57,8 @@ class SleepingEngine:
 
     can_resume = True
     max_model_len = None
+    prefill_tokens_per_s = math.inf
+    last_error = None
 
     def __init__(
         self,

@@ -76,6 +76,8 @@ class Answer:
         stops = self.request.stop_strings
         self._stop_prefixes = tuple({stop[: length + 1] for stop in stops for length in range(len(stop))})
         self._held_characters = _WHITESPACE.union(*stops) if stops else _WHITESPACE
+        if self.request.may_be_silent:
+            generation.allow_silence()
         transcript = generation.request.transcript
         self._reset(decode_transcript(transcript) if transcript else Prefix())
 

@@ -47,6 +47,11 @@ class AnswerRequest:
     is_opaque: bool
     """The answer is more than one message, or cannot be assembled from deltas. It passes through unread."""
 
+    @property
+    def may_be_silent(self) -> bool:
+        """Whether an engine's parser may hold output back, or its grammar take time to compile."""
+        return bool(self.fields.get("tools") or self.has_schema or self.constrained_labels)
+
     def get_token_limit(self) -> int | None:
         limits = (self.fields.get(name) for name in TOKEN_LIMIT_FIELDS)
         return next((limit for limit in limits if isinstance(limit, int) and limit > 0), None)

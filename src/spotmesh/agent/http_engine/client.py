@@ -58,12 +58,13 @@ class ServerClient:
         handle_event: Callable[[ServerEvent], bool],
         record_activity: Callable[[], None] = lambda: None,
     ) -> None:
-        """Pass on events until handle_event returns True. Any bytes are activity, comments included."""
+        """Pass on events until handle_event returns True. Bytes that complete no event are activity."""
         parser = EventParser()
         async with self._open_reply(path, fields) as response:
             async for data in response.content.iter_any():
-                record_activity()
-                if any(map(handle_event, parser.parse_bytes(data))):
+                if not (events := parser.parse_bytes(data)):
+                    record_activity()
+                elif any(map(handle_event, events)):
                     return
         raise EngineError("the stream ended before its last event")
 
@@ -78,7 +79,9 @@ class ServerClient:
 
         def handle_event(event: ServerEvent) -> bool:
             payload = get_payload(event)
-            if payload and payload != DONE_PAYLOAD:
+            if not payload:
+                record_activity()
+            elif payload != DONE_PAYLOAD:
                 handle_payload(payload)
             return payload == DONE_PAYLOAD
 

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 import socket
 
 import aiohttp
@@ -12,7 +13,7 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.exchange import run_exchange
-from spotmesh.agent.http_engine.probe import fetch_max_model_len, probe_server
+from spotmesh.agent.http_engine.probe import fetch_max_model_len, measure_prefill_rate, probe_server
 from spotmesh.agent.http_engine.server_process import ServerProcess
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
 from spotmesh.runtime.credentials import read_secrets
@@ -20,7 +21,7 @@ from spotmesh.runtime.credentials import read_secrets
 POLL_INTERVAL_S = 0.5
 MAX_RESTART_DELAY_S = 30.0
 HEALTH_TIMEOUT_S = 2.0
-PROBE_TIMEOUT_S = 120.0
+PROBE_TIMEOUT_S = 300.0
 MAX_CONSECUTIVE_HEALTH_ERRORS = 3
 
 logger = logging.getLogger(__name__)
@@ -42,6 +43,8 @@ class HttpEngine:
         )
         self.traits = EngineTraits()
         self.max_model_len: int | None = None
+        self.prefill_tokens_per_s = math.inf
+        self.last_error: str | None = None
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = ServerClient(self._url, model, api_key)
@@ -59,22 +62,29 @@ class HttpEngine:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
                     self.traits = await probe_server(self._client)
                     self.max_model_len = await fetch_max_model_len(self._client)
+                    self.prefill_tokens_per_s = await measure_prefill_rate(self._client)
             except (EngineError, RequestRejectedError, TimeoutError) as error:
                 cause = str(error) or type(error).__name__
             else:
                 logger.info("the server at %s is ready: %s", self._url, self.traits)
+                self.last_error = None
                 return
             if cause != previous_cause:
                 logger.info("waiting for model %r at %s: %s", self._model, self._url, cause)
                 previous_cause = cause
             if (exit_code := self._process.get_exit_code()) is not None:
-                logger.error("engine.command exited with code %d before the server was ready", exit_code)
+                self.last_error = f"engine.command exited with code {exit_code} before the server was ready"
+                logger.error("%s", self.last_error)
                 await asyncio.sleep(restart_delay_s)
                 restart_delay_s = min(2 * restart_delay_s, MAX_RESTART_DELAY_S)
                 await self._process.restart()
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_until_failed(self) -> str:
+        self.last_error = await self._watch_health()
+        return self.last_error
+
+    async def _watch_health(self) -> str:
         error_count = 0
         timeout = aiohttp.ClientTimeout(total=HEALTH_TIMEOUT_S)
         while error_count < MAX_CONSECUTIVE_HEALTH_ERRORS:

@@ -49,7 +49,7 @@ async def _relay_answer(
         )
     else:
         fields = answer.plan_from_text()
-    relay = StreamRelay(answer, traits)
+    relay = StreamRelay(answer, traits, generation.record_activity)
     await _read_stream(client, generation, path, fields, relay)
     token_id = relay.get_stop_token_id()
     relay.finish_answer("" if token_id is None else await client.fetch_token_text([token_id]))

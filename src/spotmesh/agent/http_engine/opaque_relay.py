@@ -60,6 +60,7 @@ class OpaqueRelay:
             self._opening_events.clear()
         else:
             self._opening_events.append(event)
+            self._generation.record_activity()
 
     def finish_answer(self) -> None:
         if not self._is_finished_by_index or not all(self._is_finished_by_index.values()):

@@ -5,6 +5,9 @@ not in a stream. What the model writes can make a result false, and never true b
 """
 
 import contextlib
+import math
+import random
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
@@ -16,6 +19,7 @@ from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, Re
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
 from spotmesh.agent.http_engine.replies import parse_reply
+from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 COMMON_FIELDS = {"max_tokens": 1, "temperature": 0, "stream": True, "stream_options": {"include_usage": True}}
 QUESTION = {"role": "user", "content": "Count."}
@@ -25,6 +29,8 @@ PREFIX_TOKEN_COUNTS = range(1, 5)
 Closing the message and opening another adds at least five tokens."""
 NO_THINKING = {"chat_template_kwargs": {"enable_thinking": False}}
 """Qwen3's template puts an empty reasoning block before a continued message. With this, it always does."""
+COLD_PROMPT_WORDS = ("the", "and", "for", "one", "two", "not", "new", "get", "set", "map")
+COLD_PROMPT_WORD_COUNT = 500
 SCHEMA = {
     "type": "object",
     "properties": {"a": {"const": PREFIX + " four"}},
@@ -174,3 +180,17 @@ async def fetch_max_model_len(client: ServerClient) -> int | None:
         for model in sorted(models, key=lambda model: model.id != client.model)[:1]:
             return model.max_model_len or (model.meta.n_ctx if model.meta else None)
     return None
+
+
+async def measure_prefill_rate(client: ServerClient) -> float:
+    """Return prompt tokens, as routers estimate them, per second. The prompts are random, so none is cached."""
+    durations_s, byte_counts = [], []
+    for word_count in (1, COLD_PROMPT_WORD_COUNT):
+        text, started_at = " ".join(random.choices(COLD_PROMPT_WORDS, k=word_count)), time.monotonic()
+        for fields in ({"prompt": text}, {"messages": [{"role": "user", CONTENT: text}]}):
+            if (await _try_generating(client, fields)).prompt_token_count:
+                break
+        durations_s.append(time.monotonic() - started_at)
+        byte_counts.append(len(text))
+    prefill_s = durations_s[1] - durations_s[0]
+    return (byte_counts[1] - byte_counts[0]) / BYTES_PER_TOKEN / prefill_s if prefill_s > 0 else math.inf

@@ -1,6 +1,6 @@
 """Translates the events of a server's stream into calls on an Answer. Performs no I/O."""
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 
 from spotmesh.agent.answer.answer import Answer, Ending, Piece
 from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject
@@ -27,7 +27,8 @@ def _get_other_fields(fields: JsonObject, names: Set[str]) -> JsonObject:
 class StreamRelay:
     """Call finish_answer() after the server's [DONE]."""
 
-    def __init__(self, answer: Answer, traits: EngineTraits) -> None:
+    def __init__(self, answer: Answer, traits: EngineTraits, record_activity: Callable[[], None]) -> None:
+        self._record_activity = record_activity
         request = answer.request
         self._answer = answer
         self._includes_stop_text = bool(request.stop_strings) and traits.delays_text_for_stop
@@ -112,6 +113,8 @@ class StreamRelay:
 
     def _add_piece(self, piece: Piece, extras: Extras) -> None:
         answer, request = self._answer, self._answer.request
+        if not piece.token_count:
+            self._record_activity()
         if not request.is_streaming:
             self._end_extras.event.update(extras.event)
             self._end_extras.choice.update(extras.choice)
