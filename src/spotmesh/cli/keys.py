@@ -14,7 +14,8 @@ import typer
 
 from spotmesh.cli.options import ConfigOption, read_config
 from spotmesh.config.base import ConfigError
-from spotmesh.runtime.credentials import read_secrets
+from spotmesh.router.api_keys import FLEX_OPTION, load_api_keys, read_keys_file, split_line
+from spotmesh.router.request_log import format_key_id
 
 KEY_SUFFIX_LENGTH = 6
 
@@ -33,7 +34,6 @@ def _edit_lines(keys_file: str) -> Iterator[list[str]]:
             directory = os.open(path.parent, os.O_RDONLY)
             stack.callback(os.close, directory)
             fcntl.flock(directory, fcntl.LOCK_EX)
-            read_secrets(keys_file)
             lines = path.read_text(encoding="utf-8-sig").splitlines()
             yield lines
             original = path.stat()
@@ -49,20 +49,29 @@ def _edit_lines(keys_file: str) -> Iterator[list[str]]:
             os.fsync(directory)
     except OSError as error:
         raise ConfigError(f"cannot update {keys_file}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigError(f"{keys_file}: the file is not UTF-8") from None
 
 
-def add_key(config_file: ConfigOption) -> None:
+def add_key(
+    config_file: ConfigOption,
+    is_flex: Annotated[bool, typer.Option("--flex", help="Its requests use only spare capacity.")] = False,
+) -> None:
     """Generate a key, append it to the file and print it."""
     key = generate_api_key()
     with _edit_lines(read_config(config_file).security.api_keys_file) as lines:
-        lines.append(key)
+        lines.append(f"{key} {FLEX_OPTION}" if is_flex else key)
     typer.echo(key)
 
 
-def list_keys(config_file: ConfigOption) -> None:
+def list_keys(
+    config_file: ConfigOption,
+    is_verbose: Annotated[bool, typer.Option("--verbose", help="Add the logs' key_id and the tier.")] = False,
+) -> None:
     """Print the last characters of each key, oldest first."""
-    for key in read_secrets(read_config(config_file).security.api_keys_file):
-        typer.echo(key[-KEY_SUFFIX_LENGTH:])
+    for secret, key in load_api_keys(read_config(config_file).security.api_keys_file).items():
+        details = f" {format_key_id(key.id)} {FLEX_OPTION if key.is_flex else 'standard'}"
+        typer.echo(secret[-KEY_SUFFIX_LENGTH:].decode() + (details if is_verbose else ""))
 
 
 def remove_key(
@@ -74,13 +83,13 @@ def remove_key(
         raise ConfigError(f"SUFFIX must have at least {KEY_SUFFIX_LENGTH} characters")
     keys_file = read_config(config_file).security.api_keys_file
     with _edit_lines(keys_file) as lines:
-        keys = set(read_secrets(keys_file))
+        keys = {secret.decode() for secret in read_keys_file(keys_file).keys}
         matches = {key for key in keys if key.endswith(suffix)}
         if len(matches) != 1:
             raise ConfigError(f"{len(matches)} keys in {keys_file} end with that suffix; expected 1")
         if matches == keys:
             raise ConfigError(f"that is the last key in {keys_file}; add another first")
-        lines[:] = [line for line in lines if line.strip() not in matches]
+        lines[:] = [line for line in lines if matches.isdisjoint(split_line(line)[:1])]
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -1,19 +1,22 @@
-"""The parts of OpenAI's requests that the router reads, and the errors that it returns."""
+"""A request as the router sees it, and its errors, for OpenAI's APIs and Anthropic's Messages API."""
 
-import itertools
-from typing import Any
+import codecs
+import re
 
 import msgspec
 
 from spotmesh.protocol.frames import Endpoint
+from spotmesh.protocol.request_bodies import BYTES_PER_TOKEN as BYTES_PER_TOKEN
+from spotmesh.protocol.request_bodies import MAX_ITEMS, Body, ChatBody, MessagesBody, ResponsesBody, TextBody
 
-BYTES_PER_TOKEN = 4
 MAX_CHOICES = 16
-MEDIA_PART_BYTES = 4096
-"""An image or audio part costs the engine about as much as this much text, whatever its encoded size."""
-_MEDIA_PLACEHOLDER = bytes(MEDIA_PART_BYTES)
 
-
+_DECODERS: dict[str, msgspec.json.Decoder[Body]] = {
+    "chat": msgspec.json.Decoder(ChatBody),
+    "completions": msgspec.json.Decoder(TextBody),
+    "responses": msgspec.json.Decoder(ResponsesBody),
+    "messages": msgspec.json.Decoder(MessagesBody),
+}
 _ANTHROPIC_ERROR_TYPES = {
     401: "authentication_error",
     403: "permission_error",
@@ -23,6 +26,10 @@ _ANTHROPIC_ERROR_TYPES = {
     503: "overloaded_error",
     504: "timeout_error",
 }
+_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+_LONE_SURROGATE = re.compile(
+    rb"\\u[dD](?:[89abAB][0-9a-fA-F]{2}(?!\\u[dD][c-fC-F])|(?<!\\u[dD][89abAB]..\\u[dD])[c-fC-F][0-9a-fA-F]{2})"
+)
 
 
 class ApiError(Exception):
@@ -33,15 +40,22 @@ class ApiError(Exception):
         self.status = status
         self.code = code
         self.param = param
+        self._bodies: dict[str, bytes] = {}
+        """A refusal is one shared object, and must cost an overloaded worker little."""
 
     def encode(self, endpoint: str = "chat") -> bytes:
         """Return the body of an error response, in the form of the endpoint's API."""
+        if (body := self._bodies.get(endpoint)) is None:
+            body = self._bodies[endpoint] = msgspec.json.encode(self._build_body(endpoint))
+        return body
+
+    def _build_body(self, endpoint: str) -> object:
         if endpoint == "messages":
             default_type = "api_error" if self.status >= 500 else "invalid_request_error"
             error_type = _ANTHROPIC_ERROR_TYPES.get(self.status, default_type)
             error = {"type": error_type, "message": str(self), "code": self.code}
-            return msgspec.json.encode({"type": "error", "error": error})
-        return msgspec.json.encode({"error": self._get_openai_error()})
+            return {"type": "error", "error": error}
+        return {"error": self._get_openai_error()}
 
     def format_event(self, endpoint: str) -> bytes:
         """Return the SSE event that ends a stream which has begun."""
@@ -73,65 +87,6 @@ class ApiKey(msgspec.Struct, frozen=True, gc=False):
 DEFAULT_API_KEY = ApiKey()
 
 
-class _ContentPart(msgspec.Struct, gc=False):
-    text: str | None = None
-
-
-class _ChatMessage(msgspec.Struct, gc=False):
-    role: str
-    content: str | list[_ContentPart] | None = None
-    tool_calls: msgspec.Raw = msgspec.Raw()
-
-
-class _StreamOptions(msgspec.Struct, gc=False):
-    include_usage: bool | None = None
-
-
-class _Body(msgspec.Struct, gc=False):
-    model: str
-    messages: list[_ChatMessage] | None = None
-    prompt: str | list[Any] | None = None
-    stream: bool | None = None
-    stream_options: _StreamOptions | None = None
-    max_tokens: int | None = None
-    max_completion_tokens: int | None = None
-    n_predict: int | None = None
-    """llama.cpp's name for the token limit. It overrides the other two."""
-    user: str | None = None
-    safety_identifier: str | None = None
-    service_tier: str | None = None
-    prompt_cache_key: str | None = None
-    cache_salt: str | None = None
-    n: int | None = None
-    # Text alone does not restore the engine's state for these options, so setting one rules out a resume.
-    tools: msgspec.Raw = msgspec.Raw()
-    response_format: dict[str, Any] | None = None
-    stop: str | list[str] | None = None
-    logprobs: bool | int | None = None
-    echo: bool | None = None
-    best_of: int | None = None
-    n_cmpl: int | None = None
-    """llama.cpp's name for n."""
-    presence_penalty: float | None = None
-    frequency_penalty: float | None = None
-    use_beam_search: bool | None = None
-
-
-class _KnownBody(_Body, gc=False, forbid_unknown_fields=True):
-    """A field that is not listed may constrain the output (a grammar, for instance), so it is not resumed."""
-
-    temperature: Any = None
-    top_p: Any = None
-    top_k: Any = None
-    min_p: Any = None
-    seed: Any = None
-    logit_bias: Any = None
-    ignore_eos: Any = None
-    min_tokens: Any = None
-    metadata: Any = None
-    store: Any = None
-
-
 class CompletionRequest(msgspec.Struct, gc=False):
     endpoint: Endpoint
     body: bytes
@@ -140,9 +95,6 @@ class CompletionRequest(msgspec.Struct, gc=False):
     prompt_token_count: int
     max_tokens: int | None
     is_streaming: bool
-    includes_usage: bool
-    is_plain_text: bool
-    """One choice of unconstrained text: the only kind of answer that can continue on another replica."""
     api_key_id: int = 0
     is_flex: bool = False
     choice_count: int = 1
@@ -162,52 +114,55 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """The client's X-Request-Id header, for the log."""
 
 
-_decode_known_body = msgspec.json.Decoder(_KnownBody).decode
-_decode_body = msgspec.json.Decoder(_Body).decode
-
-
 def parse_request(
     endpoint: Endpoint, body: bytes, model: str, max_tokens_limit: int, api_key: ApiKey = DEFAULT_API_KEY
 ) -> CompletionRequest:
     """Raise ApiError unless the body is a valid request for model."""
-    fields: _Body
     try:
+        fields = _DECODERS[endpoint].decode(body)
+    except _DECODE_ERRORS:
+        body = _normalize_json(body)
         try:
-            fields = _decode_known_body(body)
-        except msgspec.ValidationError:
-            fields = _decode_body(body)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise ApiError(400, "invalid_body", f"The request body is invalid: {error}") from None
+            fields = _DECODERS[endpoint].decode(body)
+        except _DECODE_ERRORS as error:
+            raise ApiError(400, "invalid_body", f"The request body is invalid: {error}") from None
     if fields.model != model:
         message = f"The model {fields.model[:100]!r} does not exist; this service has {model!r}."
         raise ApiError(404, "model_not_found", message, "model")
     max_tokens = None
-    for name, value in (
-        ("max_tokens", fields.max_tokens),
-        ("max_completion_tokens", fields.max_completion_tokens),
-        ("n_predict", fields.n_predict),
-    ):
-        if value is not None:
+    for name in fields.token_limit_fields:
+        if (value := getattr(fields, name)) is not None:
             if not 1 <= value <= max_tokens_limit:
                 message = f"{name} must be between 1 and {max_tokens_limit}, not {value}."
                 raise ApiError(400, "invalid_value", message, name)
             max_tokens = value
-    choice_count = _count_choices(fields)
-    segments, opening_count = _get_segments(endpoint, fields)
-    prompt_bytes = sum(map(len, segments))
+    for name in fields.stateful_fields:
+        if getattr(fields, name):
+            message = (
+                f"{name} is not supported: responses are not stored. Send the whole conversation as input."
+            )
+            raise ApiError(400, "unsupported_parameter", message, name)
+    if getattr(fields, name := fields.prompt_field) in (None, []):
+        raise ApiError(400, "missing_field", f"{name} is required, and may not be an empty array.", name)
+    if not 1 <= (choice_count := fields.count_choices()) <= MAX_CHOICES:
+        message = f"n or best_of times the number of prompts must be 1 to {MAX_CHOICES}, not {choice_count}."
+        raise ApiError(400, "invalid_value", message, "n")
+    try:
+        segments, opening_count = fields.get_segments()
+    except (TypeError, RecursionError):
+        message = f"{name} mixes token IDs with other values, or is nested too deeply."
+        raise ApiError(400, "invalid_value", message, name) from None
     return CompletionRequest(
         endpoint=endpoint,
         body=body,
-        user=fields.safety_identifier or fields.user or "",
-        prompt_token_count=-(-prompt_bytes // BYTES_PER_TOKEN),
+        user=fields.get_user(),
+        prompt_token_count=-(-sum(map(len, segments)) // BYTES_PER_TOKEN),
         max_tokens=max_tokens,
         is_streaming=bool(fields.stream),
-        includes_usage=bool(fields.stream_options and fields.stream_options.include_usage),
-        is_plain_text=_is_plain_text(fields),
         api_key_id=api_key.id,
         is_flex=api_key.is_flex or fields.service_tier == "flex",
         choice_count=choice_count,
-        can_resume=not fields.stream or (choice_count == 1 and _has_single_text_state(fields)),
+        can_resume=not fields.stream or (choice_count == 1 and fields.can_continue()),
         cache_key=fields.prompt_cache_key or "",
         segments=segments,
         opening_count=opening_count,
@@ -215,84 +170,14 @@ def parse_request(
 
 
 def parse_segments(endpoint: Endpoint, body: bytes) -> list[bytes]:
-    """Return CompletionRequest.segments of a body that parse_request() has accepted."""
-    return _get_segments(endpoint, _decode_body(body))[0]
+    """Return CompletionRequest.segments, given CompletionRequest.body."""
+    return _DECODERS[endpoint].decode(body).get_segments()[0]
 
 
-def _get_segments(endpoint: Endpoint, fields: _Body) -> tuple[list[bytes], int]:
-    segments = [fields.cache_salt.encode()] if fields.cache_salt else []
-    if endpoint == "chat":
-        return segments, _append_messages(segments, fields)
-    segments.append(_encode_prompt(fields.prompt))
-    return segments, 0
-
-
-def _count_choices(fields: _Body) -> int:
-    if fields.n is not None and fields.n < 1:
-        raise ApiError(400, "invalid_value", f"n must be at least 1, not {fields.n}.", "n")
-    choice_count = max(fields.n or 1, fields.best_of or 1, fields.n_cmpl or 1)
-    if isinstance(fields.prompt, list):
-        choice_count *= max(1, sum(not isinstance(item, int) for item in fields.prompt))
-    if choice_count > MAX_CHOICES:
-        message = (
-            f"n or best_of times the number of prompts must be at most {MAX_CHOICES}, not {choice_count}."
-        )
-        raise ApiError(400, "invalid_value", message, "n")
-    return choice_count
-
-
-def _has_single_text_state(fields: _Body) -> bool:
-    """Return whether the prompt and the text so far determine the rest of the answer's events."""
-    has_logprobs = fields.logprobs is not None and fields.logprobs is not False
-    return not (has_logprobs or fields.echo or fields.use_beam_search or isinstance(fields.prompt, list))
-
-
-def _is_plain_text(fields: _Body) -> bool:
-    return (
-        isinstance(fields, _KnownBody)
-        and fields.n in (None, 1)
-        and fields.best_of in (None, 1)
-        and fields.n_cmpl in (None, 1)
-        and not isinstance(fields.prompt, list)
-        and len(fields.tools) <= len(b"null")
-        and fields.response_format in (None, {"type": "text"})
-        and (fields.logprobs is None or fields.logprobs is False)
-        and not (fields.stop or fields.echo or fields.presence_penalty or fields.frequency_penalty)
-        and not fields.use_beam_search
-    )
-
-
-def _append_messages(segments: list[bytes], fields: _Body) -> int:
-    """Return the number of segments up to and including the first user message."""
-    if not fields.messages:
-        raise ApiError(400, "missing_field", "messages must be a non-empty array.", "messages")
-    if len(fields.tools) > len(b"null"):
-        segments.append(bytes(fields.tools))
-    opening_count = 0
-    for message in fields.messages:
-        content = message.content
-        if isinstance(content, str):
-            text = content.encode()
-        else:
-            text = b"".join(
-                [_MEDIA_PLACEHOLDER if part.text is None else part.text.encode() for part in content or ()]
-            )
-        segments.append(text + bytes(message.tool_calls) if message.tool_calls else text)
-        if not opening_count and message.role == "user":
-            opening_count = len(segments)
-    return opening_count or len(segments)
-
-
-def _encode_prompt(prompt: str | list[Any] | None) -> bytes:
-    if prompt is None:
-        raise ApiError(400, "missing_field", "prompt is required.", "prompt")
-    if isinstance(prompt, str):
-        return prompt.encode()
-    items = itertools.chain.from_iterable(item if isinstance(item, list) else (item,) for item in prompt)
-    return b"".join([item.encode() if isinstance(item, str) else _encode_token_id(item) for item in items])
-
-
-def _encode_token_id(token_id: object) -> bytes:
-    if not isinstance(token_id, int) or not 0 <= token_id < 256**BYTES_PER_TOKEN:
-        raise ApiError(400, "invalid_value", "prompt must contain strings or token IDs.", "prompt")
-    return token_id.to_bytes(BYTES_PER_TOKEN)
+def _normalize_json(body: bytes) -> bytes:
+    """Remove a byte order mark, and replace the lone surrogates that JavaScript's slice() leaves of emoji."""
+    # NUL cannot occur in JSON. It stands in for an escaped backslash, after which "u" starts no escape.
+    if b"\0" in body:
+        return body
+    masked = body.removeprefix(codecs.BOM_UTF8).replace(b"\\\\", b"\0")
+    return _LONE_SURROGATE.sub(rb"\\ufffd", masked, count=MAX_ITEMS).replace(b"\0", b"\\\\")

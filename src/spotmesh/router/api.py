@@ -1,181 +1,235 @@
-"""The OpenAI-compatible endpoints: authentication, validation, request IDs and admission."""
+"""The endpoints: authentication, validation, and the way to admission."""
 
 import itertools
-import re
 import secrets
 import time
+from typing import cast
 from urllib.parse import unquote
 
 import msgspec
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.answers import AnswerFormat
 from spotmesh.protocol.control import ID_SAMPLE_PERIOD
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.ledger import RequestKey, make_request_key
-from spotmesh.protocol.openai import ApiError, CompletionRequest, parse_request
-from spotmesh.router import errors
-from spotmesh.router.connection import HttpConnection, HttpRequest
+from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, CompletionRequest, parse_request
+from spotmesh.router import errors, routes
+from spotmesh.router.api_keys import describe_key
+from spotmesh.router.connection import HttpConnection
 from spotmesh.router.dispatcher import Dispatcher
-from spotmesh.router.reconnects import ReconnectLimiter
-from spotmesh.router.responses import RECONNECT_DELAY_RANGE_MS, RETRY_DELAY_RANGE_MS
+from spotmesh.router.memory_budget import WorkerMemory
+from spotmesh.router.messages import ApiKeys
+from spotmesh.router.request_log import Outcome
+from spotmesh.router.request_reader import HttpRequest
+from spotmesh.router.responses import CORS_HEADERS, format_options_headers
+from spotmesh.router.shedding import Tenant
 from spotmesh.router.stream import Stream
+from spotmesh.router.summary import DRAINING_REASON
 
-MINTED_ID_PREFIX = b"spotmesh-"
-MAX_REQUEST_ID_LENGTH = 255
-MODELS_PATH = b"/v1/models"
-PROBE_PATHS = (b"/healthz", b"/readyz")
-ENDPOINTS: dict[bytes, Endpoint] = {b"/v1/chat/completions": "chat", b"/v1/completions": "completions"}
-
-_match_request_id = re.compile(rb"[\x20-\x7e]{1,%d}" % MAX_REQUEST_ID_LENGTH).fullmatch
-
-
-def _get_api_key(request: HttpRequest) -> bytes:
-    scheme, _, key = request.headers.get(b"authorization", b"").partition(b" ")
-    return key.strip() if scheme.lower() == b"bearer" else b""
-
-
-def _get_request_id(request: HttpRequest) -> bytes | None:
-    request_id = request.headers.get(b"idempotency-key") or request.headers.get(b"x-request-id")
-    if not request_id:
-        return None
-    request_id = request_id.strip()
-    if not _match_request_id(request_id):
-        message = f"A request ID is 1 to {MAX_REQUEST_ID_LENGTH} printable ASCII characters."
-        raise ApiError(400, "invalid_request_id", message)
-    if request_id.startswith(MINTED_ID_PREFIX):
-        message = f"The request ID prefix {MINTED_ID_PREFIX.decode()!r} is reserved for minted IDs."
-        raise ApiError(400, "invalid_request_id", message)
-    return request_id
-
-
-def _is_sdk_retry(request: HttpRequest) -> bool:
-    """OpenAI's SDKs send no request ID, but they number their retries."""
-    return request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+_COMPLETION_ID_FORMATS = {
+    "chat": "chatcmpl-%x",
+    "completions": "cmpl-%x",
+    "responses": "resp_%x",
+    "messages": "msg_%x",
+}
 
 
 class Api:
-    def __init__(self, config: ServiceConfig, dispatcher: Dispatcher, reconnects: ReconnectLimiter) -> None:
+    def __init__(self, config: ServiceConfig, dispatcher: Dispatcher) -> None:
         self.limits = config.limits
+        self.memory = WorkerMemory(config.limits)
         self.connections: set[HttpConnection] = set()
         self.is_draining = False
-        self.api_keys: frozenset[bytes] = frozenset()
+        self._keyless_connections: dict[HttpConnection, None] = {}
+        """Oldest first."""
+        self._keys: dict[bytes, ApiKey] = {}
+        self._id_headers = [
+            b"idempotency-key",
+            *(name.lower().encode() for name in self.limits.request_id_headers),
+        ]
         self._model = config.model
-        self._model_json = msgspec.json.encode(config.model)
         self._started_at = int(time.time())
         self._dispatcher = dispatcher
-        self._reconnects = reconnects
+        self._admission = dispatcher.admission
+        self._counters = dispatcher.counters
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
 
+    def set_keys(self, message: ApiKeys) -> None:
+        self._keys = {
+            secret: describe_key(secret, is_flex=secret in message.flex_keys) for secret in message.keys
+        }
+
     def get_unready_reason(self) -> str | None:
+        """A ledger outage is not a reason: requests without an ID are still served."""
         if self.is_draining:
-            return "the router is draining"
-        if not self._dispatcher.balancer.links:
-            return "no ready replica is reachable"
-        return None if self._dispatcher.ledger.is_available else "the ledger is unavailable"
+            return DRAINING_REASON
+        if not self._keys:
+            return "the API keys file grants no key"
+        return None if self._dispatcher.balancer.links else "no ready replica is reachable"
 
     def add_connection(self, connection: HttpConnection) -> None:
         self.connections.add(connection)
-        self._reconnects.record_accept()
+        self._keyless_connections[connection] = None
+
+    def remove_connection(self, connection: HttpConnection) -> None:
+        self.connections.remove(connection)
+        self._keyless_connections.pop(connection, None)
+
+    def close_keyless_connection(self) -> bool:
+        if oldest := next(iter(self._keyless_connections), None):
+            oldest.close()
+        return oldest is not None
 
     def count_error(self, error: ApiError) -> None:
-        self._dispatcher.counters.errors[error.code] += 1
+        self._counters.errors[error.code] += 1
 
-    def check_head(self, request: HttpRequest) -> None:
-        path = request.path
-        if path not in PROBE_PATHS and _get_api_key(request) not in self.api_keys:
-            raise ApiError(401, "invalid_api_key", "Send a valid API key as 'Authorization: Bearer KEY'.")
-        if path in ENDPOINTS:
-            allowed_method = b"POST"
-        elif path in PROBE_PATHS or path == MODELS_PATH or path.startswith(MODELS_PATH + b"/"):
-            allowed_method = b"GET"
+    def record_unread_response(self, request_id: bytes) -> None:
+        self.count_error(errors.CLIENT_TOO_SLOW)
+        self._counters.log_request("failed", errors.CLIENT_TOO_SLOW.code, request_id)
+
+    def check_head(self, connection: HttpConnection, request: HttpRequest) -> None:
+        path, headers, method = request.target, request.headers, request.method
+        if path not in routes.ENDPOINTS:
+            path = routes.normalize_path(path)
+        request.path, request.endpoint = path, routes.ENDPOINTS.get(path, "")
+        for secret in routes.get_secrets(headers):
+            if api_key := self._keys.get(secret):
+                request.secret, request.api_key = secret, api_key
+                if self._keyless_connections:
+                    self._keyless_connections.pop(connection, None)
+                break
         else:
-            paths = ", ".join(known_path.decode() for known_path in (*ENDPOINTS, MODELS_PATH))
-            raise ApiError(404, "unknown_path", f"The path is not one of {paths}.")
-        if request.method != allowed_method:
-            raise ApiError(405, "method_not_allowed", f"This path takes only {allowed_method.decode()}.")
+            if method != b"OPTIONS" and path not in routes.PROBE_PATHS:
+                message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
+                raise ApiError(401, "invalid_api_key", message)
+            if headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
+                raise ApiError(400, "invalid_http", "A request without an API key may not have a body.")
+        if method not in (allowed_methods := routes.get_allowed_methods(path)):
+            raise ApiError(405, "method_not_allowed", f"This path takes only {allowed_methods[0].decode()}.")
+        if (encoding := headers.get(b"content-encoding")) and encoding.strip().lower() != b"identity":
+            message = "A compressed body is not supported. Send it without Content-Encoding."
+            raise ApiError(415, "unsupported_content_encoding", message)
 
     def handle_request(self, connection: HttpConnection, request: HttpRequest) -> None:
-        id_header = b""
+        headers, serial_number = request.headers, next(self._serial_numbers)
+        error, client_id = request.error, None
         try:
-            client_id = _get_request_id(request)
-            serial_number = next(self._serial_numbers)
-            request_id = client_id or b"%b%x" % (MINTED_ID_PREFIX, serial_number)
-            id_header = b"x-request-id: %b\r\n" % request_id
-            if request.path not in ENDPOINTS:
-                connection.respond(200, self._get_resource(request.path), id_header)
-                return
-            completion = parse_request(
-                ENDPOINTS[request.path], request.body, self._model, self.limits.max_tokens
-            )
-            if completion.is_streaming and request.version != "1.1":
-                message = (
-                    "Streaming requires HTTP/1.1: an older client cannot tell a cut answer from a whole one."
-                )
-                raise ApiError(400, "http_version_not_supported", message)
-        except ApiError as error:
-            connection.respond_error(error, id_header)
-            return
-
-        dispatcher, api_key = self._dispatcher, _get_api_key(request)
-        key = make_request_key(api_key, client_id) if client_id else None
-        self._count_demand(request, completion, key)
-        tenant = hash((api_key, completion.user))
-        has_ledger = key is None or dispatcher.ledger.is_available
-        link = dispatcher.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
-        if isinstance(link, ApiError):
-            self._refuse_request(connection, request, link, id_header)
-            return
-        dispatcher.counters.totals["admitted"] += 1
-        completion_id = f"{'chatcmpl' if completion.endpoint == 'chat' else 'cmpl'}-{serial_number:x}"
-        answer_format = AnswerFormat(completion.endpoint, completion_id, int(time.time()), self._model_json)
-        stream = Stream(dispatcher, connection, completion, request_id, tenant, answer_format)
-        dispatcher.add_stream(stream, link)
-        if key is not None:
-            stream.claim(key)
-
-    def _refuse_request(
-        self, connection: HttpConnection, request: HttpRequest, refusal: ApiError, id_header: bytes
-    ) -> None:
-        """If this worker refuses because it has become slower, make the client reconnect.
-
-        A rise in demand reaches the other workers too, and reconnects would only lengthen token gaps.
-        """
-        shedder = self._dispatcher.shedder
-        self._dispatcher.counters.totals["refused"] += 1
-        is_worker_limited = refusal is errors.ROUTER_OVERLOADED or (
-            refusal is errors.OVER_FAIR_SHARE and shedder.is_pressure_local
-        )
-        delay_range_ms = RETRY_DELAY_RANGE_MS
-        if is_worker_limited and shedder.stream_limit.is_near_usual_load and self._reconnects.acquire_close():
+            client_id = routes.get_idempotency_key(headers, self._id_headers)
+        except ApiError as id_error:
+            error = error or id_error.with_traceback(None)
+        trace_id = routes.get_trace_id(headers)
+        request.request_id = client_id or trace_id or b"%b%x" % (routes.MINTED_ID_PREFIX, serial_number)
+        if b"origin" in headers:
+            request.response_headers = CORS_HEADERS
+        if b"anthropic-version" in headers:
+            request.response_headers += b"request-id: %b\r\n" % request.request_id
+        if self._admission.prefers_sibling:
             connection.disable_keep_alive()
-            # If no worker has room, an SDK must not use up both of its retries at once.
-            if not _is_sdk_retry(request):
-                delay_range_ms = RECONNECT_DELAY_RANGE_MS
-        connection.respond_error(refusal, id_header, delay_range_ms)
+        try:
+            if error is not None:
+                self._reject_request(connection, request, error)
+            elif request.method == b"POST":
+                key = make_request_key(request.secret, client_id) if client_id else None
+                self._admit_request(connection, request, key, trace_id, serial_number)
+            elif request.method == b"OPTIONS":
+                connection.respond(200, b"", format_options_headers(routes.get_allowed_methods(request.path)))
+            else:
+                connection.respond(200, self._get_resource(request.path), _format_id_header(request))
+        except ApiError as raised:
+            self._reject_request(connection, request, raised)
 
-    def _count_demand(
-        self, request: HttpRequest, completion: CompletionRequest, key: RequestKey | None
+    def _admit_request(
+        self,
+        connection: HttpConnection,
+        request: HttpRequest,
+        key: RequestKey | None,
+        trace_id: bytes,
+        serial_number: int,
     ) -> None:
-        counters = self._dispatcher.counters
+        admission, dispatcher = self._admission, self._dispatcher
+        if admission.is_overloaded():
+            is_flex = request.api_key.is_flex or b'"flex"' in request.body
+            if not is_flex:
+                self._count_demand(request, key, len(request.body) // BYTES_PER_TOKEN)
+            self._reject_request(connection, request, errors.ROUTER_OVERLOADED, is_flex=is_flex)
+            return
+        endpoint = cast(Endpoint, request.endpoint)
+        completion = parse_request(
+            endpoint, request.body, self._model, self.limits.max_tokens, request.api_key
+        )
+        if completion.is_streaming and request.version != "1.1":
+            message = (
+                "Streaming requires HTTP/1.1: an older client cannot tell a cut answer from a whole one."
+            )
+            raise ApiError(400, "http_version_not_supported", message)
+        completion.trace_id = trace_id
+        if not completion.is_flex:
+            self._count_demand(request, key, completion.prompt_token_count)
+        tenant = Tenant(completion.api_key_id, completion.user)
+        has_ledger = key is None or dispatcher.ledger.is_available
+        link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
+        if isinstance(link, ApiError):
+            self._reject_request(connection, request, link, completion, is_flex=completion.is_flex)
+            return
+        self._counters.totals["flex_admitted" if completion.is_flex else "admitted"] += 1
+        completion_id = _COMPLETION_ID_FORMATS[endpoint] % serial_number
+        stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
+        dispatcher.add_stream(stream, link, key)
+
+    def _reject_request(
+        self,
+        connection: HttpConnection,
+        request: HttpRequest,
+        error: ApiError,
+        completion: CompletionRequest | None = None,
+        *,
+        is_flex: bool = False,
+    ) -> None:
+        if request.path not in routes.PROBE_PATHS:
+            outcome: Outcome = "invalid"
+            if error.status in (429, 503):
+                outcome = "refused"
+                self._counters.totals["flex_refused" if is_flex else "refused"] += 1
+            self._counters.log_request(
+                outcome,
+                error.code,
+                request.request_id,
+                completion,
+                trace_id=routes.get_trace_id(request.headers),
+                api_key_id=request.api_key.id,
+                is_flex=is_flex,
+            )
+        if b"anthropic-version" in request.headers and not request.endpoint:
+            request.endpoint = "messages"
+        headers = _format_id_header(request)
+        if error.status == 405:
+            headers += b"Allow: %b\r\n" % b", ".join(routes.get_allowed_methods(request.path))
+        connection.respond_error(error, headers)
+
+    def _count_demand(self, request: HttpRequest, key: RequestKey | None, prompt_token_count: int) -> None:
+        counters = self._counters
         if key is None:
-            if _is_sdk_retry(request):
+            # OpenAI's and Anthropic's SDKs send no request ID, but they number their retries.
+            if request.headers.get(b"x-stainless-retry-count", b"0") != b"0":
                 return
-        elif key.digest[-1] % ID_SAMPLE_PERIOD == 0:
-            counters.sampled_ids.append(int.from_bytes(key.digest[:8], "little"))
+        elif (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
+            counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))
         counters.totals["attempts"] += 1
-        counters.totals["prompt_tokens"] += completion.prompt_token_count
+        counters.totals["prompt_tokens"] += prompt_token_count
 
     def _get_resource(self, path: bytes) -> bytes:
-        if path in PROBE_PATHS:
+        if path in routes.PROBE_PATHS:
             if path == b"/readyz" and (reason := self.get_unready_reason()):
                 raise ApiError(503, "not_ready", f"Not ready: {reason}.")
             return b'{"status":"ok"}'
         model = {"id": self._model, "object": "model", "created": self._started_at, "owned_by": "spotmesh"}
-        if path == MODELS_PATH:
+        if path == routes.MODELS_PATH:
             return msgspec.json.encode({"object": "list", "data": [model]})
-        if unquote(path.removeprefix(MODELS_PATH + b"/")) != self._model:
-            raise ApiError(
-                404, "model_not_found", f"This service has only the model {self._model!r}.", "model"
-            )
+        if unquote(path.removeprefix(routes.MODELS_PATH + b"/")).strip("/") != self._model.strip("/"):
+            message = f"This service has only the model {self._model!r}."
+            raise ApiError(404, "model_not_found", message, "model")
         return msgspec.json.encode(model)
+
+
+def _format_id_header(request: HttpRequest) -> bytes:
+    return b"x-request-id: %b\r\n" % request.request_id

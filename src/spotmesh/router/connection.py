@@ -1,45 +1,55 @@
-"""HTTP/1.1 on one client connection: parsing, size limits, timeouts and keep-alive."""
+"""One client connection: the order of its responses, keep-alive, timeouts and slow readers.
+
+A slow reader is judged by progress alone, which is the count of bytes that its TCP has acknowledged. While
+output is waiting, or the client has closed its side, the connection is *polled* at each deadline sweep.
+"""
 
 import asyncio
 import socket
 import ssl
+import struct
 import time
 from collections.abc import Callable
 from typing import Protocol
 
-import httptools
-import msgspec
-
 from spotmesh.config.router import LimitsConfig
 from spotmesh.protocol.openai import ApiError
 from spotmesh.router.client_socket import ClientSocket
-from spotmesh.router.responses import CONTINUE, RETRY_DELAY_RANGE_MS, format_error_headers, format_response
+from spotmesh.router.errors import OUT_OF_MEMORY
+from spotmesh.router.memory_budget import WorkerMemory
+from spotmesh.router.request_reader import HttpRequest, RequestReader
+from spotmesh.router.responses import (
+    CONNECTION_CLOSE,
+    CONTINUE,
+    EMPTY_COMMENT_CHUNK,
+    format_error_headers,
+    format_response,
+)
 
-MAX_PIPELINED_REQUESTS = 16
 CLOSE_TIMEOUT_S = 10.0
-CONNECTION_CLOSE = b"Connection: close\r\n"
+MIN_UPLOAD_BYTES_PER_S = 32 << 10
 NO_DEADLINE = float("inf")
 
-
-class HttpRequest(msgspec.Struct, gc=False):
-    method: bytes
-    path: bytes
-    headers: dict[bytes, bytes]
-    """Names are in lower case."""
-    version: str
-    keeps_alive: bool
-    body: bytes = b""
+_TCP_INFO = struct.Struct("=B23xI92xQ16xI")
+"""tcpi_state, tcpi_unacked, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
+_TCP_CLOSE = 7
+_LINGER_RESET = struct.pack("ii", 1, 0)
 
 
 class Application(Protocol):
     limits: LimitsConfig
+    memory: WorkerMemory
     connections: set["HttpConnection"]
     is_draining: bool
 
-    def add_connection(self, connection: "HttpConnection") -> None:
-        """Add it to `connections`, from which it removes itself."""
+    def add_connection(self, connection: "HttpConnection") -> None: ...
 
-    def check_head(self, request: HttpRequest) -> None:
+    def remove_connection(self, connection: "HttpConnection") -> None: ...
+
+    def close_keyless_connection(self) -> bool:
+        """Close the oldest connection that has sent no valid key. Return False if there is none."""
+
+    def check_head(self, connection: "HttpConnection", request: HttpRequest) -> None:
         """Raise ApiError to reject a request without reading its body."""
 
     def handle_request(self, connection: "HttpConnection", request: HttpRequest) -> None:
@@ -47,232 +57,258 @@ class Application(Protocol):
 
     def count_error(self, error: ApiError) -> None: ...
 
+    def record_unread_response(self, request_id: bytes) -> None:
+        """The client was disconnected before it had read a response that had already ended."""
 
-class HttpConnection(ClientSocket):
+
+class HttpConnection(RequestReader):
     __slots__ = (
+        "_acknowledged_size",
         "_application",
-        "_body_parts",
-        "_body_size",
-        "_header_size",
-        "_headers",
-        "_is_fetch_client",
-        "_is_reading",
+        "_has_eof",
+        "_has_stream_head",
+        "_is_polled",
         "_keeps_alive",
-        "_parser",
-        "_queue",
-        "_received_size",
+        "_progress_at",
         "_request",
-        "_url",
+        "_unread_size",
         "deadline",
-        "is_responding",
+        "last_request_id",
         "on_hang_up",
+        "on_stalled",
     )
 
     def __init__(
         self, accepted: socket.socket, tls_context: ssl.SSLContext | None, application: Application
     ) -> None:
-        super().__init__(accepted, tls_context)
+        super().__init__(accepted, tls_context, application.limits, application.memory.uploads)
         self.deadline = time.monotonic() + application.limits.idle_timeout_s
-        self.is_responding = False
+        """The worker calls handle_deadline() in its first sweep after this time."""
         self.on_hang_up: Callable[[], None] | None = None
+        self.on_stalled: Callable[[], None] | None = None
+        """Must end the response with an error: the client has stopped reading."""
         self._application = application
-        self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
-        self._queue: list[HttpRequest | ApiError] = []
+        self._request: HttpRequest | None = None
+        """The request being answered."""
         self._keeps_alive = True
-        self._is_fetch_client = False
-        self._reset_request()
+        self._has_stream_head = self._has_eof = self._is_polled = False
+        self._acknowledged_size = self._unread_size = 0
+        self._progress_at = 0.0
+        self.last_request_id = b""
         application.add_connection(self)
 
-    def _reset_request(self) -> None:
-        self._request: HttpRequest | None = None
-        self._url = b""
-        self._headers: dict[bytes, bytes] = {}
-        self._body_parts: list[bytes] = []
-        self._header_size = self._body_size = 0
-        self._received_size = -1
-        self._is_reading = False
-
     def get_idle_s(self) -> float:
-        if self.is_responding or self._is_reading or self._queue or self.unsent:
+        """Return 0 unless the connection is between requests, with nothing read, queued or unsent."""
+        if self._request or self._target_parts or self._queue or self._is_polled:
             return 0.0
-        return time.monotonic() - self.deadline + self._application.limits.idle_timeout_s
+        return time.monotonic() - self.deadline + self._limits.idle_timeout_s
+
+    def disable_keep_alive(self) -> None:
+        """Close after the current response, and announce that in its head."""
+        self._keeps_alive = False
 
     def announce_last_stream(self) -> bytes:
-        """Return the header that keeps the client from reusing a draining router's connection.
+        """Return the connection's headers for a stream's head, which the caller must write at once.
 
-        An unannounced close would race with the client's next request.
+        A close is announced, because it would otherwise race with the client's next request.
         """
-        if not self._application.is_draining:
-            return b""
-        self._keeps_alive = False
-        # After "Connection: close", Node's fetch takes a cut stream for a whole one. It also drops a
-        # connection whose keep-alive timeout is this short.
-        return b"Keep-Alive: timeout=1\r\n" if self._is_fetch_client else CONNECTION_CLOSE
+        request = self._request
+        assert request is not None
+        self._has_stream_head = True
+        headers = request.response_headers
+        if self._application.is_draining or (request.keeps_alive and not self._keeps_alive):
+            self._keeps_alive = False
+            # After "Connection: close", Node's fetch takes a cut stream for a whole one. It also drops a
+            # connection whose keep-alive timeout is this short.
+            headers += (
+                b"Keep-Alive: timeout=1\r\n" if b"sec-fetch-mode" in request.headers else CONNECTION_CLOSE
+            )
+        return headers
 
     def respond(self, status: int, body: bytes, headers: bytes = b"") -> None:
+        request = self._request
+        assert request is not None
+        headers += request.response_headers
         if not self._keeps_alive or self._application.is_draining:
             self._keeps_alive = False
             headers += CONNECTION_CLOSE
-        self.end_response(format_response(status, body, headers))
+        response = format_response(status, body, headers)
+        self.end_response(response.removesuffix(body) if request.method == b"HEAD" else response)
 
-    def respond_error(
-        self, error: ApiError, headers: bytes = b"", delay_range_ms: tuple[int, int] = RETRY_DELAY_RANGE_MS
-    ) -> None:
+    def respond_error(self, error: ApiError, headers: bytes = b"") -> None:
+        assert self._request is not None
         self._application.count_error(error)
-        self.respond(error.status, error.encode(), headers + format_error_headers(error, delay_range_ms))
-
-    def disable_keep_alive(self) -> None:
-        self._keeps_alive = False
+        self.respond(
+            error.status, error.encode(self._request.endpoint), headers + format_error_headers(error)
+        )
 
     def end_response(self, data: bytes) -> None:
-        if not self._keeps_alive:
+        if not self._keeps_alive or (self._has_eof and not self._queue):
             self.abort_response(data)
             return
         self.write(data)
-        self.is_responding = False
-        self.on_hang_up = None
-        self.deadline = time.monotonic() + self._application.limits.idle_timeout_s
+        self._release_request()
+        self._reset_deadline()
         if self._queue:
             asyncio.get_running_loop().call_soon(self._dispatch_request)
 
     def abort_response(self, data: bytes) -> None:
         """Write data, then close the connection."""
         self.write(data)
-        self.is_responding = False
-        self.on_hang_up = None
-        self.deadline = time.monotonic() + CLOSE_TIMEOUT_S
+        self._release_request()
+        self.discard_requests()
         self.close_after_writes()
+        self._reset_deadline()
 
-    def handle_deadline(self) -> None:
-        if self._is_reading and not self.is_closing:
-            timeout_s = self._application.limits.request_timeout_s
-            self._reject(
-                ApiError(408, "request_timeout", f"The request did not arrive within {timeout_s:g} s.")
-            )
-            self._dispatch_request()
-        else:
-            self.close()
+    def buffer_unsent(self, data: bytes) -> None:
+        ClientSocket.buffer_unsent(self, data)
+        self._start_polling()
 
-    def handle_close(self) -> None:
-        self._parser = None
-        self._application.connections.discard(self)
-        if self.on_hang_up is not None:
-            on_hang_up, self.on_hang_up = self.on_hang_up, None
-            on_hang_up()
+    def check_head(self, request: HttpRequest) -> None:
+        self._application.check_head(self, request)
+        if self._request is not None:
+            self._reserve_upload(request, self._read_size)
 
-    def handle_data(self, data: bytes) -> None:
-        if self._parser is None:
+    def handle_partial_request(self, request: HttpRequest | None, is_first_read: bool) -> None:
+        if self._request is not None or self._queue:
             return
-        try:
-            self._parser.feed_data(data)
-            if self._is_reading:
-                self._check_received_size(len(data))
-        except httptools.HttpParserUpgrade as upgrade:
-            self._decline_upgrade(data[upgrade.args[0] :])
-        except httptools.HttpParserCallbackError as error:
-            if not isinstance(error.__context__, ApiError):
-                self.close()
-                raise
-            self._reject(error.__context__)
-        except httptools.HttpParserError as error:
-            self._reject(ApiError(400, "invalid_http", f"The request is not valid HTTP: {error}"))
-        except ApiError as error:
-            self._reject(error)
-        self._dispatch_request()
-
-    def on_message_begin(self) -> None:
-        self._is_reading = True
-        if not self.is_responding:
-            self.deadline = time.monotonic() + self._application.limits.request_timeout_s
-
-    def on_url(self, url: bytes) -> None:
-        self._url += url
-        self._header_size += len(url)
-
-    def on_header(self, name: bytes, value: bytes) -> None:
-        if self._request is None:
-            self._header_size += len(name) + len(value) + 4
-            self._headers[name.lower()] = value
-
-    def on_headers_complete(self) -> None:
-        parser, headers = self._parser, self._headers
-        assert parser is not None
-        self._check_header_size(self._header_size)
-        path = self._url.partition(b"?")[0]
-        self._request = HttpRequest(
-            parser.get_method(), path, headers, parser.get_http_version(), parser.should_keep_alive()
-        )
-        self._application.check_head(self._request)
-        self._check_body_size(int(headers.get(b"content-length", b"0")[-20:]))
-        if b"expect" in headers and not (self.is_responding or self._queue):
+        if is_first_read:
+            self._reset_deadline()
+        elif request is not None and not self._is_polled:
+            self.deadline += self._read_size / MIN_UPLOAD_BYTES_PER_S
+        if request is not None and request.headers.pop(b"expect", None):
             self.write(CONTINUE)
 
-    def on_body(self, part: bytes) -> None:
-        self._body_size += len(part)
-        self._check_body_size(self._body_size)
-        self._body_parts.append(part)
+    def handle_data(self, data: bytes) -> None:
+        self.parse_data(data)
+        self._dispatch_request()
 
-    def on_message_complete(self) -> None:
-        assert self._parser is not None and self._request is not None
-        if self._parser.should_upgrade():
-            return
-        if len(self._queue) >= MAX_PIPELINED_REQUESTS:
-            message = f"At most {MAX_PIPELINED_REQUESTS} requests may be pipelined."
-            raise ApiError(400, "too_many_pipelined_requests", message)
-        self._request.body = b"".join(self._body_parts)
-        self._queue.append(self._request)
-        self._reset_request()
-
-    def _decline_upgrade(self, remainder: bytes) -> None:
-        """Parse the request again as plain HTTP/1.1. Java's client and curl offer h2c by default."""
-        request = self._request
-        if request is None or request.headers.pop(b"upgrade", None) is None:
-            self._reject(ApiError(400, "invalid_http", "CONNECT is not supported."))
-            return
-        head = b"%b %b HTTP/1.1\r\n" % (request.method, self._url)
-        head += b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
-        self._reset_request()
-        self._parser = httptools.HttpRequestParser(self)
-        self.handle_data(head + b"\r\n" + remainder)
-
-    def _check_received_size(self, size: int) -> None:
-        """Bound what the parser buffers without a callback: an endless header, trailer or chunk extension."""
-        # The read in which a request begins may also hold the end of the previous one, so it is not counted.
-        self._received_size = 0 if self._received_size < 0 else self._received_size + size
-        if self._request is None:
-            self._check_header_size(self._received_size)
-        else:
-            self._check_body_size(self._received_size // 8)
-
-    def _check_header_size(self, size: int) -> None:
-        limit = self._application.limits.max_header_bytes
-        if size > limit:
-            raise ApiError(431, "headers_too_large", f"The request line and headers exceed {limit} bytes.")
-
-    def _check_body_size(self, size: int) -> None:
-        limit = self._application.limits.max_body_bytes
-        if size > limit:
-            raise ApiError(413, "body_too_large", f"The request body exceeds {limit} bytes.")
-
-    def _reject(self, error: ApiError) -> None:
-        """Stop parsing. The error is the last response, after those of the earlier requests."""
-        self._parser = None
-        self._reset_request()
-        self._queue.append(error.with_traceback(None))
-
-    def _dispatch_request(self) -> None:
-        if self.is_responding or self.is_closing or not self._queue:
-            return
-        if len(self.unsent) > self._application.limits.max_unread_bytes:
+    def handle_eof(self) -> None:
+        """Tell a half-close from a hang-up by writing: only a closed socket answers with a reset."""
+        if self._request is None and not self._queue and not self.unsent:
             self.close()
             return
-        request = self._queue.pop(0)
-        self.is_responding = True
-        self.deadline = NO_DEADLINE
-        if isinstance(request, ApiError):
-            self._keeps_alive = False
-            self.respond_error(request)
+        self._has_eof = True
+        self.pause_reading()
+        self._start_polling()
+        if self._request is not None and not self.unsent:
+            if self._has_stream_head:
+                self.write(EMPTY_COMMENT_CHUNK)
+            else:
+                self._send_first_byte()
+        self.handle_deadline()
+
+    def handle_close(self) -> None:
+        on_hang_up = self.on_hang_up
+        self._release_request()
+        self.discard_requests()
+        self._count_unread(0)
+        self._application.remove_connection(self)
+        if on_hang_up is not None:
+            on_hang_up()
+
+    def handle_deadline(self) -> None:
+        if self.is_closed:
+            return
+        now = time.monotonic()
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        state, unacknowledged_count, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
+        self._count_unread(len(self.unsent))
+        if state == _TCP_CLOSE:
+            self.close()
+        elif self.unsent or queued_size or unacknowledged_count:
+            self._start_polling()
+            if acknowledged_size != self._acknowledged_size:
+                self._acknowledged_size, self._progress_at = acknowledged_size, now
+            self._check_slow_reader(now)
+        elif self._has_eof and (self._request is not None or self._queue):
+            self._progress_at = now
+        elif self._is_polled and not self._has_eof:
+            self._is_polled = False
+            self._reset_deadline()
+        elif self._target_parts:
+            message = f"The request did not arrive within {self._limits.request_timeout_s:g} s."
+            self.reject_request(ApiError(408, "request_timeout", message))
         else:
-            self._keeps_alive = request.keeps_alive and request.version == "1.1"
-            self._is_fetch_client = b"sec-fetch-mode" in request.headers
-            self._application.handle_request(self, request)
+            self.close()
+        self._dispatch_request()
+
+    def _dispatch_request(self) -> None:
+        if self._request is not None or not self._queue or len(self.unsent) > self._limits.max_unread_bytes:
+            return
+        self._request = request = self._queue.pop(0)
+        self._uploads.used_bytes -= request.reserved_size
+        if self._application.memory.open_requests.reserve(size := len(request.body)):
+            request.reserved_size = size
+        else:
+            request.reserved_size, request.error = 0, OUT_OF_MEMORY
+        self._keeps_alive = request.keeps_alive and request.version == "1.1"
+        self._has_stream_head = False
+        if not self._is_polled:
+            self.deadline = NO_DEADLINE
+        self._application.handle_request(self, request)
+
+    def _release_request(self) -> None:
+        if (request := self._request) is not None:
+            self._application.memory.open_requests.used_bytes -= request.reserved_size
+            self.last_request_id = request.request_id
+        self._request = self.on_hang_up = self.on_stalled = None
+
+    def _reset_deadline(self) -> None:
+        if self._is_polled:
+            return
+        if self._request is not None:
+            timeout_s = NO_DEADLINE
+        elif self.is_closing:
+            timeout_s = CLOSE_TIMEOUT_S
+        else:
+            timeout_s = self._limits.request_timeout_s if self._target_parts else self._limits.idle_timeout_s
+        self.deadline = time.monotonic() + timeout_s
+
+    def _start_polling(self) -> None:
+        if not self._is_polled:
+            self._is_polled, self.deadline, self._progress_at = True, 0.0, time.monotonic()
+
+    def _send_first_byte(self) -> None:
+        """Every response starts with "H". Send that now, and omit it from the next send."""
+        send = self.send
+
+        def send_remainder(data: bytes) -> int:
+            sent_size = send(data[1:]) + 1
+            self.send = send
+            return sent_size
+
+        try:
+            send(b"H")
+        except OSError:
+            self.close()
+        else:
+            self.send = send_remainder  # type: ignore[assignment]
+
+    def _count_unread(self, size: int) -> None:
+        self._application.memory.unread_responses.used_bytes += size - self._unread_size
+        self._unread_size = size
+
+    def _check_slow_reader(self, now: float) -> None:
+        timeout_s, budget = self._limits.send_timeout_s, self._application.memory.unread_responses
+        if now - self._progress_at > timeout_s:
+            if self.on_stalled is None:
+                self._disconnect_reader()
+            else:
+                self._progress_at = now - timeout_s + CLOSE_TIMEOUT_S
+                self.on_stalled()
+        if budget.used_bytes > budget.limit_bytes:
+            readers = [each for each in self._application.connections if each._unread_size]
+            tolerated_size = self._limits.max_unread_bytes
+            readers.sort(key=lambda each: (each._unread_size > tolerated_size, -each._progress_at))
+            while budget.used_bytes > budget.limit_bytes:
+                readers.pop()._disconnect_reader()
+
+    def _disconnect_reader(self) -> None:
+        """Reset the connection: some clients take an orderly close for the end of the answer."""
+        if self.on_stalled is not None:
+            self.on_stalled()
+        elif self.last_request_id:
+            self._application.record_unread_response(self.last_request_id)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_RESET)
+        self.close()

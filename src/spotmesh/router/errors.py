@@ -12,13 +12,16 @@ OVER_FAIR_SHARE = ApiError(
 ROUTER_OVERLOADED = ApiError(
     503, "router_overloaded", "This router is at its limit. Retry after the given delay."
 )
+OUT_OF_MEMORY = ApiError(
+    503, "router_overloaded", "This router holds too many request bodies. Retry after the given delay."
+)
 NO_REPLICAS = ApiError(503, "no_replicas", "This router can reach no ready replica.")
 LEDGER_UNAVAILABLE = ApiError(
     503, "ledger_unavailable", "The request ID ledger is unavailable, so no request with an ID can complete."
 )
 REPLICA_FAILED = ApiError(503, "replica_failed", "The replica failed and the answer could not be resumed.")
 STREAM_STALLED = ApiError(503, "replica_failed", "The replica stopped producing tokens.")
-CLIENT_TOO_SLOW = ApiError(400, "client_too_slow", "The client left more than max_unread_bytes unread.")
+CLIENT_TOO_SLOW = ApiError(400, "client_too_slow", "The client stopped reading the response.")
 ROUTER_STOPPED = ApiError(503, "router_stopped", "The router stopped before the answer was complete.")
 
 VERDICT_ERRORS = {
@@ -33,3 +36,8 @@ VERDICT_ERRORS = {
         504, "commit_timeout", "The ledger did not confirm the completion in time."
     ),
 }
+
+CLIENT_CAUSES = frozenset(
+    {"client_too_slow", "engine_rejected", "request_completed", "request_in_progress", "request_id_expired"}
+)
+"""An admitted request that ends with one of these shows no fault of the service."""

@@ -140,7 +140,8 @@ class Listener:
             connection.receive()
 
     def _create_connection(self, accepted: socket.socket) -> HttpConnection | None:
-        if len(self._application.connections) >= self._max_connections:
+        is_full = len(self._application.connections) >= self._max_connections
+        if is_full and not self._application.close_keyless_connection():
             self._refuse_connection(accepted)
             return None
         try:

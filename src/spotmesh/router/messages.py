@@ -8,13 +8,16 @@ from spotmesh.router.directory import DirectoryUpdate
 
 class ApiKeys(msgspec.Struct, tag=True):
     keys: frozenset[bytes]
+    flex_keys: frozenset[bytes] = frozenset()
 
 
 class WorkerReport(msgspec.Struct):
     counters: Counters
     """Since the previous report."""
     unready_reason: str | None
+    ledger_error: str | None
     stream_count: int
+    flex_stream_count: int
     committing_count: int
     """The streams that wait for the ledger, and so no longer use a replica."""
     connection_count: int

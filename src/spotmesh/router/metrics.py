@@ -11,8 +11,8 @@ from spotmesh.router.messages import WorkerReport
 
 _PREFIX = "spotmesh_router_"
 _TOTALS = {
-    "admitted": "Requests admitted.",
-    "refused": "Valid requests refused for lack of capacity or of the ledger.",
+    "admitted": "Standard requests admitted.",
+    "refused": "Standard requests refused for lack of capacity or of the ledger.",
     "completed": "Responses marked complete.",
     "failed": "Admitted requests that ended with an error.",
     "cancelled": "Admitted requests whose client hung up.",
@@ -21,6 +21,12 @@ _TOTALS = {
     "handovers": "Streams that left a replica before its reclaim or shutdown.",
     "rejections": "New requests that an agent rejected.",
     "tokens": "Tokens of the streams that have ended.",
+    "engine_prompt_tokens": "Prompt tokens of finished answers, as the engines counted them.",
+    "cached_prompt_tokens": "The part of engine_prompt_tokens that the engines found in their caches.",
+    "handoffs": "Connections that a busy worker passed to a sibling.",
+    "flex_admitted": "Flex requests admitted.",
+    "flex_refused": "Flex requests refused.",
+    "suppressed_log_lines": "Request log lines that the rate limit suppressed.",
 }
 _WORKER_GAUGES = {
     "streams": ("stream_count", "Open streams."),
@@ -28,6 +34,7 @@ _WORKER_GAUGES = {
     "ready_links": ("ready_link_count", "Links to ready replicas."),
     "ejected_links": ("ejected_link_count", "Links to silent, slow or failing replicas."),
     "backlog_seconds": ("backlog_s", "Time to send to every stream that has tokens waiting."),
+    "load_ratio": ("load", "1 is the most that the worker serves with smooth streams."),
     "pressure_ratio": ("pressure", "0 while no tenant is shed, up to 1."),
     "flush_interval_seconds": ("flush_interval_s", "How long agents batch tokens for this worker."),
 }

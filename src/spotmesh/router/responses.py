@@ -13,11 +13,21 @@ STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream; charset=utf-8\r\nCache-Control: no-cache\r\n"
     b"X-Accel-Buffering: no\r\nTransfer-Encoding: chunked\r\nx-request-id: %b\r\n%b\r\n"
 )
+CONNECTION_CLOSE = b"Connection: close\r\n"
+EMPTY_COMMENT_CHUNK = b"3\r\n:\n\n\r\n"
+CORS_HEADERS = (
+    b"Access-Control-Allow-Origin: *\r\n"
+    b"Access-Control-Expose-Headers: x-request-id, request-id, retry-after, retry-after-ms, x-should-retry\r\n"
+)
+"""Any origin is safe, because a browser attaches no key by itself."""
 RETRY_DELAY_RANGE_MS = (1000, 3000)
 """The SDKs add no jitter to a server's hint, so the hint carries it."""
-RECONNECT_DELAY_RANGE_MS = (100, 300)
-"""For a retry that is likely to reach another worker, in time for the TTFT target."""
 
+_RETRY_HEADERS = [
+    b"Retry-After: %d\r\nretry-after-ms: %d\r\nx-should-retry: true\r\n"
+    % (math.ceil(delay_ms / 1000), delay_ms)
+    for delay_ms in range(*RETRY_DELAY_RANGE_MS, 10)
+]
 _REASONS = {status.value: status.phrase.encode() for status in HTTPStatus}
 
 
@@ -35,11 +45,18 @@ def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
     )
 
 
-def format_error_headers(error: ApiError, delay_range_ms: tuple[int, int] = RETRY_DELAY_RANGE_MS) -> bytes:
+def format_error_headers(error: ApiError) -> bytes:
     if error.status in (429, 503, 504) or error.code == "request_in_progress":
-        delay_ms = random.randrange(*delay_range_ms)
-        delay_s = math.ceil(delay_ms / 1000)
-        return b"Retry-After: %d\r\nretry-after-ms: %d\r\nx-should-retry: true\r\n" % (delay_s, delay_ms)
+        return _RETRY_HEADERS[int(random.random() * len(_RETRY_HEADERS))]
     if error.status == 401:
         return b"WWW-Authenticate: Bearer\r\n"
     return b"x-should-retry: false\r\n" if error.status == 409 else b""
+
+
+def format_options_headers(methods: tuple[bytes, ...]) -> bytes:
+    """A browser's preflight needs `authorization` by name, since the wildcard excludes it."""
+    names = b", ".join(methods)
+    return (
+        b"Allow: %b\r\nAccess-Control-Allow-Methods: %b\r\n"
+        b"Access-Control-Allow-Headers: authorization, *\r\nAccess-Control-Max-Age: 7200\r\n" % (names, names)
+    )

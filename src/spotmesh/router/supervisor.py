@@ -1,6 +1,7 @@
 """The router's parent process. It does everything that is not on a request's path."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import time
@@ -11,23 +12,25 @@ import uvloop
 from aiohttp import web
 from prometheus_client import Metric
 
-from spotmesh.config.base import ConfigError
+from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.control import DemandReport
+from spotmesh.router.api_keys import KeysFile, load_api_keys, wait_for_change
 from spotmesh.router.counters import Counters
 from spotmesh.router.directory import Directory
-from spotmesh.router.listener import bind_socket
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
 from spotmesh.router.metrics import collect_router_metrics
 from spotmesh.router.request_log import RequestLog
+from spotmesh.router.siblings import bind_socket
+from spotmesh.router.summary import DRAINING_REASON, RouterSummary
 from spotmesh.router.worker_pool import WorkerPool
 from spotmesh.runtime.admin import serve_admin
-from spotmesh.runtime.credentials import create_tls_context, load_credentials, read_secrets
+from spotmesh.runtime.credentials import create_tls_context, load_credentials
 from spotmesh.runtime.link import Link, TrackedLink, maintain_link
 from spotmesh.runtime.process import LoopFactory
 from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
+SUCCESSOR_POLL_INTERVAL_S = 0.2
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +45,8 @@ class Supervisor:
         self._name = name
         self._router = config.routers[name]
         self._credentials = load_credentials(config.security)
-        self._api_keys = self._read_api_keys()
+        self._keys_file = KeysFile(load_api_keys(config.security.api_keys_file))
+        self._draining = asyncio.Event()
         self._pool = WorkerPool(
             config, name, self._credentials, loop_factory, self._get_initial_messages, self._add_report
         )
@@ -67,23 +71,58 @@ class Supervisor:
                 )
                 background.append(tasks.create_task(link))
             workers = tasks.create_task(self._pool.run())
+            background.append(tasks.create_task(self._serve_operators()))
             try:
-                async with serve_admin(
+                await asyncio.shield(workers)
+            except asyncio.CancelledError:
+                logger.info("draining: open streams have %g s to finish", self._router.drain_timeout_s)
+                self._draining.set()
+                self._pool.stop()
+                await asyncio.wait([workers])
+                for task in background:
+                    task.cancel()
+        await self._store.close()
+
+    async def _serve_operators(self) -> None:
+        """Serve the admin and weight ports through a drain, until a successor shares them."""
+        async with contextlib.AsyncExitStack() as stack:
+            await stack.enter_async_context(
+                serve_admin(
                     self._router.admin_address,
                     self._config.security,
                     get_unready_reason=self._get_unready_reason,
                     collect_metrics=self._collect_metrics,
                     routes=[web.get("/status", self._get_status)],
                     reuse_port=True,
-                ):
-                    await asyncio.shield(workers)
-            except asyncio.CancelledError:
-                logger.info("draining: open streams have %g s to finish", self._router.drain_timeout_s)
-                self._pool.stop()
-                await asyncio.wait([workers])
-                for task in background:
-                    task.cancel()
-        await self._store.close()
+                    client_port_tls=self._router.tls,
+                )
+            )
+            if (port := self._router.weight_port) is not None:
+                host, _ = split_address(self._router.address)
+                server = await asyncio.start_server(self._write_weight, host, port, reuse_port=True)
+                stack.callback(server.close)
+            await self._draining.wait()
+            while not await self._has_successor():
+                await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+
+    async def _has_successor(self) -> bool:
+        """A draining worker has closed its listener, so only another router can accept a connection."""
+        if any(report.unready_reason != DRAINING_REASON for report in self._pool.reports.values()):
+            return False
+        try:
+            _, writer = await asyncio.open_connection(*split_address(self._router.address))
+        except OSError:
+            return False
+        writer.close()
+        return True
+
+    def _write_weight(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Answer HAProxy's agent-check."""
+        if self._draining.is_set() or self._summarize().get_outage_reason():
+            writer.write(b"drain\n")
+        else:
+            writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))
+        writer.close()
 
     def _check_listener(self) -> None:
         """Fail here, with the cause, instead of in every worker."""
@@ -104,13 +143,10 @@ class Supervisor:
                 raise ConfigError(f"routers.{self._name}.worker_cpus: CPU {cpu} is not available") from None
             os.sched_setaffinity(0, own_cpus)
 
-    def _read_api_keys(self) -> ApiKeys:
-        return ApiKeys(frozenset(key.encode() for key in read_secrets(self._config.security.api_keys_file)))
-
     def _get_initial_messages(self) -> list[SupervisorMessage]:
         if not self._directory.is_loaded:
-            return [self._api_keys]
-        return [self._api_keys, self._directory.build_snapshot()]
+            return [self._build_keys_message()]
+        return [self._build_keys_message(), self._directory.build_snapshot()]
 
     def _add_report(self, report: WorkerReport) -> None:
         self._all_counters.add(report.counters)
@@ -119,22 +155,17 @@ class Supervisor:
         counters = report.counters
         self._request_log.write_events(counters.events, counters.dropped_event_count, time.monotonic())
 
+    def _build_keys_message(self) -> ApiKeys:
+        keys = self._keys_file.keys
+        return ApiKeys(frozenset(keys), frozenset(secret for secret, key in keys.items() if key.is_flex))
+
     async def _reload_api_keys(self) -> None:
-        last_error = ""
         while True:
-            await asyncio.sleep(REPORT_INTERVAL_S)
-            try:
-                api_keys = self._read_api_keys()
-            except ConfigError as error:
-                if str(error) != last_error:
-                    logger.error("keeping the previous API keys: %s", error)
-                last_error = str(error)
-                continue
-            last_error = ""
-            if api_keys != self._api_keys:
-                logger.info("loaded %d API keys", len(api_keys.keys))
-                self._api_keys = api_keys
-                self._pool.broadcast(api_keys)
+            self._keys_file = await wait_for_change(self._config.security.api_keys_file, self._keys_file)
+            self._pool.broadcast(self._build_keys_message())
+            for error in self._keys_file.errors:
+                logger.error("%s", error)
+            logger.info("loaded %d API keys", len(self._keys_file.keys))
 
     async def _wait_for_worker_reports(self) -> None:
         """Wait for REPORT_INTERVAL_S, and longer while any worker has not reported since the call.
@@ -151,74 +182,45 @@ class Supervisor:
             started_at = time.monotonic()
             await self._wait_for_worker_reports()
             counters, self._recent_counters = self._recent_counters, Counters()
-            totals = counters.totals
-            report = DemandReport(
-                router_name=self._name,
-                region=self._router.region,
-                interval_s=time.monotonic() - started_at,
-                open_stream_count=sum(
-                    each.stream_count - each.committing_count for each in self._pool.reports.values()
-                ),
-                attempt_count=totals["attempts"],
-                admitted_count=max(0, totals["admitted"] - totals["duplicates"] - totals["late_refusals"]),
-                refused_count=totals["refused"],
-                prompt_token_count=totals["prompt_tokens"],
-                sampled_ids=counters.sampled_ids,
-                ttft_counts=counters.ttft_counts,
-            )
+            report = self._summarize().build_demand_report(counters, time.monotonic() - started_at)
             for link in self._controller_links:
                 link.send(report)
 
-    def _count_open_streams(self) -> int:
-        return sum(report.stream_count for report in self._pool.reports.values())
+    def _summarize(self) -> RouterSummary:
+        return RouterSummary(self._config, self._name, self._pool.reports.values())
 
     def _get_unready_reason(self) -> str | None:
-        if len(self._pool.reports) < self._router.worker_count:
-            return "workers are starting"
-        return next(
-            (each.unready_reason for each in self._pool.reports.values() if each.unready_reason), None
-        )
-
-    def _count_reachable_replicas(self) -> tuple[int, int]:
-        """Return estimates of the ready replicas and their regions, which are exact near the floor."""
-        reports = self._pool.reports.values()
-        return (
-            max((report.ready_replica_count for report in reports), default=0),
-            max((report.ready_region_count for report in reports), default=0),
-        )
+        return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
 
     def _get_degraded_reasons(self) -> list[str]:
-        replica_count, region_count = self._count_reachable_replicas()
-        config, reasons = self._config, []
-        if replica_count < config.min_ready_replicas or region_count < config.min_regions:
-            reasons.append(
-                f"router {self._name} reaches {replica_count} ready replicas in {region_count} regions; "
-                f"the floor is {config.min_ready_replicas} in {config.min_regions}"
-            )
-        if reason := self._get_unready_reason():
-            reasons.append(f"router {self._name} is not ready: {reason}")
-        return reasons
+        key_errors = [f"router {self._name}: {error}" for error in self._keys_file.errors[:1]]
+        return self._summarize().get_degraded_reasons() + key_errors
 
     async def _get_status(self, _: web.Request) -> web.Response:
-        replica_count, region_count = self._count_reachable_replicas()
-        reasons = self._get_degraded_reasons()
+        summary, reasons = self._summarize(), self._get_degraded_reasons()
         return web.json_response(
             {
                 "health": "degraded" if reasons else "healthy",
                 "reasons": reasons,
-                "ready_replicas": replica_count,
-                "ready_regions": region_count,
+                "ready_replicas": summary.ready_replica_count,
+                "ready_regions": summary.ready_region_count,
                 "worker_pids": self._pool.get_pids(),
-                "open_streams": self._count_open_streams(),
+                "open_streams": summary.open_stream_count,
             }
         )
 
     def _collect_metrics(self) -> Iterator[Metric]:
         flags = {
             "ready": ("1 if every worker can serve.", self._get_unready_reason() is None),
-            "degraded": ("1 if this router cannot confirm the floor.", bool(self._get_degraded_reasons())),
+            "degraded": ("1 while /status gives a reason.", bool(self._get_degraded_reasons())),
+            "draining": ("1 after SIGTERM, while open streams finish.", self._draining.is_set()),
+            "ledger_available": (
+                "1 while requests with an ID can complete.",
+                not self._summarize().ledger_error,
+            ),
             "store_connected": ("1 while the slot records are current.", self._directory.is_current),
         }
+        self._all_counters.totals["suppressed_log_lines"] = self._request_log.suppressed_count
         return collect_router_metrics(self._all_counters, self._pool.reports, flags)
 
 

@@ -45,7 +45,7 @@ class _SupervisorLink(Link[SupervisorMessage]):
 
     def handle_message(self, message: SupervisorMessage) -> None:
         if isinstance(message, ApiKeys):
-            self._api.api_keys = message.keys
+            self._api.set_keys(message)
         else:
             self.has_directory = True
             self._subset.apply_update(message)
@@ -81,7 +81,8 @@ class Worker:
             while not self._supervisor.has_directory and not supervisor_closed.done():
                 await asyncio.sleep(TICK_INTERVAL_S)
             deadline = time.monotonic() + START_TIMEOUT_S
-            while self._api.get_unready_reason() and time.monotonic() < deadline:
+            ledger = self.dispatcher.ledger
+            while (self._api.get_unready_reason() or not ledger.is_available) and time.monotonic() < deadline:
                 await asyncio.sleep(TICK_INTERVAL_S)
             self._listener = listener = Listener(
                 self._group, self._index, self._admission.poller, self._tls_context, self._api
@@ -144,8 +145,11 @@ class Worker:
         self._supervisor.send(
             WorkerReport(
                 counters=dispatcher.counters,
-                unready_reason=self._api.get_unready_reason(),
+                unready_reason=self._api.get_unready_reason()
+                or (None if self._listener else "not listening yet"),
+                ledger_error=dispatcher.ledger.unavailable_reason,
                 stream_count=len(dispatcher.streams),
+                flex_stream_count=dispatcher.flex_stream_count,
                 committing_count=self._admission.committing_count,
                 connection_count=len(self._api.connections),
                 ready_link_count=len(ready_links),

@@ -1,0 +1,208 @@
+"""The fields that the router reads of each endpoint's JSON body. All others go to the engine unread.
+
+A body's *segments* are its prompt as UTF-8, in the order in which a chat template renders it. They give the
+estimate of its tokens, and identify the prefix that an engine may have cached.
+"""
+
+import array
+from typing import Annotated, Any, ClassVar
+
+import msgspec
+from msgspec import Raw
+
+BYTES_PER_TOKEN = 4
+MEDIA_PART_BYTES = 4096
+"""An image or audio part costs the engine about as much as this much text, whatever its encoded size."""
+MAX_ITEMS = 20_000
+"""Bounds the time for which one request's messages and parts can block a worker."""
+_MEDIA_PLACEHOLDER = bytes(MEDIA_PART_BYTES)
+_NULL_SIZE = len(b"null")
+_BILLING_PREFIX = "x-anthropic-billing-header:"
+"""Claude Code starts its system prompt with such a block, which differs between turns."""
+
+_TokenId = Annotated[int, msgspec.Meta(ge=0, lt=256**BYTES_PER_TOKEN)]
+_Bounded = msgspec.Meta(max_length=MAX_ITEMS)
+
+
+class _Part(msgspec.Struct, gc=False):
+    """A message, an input item or a content part of any of the APIs."""
+
+    role: str | None = None
+    content: "str | Annotated[list[_Part], _Bounded] | _Part | None" = None
+    text: str | None = None
+    thinking: str | None = None
+    output: "str | Annotated[list[_Part], _Bounded] | _Part | None" = None
+    summary: "Annotated[list[_Part], _Bounded] | None" = None
+    tool_calls: Raw = Raw()
+    arguments: Raw = Raw()
+    input: Raw = Raw()
+
+
+_Parts = Annotated[list[_Part], _Bounded]
+
+
+def _encode_content(content: str | list[_Part] | _Part | None) -> bytes:
+    if isinstance(content, str):
+        return content.encode()
+    if content is None:
+        return b""
+    if isinstance(content, list):
+        return b"".join([_encode_content(part) for part in content])
+    if content.text is not None:
+        return b"" if content.text.startswith(_BILLING_PREFIX) else content.text.encode()
+    nested = content.content or content.thinking or content.output or content.summary
+    call = content.tool_calls or content.arguments or content.input
+    if len(call) > _NULL_SIZE:
+        return _encode_content(nested) + bytes(call)
+    has_text = call or any(
+        each is not None for each in (content.role, content.content, content.output, content.summary)
+    )
+    return _encode_content(nested) if nested or has_text else _MEDIA_PLACEHOLDER
+
+
+class StreamOptions(msgspec.Struct, gc=False):
+    include_usage: bool | None = None
+
+
+class Body(msgspec.Struct, gc=False):
+    prompt_field: ClassVar[str]
+    token_limit_fields: ClassVar[tuple[str, ...]]
+    """A later one overrides an earlier one."""
+    stateful_fields: ClassVar[tuple[str, ...]] = ()
+    """These need state on one replica, which any reclaim would lose."""
+
+    model: str
+    stream: bool | None = None
+    stream_options: StreamOptions | None = None
+    user: str | None = None
+    safety_identifier: str | None = None
+    service_tier: str | None = None
+    prompt_cache_key: str | None = None
+    cache_salt: str | None = None
+    tools: Raw = Raw()
+
+    def get_user(self) -> str:
+        return self.safety_identifier or self.user or ""
+
+    def count_choices(self) -> int:
+        return 1
+
+    def can_continue(self) -> bool:
+        """Return whether the prompt and the output so far determine the rest of the answer's events."""
+        return True
+
+    def get_segments(self) -> tuple[list[bytes], int]:
+        """Return the segments, and their number up to and including the first user message."""
+        raise NotImplementedError
+
+    def _get_conversation_segments(
+        self, system: str | list[_Part] | None, messages: list[_Part]
+    ) -> tuple[list[bytes], int]:
+        segments = [self.cache_salt.encode()] if self.cache_salt else []
+        if len(self.tools) > _NULL_SIZE:
+            segments.append(bytes(self.tools))
+        if system:
+            segments.append(_encode_content(system))
+        opening_count = 0
+        for message in messages:
+            content = message.content
+            is_text = isinstance(content, str) and not message.tool_calls
+            segments.append(_encode_content(content if is_text else message))
+            if not opening_count and message.role == "user":
+                opening_count = len(segments)
+        return segments, opening_count or len(segments)
+
+
+class _CompletionBody(Body, gc=False):
+    token_limit_fields = ("max_tokens", "max_completion_tokens", "n_predict")
+
+    max_tokens: int | None = None
+    max_completion_tokens: int | None = None
+    n_predict: int | None = None
+    """llama.cpp's name for the token limit."""
+    n: int | None = None
+    n_cmpl: int | None = None
+    """llama.cpp's name for n."""
+    best_of: int | None = None
+    logprobs: bool | int | None = None
+    echo: bool | None = None
+    use_beam_search: bool | None = None
+
+    def count_choices(self) -> int:
+        if self.n is not None and self.n < 1:
+            return self.n
+        return max(self.n or 1, self.best_of or 1, self.n_cmpl or 1)
+
+    def can_continue(self) -> bool:
+        return (self.logprobs is None or self.logprobs is False) and not (self.echo or self.use_beam_search)
+
+
+class ChatBody(_CompletionBody, gc=False):
+    prompt_field = "messages"
+
+    messages: _Parts | None = None
+
+    def get_segments(self) -> tuple[list[bytes], int]:
+        return self._get_conversation_segments(None, self.messages or [])
+
+
+class TextBody(_CompletionBody, gc=False):
+    prompt_field = "prompt"
+
+    prompt: str | list[str | _TokenId | list[_TokenId]] | None = None
+
+    def count_choices(self) -> int:
+        prompt = self.prompt
+        is_batch = isinstance(prompt, list) and prompt and not isinstance(prompt[0], int)
+        return super().count_choices() * (len(prompt or ()) if is_batch else 1)
+
+    def can_continue(self) -> bool:
+        return isinstance(self.prompt, str) and super().can_continue()
+
+    def get_segments(self) -> tuple[list[bytes], int]:
+        """Raise TypeError if a list of token IDs contains anything else."""
+        prompt: Any = self.prompt
+        prompts = [prompt] if isinstance(prompt, str) or isinstance(prompt[0], int) else prompt
+        text = b"".join(
+            [each.encode() if isinstance(each, str) else array.array("I", each).tobytes() for each in prompts]
+        )
+        return [self.cache_salt.encode(), text] if self.cache_salt else [text], 0
+
+
+class ResponsesBody(Body, gc=False):
+    prompt_field = "input"
+    token_limit_fields = ("max_output_tokens", "max_tokens", "n_predict")
+    stateful_fields = ("previous_response_id", "conversation", "background")
+
+    input: str | _Parts | None = None
+    instructions: str | None = None
+    max_output_tokens: int | None = None
+    max_tokens: int | None = None
+    n_predict: int | None = None
+    previous_response_id: Any = None
+    conversation: Any = None
+    background: Any = None
+
+    def get_segments(self) -> tuple[list[bytes], int]:
+        items = [_Part("user", self.input)] if isinstance(self.input, str) else self.input
+        return self._get_conversation_segments(self.instructions, items or [])
+
+
+class _Metadata(msgspec.Struct, gc=False):
+    user_id: str | None = None
+
+
+class MessagesBody(Body, gc=False):
+    prompt_field = "messages"
+    token_limit_fields = ("max_tokens",)
+
+    messages: _Parts | None = None
+    system: str | _Parts | None = None
+    max_tokens: int | None = None
+    metadata: _Metadata | None = None
+
+    def get_user(self) -> str:
+        return (self.metadata and self.metadata.user_id) or ""
+
+    def get_segments(self) -> tuple[list[bytes], int]:
+        return self._get_conversation_segments(self.system, self.messages or [])

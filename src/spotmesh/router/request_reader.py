@@ -1,0 +1,224 @@
+"""Turns a client's bytes into a queue of HTTP/1.1 requests, within the limits on size and memory."""
+
+import functools
+import socket
+import ssl
+
+import httptools
+import msgspec
+
+from spotmesh.config.router import LimitsConfig
+from spotmesh.protocol.openai import DEFAULT_API_KEY, ApiError, ApiKey
+from spotmesh.router.client_socket import ClientSocket
+from spotmesh.router.errors import OUT_OF_MEMORY
+from spotmesh.router.memory_budget import MemoryBudget
+
+MAX_PIPELINED_REQUESTS = 16
+MAX_FRAMING_RATIO = 8
+"""A chunk of one byte takes six on the wire."""
+
+
+class HttpRequest(msgspec.Struct, gc=False):
+    method: bytes
+    target: bytes
+    headers: dict[bytes, bytes]
+    """Names are in lower case."""
+    version: str
+    keeps_alive: bool
+    body: bytes = b""
+    error: ApiError | None = None
+    """Reading stopped here, so this is the connection's last request."""
+    reserved_size: int = 0
+    """Its part of a MemoryBudget."""
+    path: bytes = b""
+    """This field and the following ones are the application's."""
+    endpoint: str = ""
+    api_key: ApiKey = DEFAULT_API_KEY
+    secret: bytes = b""
+    request_id: bytes = b""
+    response_headers: bytes = b""
+
+
+class RequestReader(ClientSocket):
+    """Most of the parser's callbacks are built-in methods, whose calls run no Python code."""
+
+    __slots__ = (
+        "_body_parts",
+        "_body_size",
+        "_counted_part_count",
+        "_headers",
+        "_limits",
+        "_parser",
+        "_partial",
+        "_queue",
+        "_read_size",
+        "_received_size",
+        "_target_parts",
+        "_uploads",
+        "on_body",
+        "on_header",
+        "on_message_begin",
+        "on_url",
+    )
+
+    def __init__(
+        self,
+        accepted: socket.socket,
+        tls_context: ssl.SSLContext | None,
+        limits: LimitsConfig,
+        uploads: MemoryBudget,
+    ) -> None:
+        super().__init__(accepted, tls_context)
+        self._limits = limits
+        self._uploads = uploads
+        self._queue: list[HttpRequest] = []
+        self._target_parts: list[bytes] = []
+        """Not empty while a request is incomplete."""
+        self._headers: dict[bytes, bytes] = {}
+        self._body_parts: list[bytes] = []
+        self._partial: HttpRequest | None = None
+        """The request whose body is incomplete."""
+        self._read_size = self._body_size = self._counted_part_count = 0
+        self._received_size = -1
+        """The bytes after the read in which the incomplete request began, or -1 during that read."""
+        self.on_message_begin = functools.partial(self._target_parts.append, b"")
+        self.on_url = self._target_parts.append
+        self.on_header = self._headers.__setitem__
+        self.on_body = self._body_parts.append
+        self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
+
+    def check_head(self, request: HttpRequest) -> None:
+        """Raise ApiError to reject a request without reading its body."""
+        raise NotImplementedError
+
+    def handle_partial_request(self, request: HttpRequest | None, is_first_read: bool) -> None:
+        """A read ended inside a request. request is None until its head is complete."""
+        raise NotImplementedError
+
+    def parse_data(self, data: bytes) -> None:
+        if self._parser is None:
+            return
+        self._read_size = len(data)
+        try:
+            self._parser.feed_data(data)
+            if self._target_parts:
+                self._check_partial_request()
+        except httptools.HttpParserUpgrade as upgrade:
+            self._decline_upgrade(data[upgrade.args[0] :])
+        except httptools.HttpParserCallbackError as error:
+            if not isinstance(error.__context__, ApiError):
+                self.close()
+                raise
+            self.reject_request(error.__context__)
+        except httptools.HttpParserError as error:
+            self.reject_request(ApiError(400, "invalid_http", f"The request is not valid HTTP: {error}"))
+        except ApiError as error:
+            self.reject_request(error)
+
+    def on_headers_complete(self) -> None:
+        parser, fields = self._parser, self._headers
+        assert parser is not None
+        self._partial = request = HttpRequest(
+            parser.get_method(),
+            b"".join(self._target_parts),
+            dict(zip(map(bytes.lower, fields), fields.values())),  # noqa: B905
+            parser.get_http_version(),
+            parser.should_keep_alive(),
+        )
+        if self._received_size >= 0 or self._read_size > self._limits.max_header_bytes:
+            field_size = sum(map(len, fields)) + sum(map(len, fields.values())) + len(b": \r\n") * len(fields)
+            self._check_header_size(len(request.target) + field_size)
+        self.check_head(request)
+
+    def on_message_complete(self) -> None:
+        request = self._partial
+        assert self._parser is not None and request is not None
+        if self._parser.should_upgrade():
+            return
+        body = b"".join(self._body_parts)
+        self._check_body_size(len(body))
+        if self._queue:
+            if len(self._queue) >= MAX_PIPELINED_REQUESTS:
+                message = f"At most {MAX_PIPELINED_REQUESTS} requests may be pipelined."
+                raise ApiError(400, "too_many_pipelined_requests", message)
+            self._reserve_upload(request, self._limits.max_header_bytes + len(body))
+        request.body = body
+        self._queue.append(request)
+        self._reset_request()
+
+    def reject_request(self, error: ApiError) -> None:
+        """Stop parsing. The error is the last response, after those of the earlier requests."""
+        request = self._partial or HttpRequest(b"", b"", {}, "1.1", keeps_alive=False)
+        error.__context__ = None
+        request.error, request.keeps_alive = error.with_traceback(None), False
+        self._uploads.used_bytes -= request.reserved_size
+        request.reserved_size = 0
+        self._parser = None
+        self._reset_request()
+        self._queue.append(request)
+
+    def discard_requests(self) -> None:
+        for request in (*self._queue, self._partial):
+            if request is not None:
+                self._uploads.used_bytes -= request.reserved_size
+        self._parser = None
+        self._queue.clear()
+        self._reset_request()
+
+    def _reset_request(self) -> None:
+        self._partial = None
+        self._target_parts.clear()
+        self._headers.clear()
+        self._body_parts.clear()
+        self._body_size = self._counted_part_count = 0
+        self._received_size = -1
+
+    def _check_partial_request(self) -> None:
+        """Bound what accumulates between callbacks: a body, or an endless header, trailer or extension."""
+        # The read in which a request begins may also hold the end of the previous one, so it is not counted.
+        is_first_read = self._received_size < 0
+        self._received_size = 0 if is_first_read else self._received_size + self._read_size
+        request = self._partial
+        if request is None:
+            self._check_header_size(self._received_size)
+        else:
+            part = b"".join(self._body_parts[self._counted_part_count :])
+            self._body_parts[self._counted_part_count :] = [part]
+            self._counted_part_count += 1
+            self._body_size += len(part)
+            self._headers.clear()
+            declared_size = int(request.headers.get(b"content-length", b"").lstrip(b"0").strip() or 0)
+            self._check_body_size(max(declared_size, self._body_size))
+            self._check_header_size(self._received_size - MAX_FRAMING_RATIO * self._body_size)
+            self._reserve_upload(request, declared_size or max(self._body_size, self._received_size))
+        self.handle_partial_request(request, is_first_read)
+
+    def _reserve_upload(self, request: HttpRequest, size: int) -> None:
+        if size > request.reserved_size:
+            self._uploads.used_bytes -= request.reserved_size
+            request.reserved_size = 0
+            if not self._uploads.reserve(size):
+                raise ApiError(OUT_OF_MEMORY.status, OUT_OF_MEMORY.code, str(OUT_OF_MEMORY))
+            request.reserved_size = size
+
+    def _decline_upgrade(self, remainder: bytes) -> None:
+        """Parse the request again as plain HTTP/1.1. Java's client and curl offer h2c by default."""
+        request = self._partial
+        if request is None or request.headers.pop(b"upgrade", None) is None:
+            self.reject_request(ApiError(400, "invalid_http", "CONNECT is not supported."))
+            return
+        head = b"%b %b HTTP/1.1\r\n" % (request.method, request.target)
+        head += b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
+        self._reset_request()
+        self._parser = httptools.HttpRequestParser(self)
+        self.parse_data(head + b"\r\n" + remainder)
+
+    def _check_header_size(self, size: int) -> None:
+        limit = self._limits.max_header_bytes
+        if size > limit:
+            raise ApiError(431, "headers_too_large", f"The request line and headers exceed {limit} bytes.")
+
+    def _check_body_size(self, size: int) -> None:
+        limit = self._limits.max_body_bytes
+        if size > limit:
+            raise ApiError(413, "body_too_large", f"The request body exceeds {limit} bytes.")
