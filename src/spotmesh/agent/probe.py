@@ -1,65 +1,100 @@
-"""A short generation that measures the engine's speed while no client's stream does."""
+"""A short generation that shows whether the engine works while no client's stream does."""
 
 import asyncio
 import time
-from collections.abc import Sequence
 
 import msgspec
 
+from spotmesh.agent.engine import OutputSource, TokenCounts
 from spotmesh.agent.replica import Replica
-from spotmesh.protocol.frames import Start
+from spotmesh.protocol.control import HUNG_SPEED
+from spotmesh.protocol.frames import CutCause, Start
+from spotmesh.protocol.load import Workload
 
 PROBE_INTERVAL_S = 2.0
+IDLE_PROBE_INTERVAL_S = 3.0
+"""A hang must show in the service's status within 5 s, also without traffic."""
 PROBE_TOKEN_COUNT = 16
 HEALTHY_SPEED = 0.8
 
 
 class _Probe:
-    def __init__(self, replica: Replica, model: str) -> None:
-        body = {"model": model, "prompt": "1, 2, 3, 4,", "max_tokens": PROBE_TOKEN_COUNT, "stream": True}
-        self.request = Start(0, "probe", "completions", msgspec.json.encode(body), 3, "probe", 0)
+    """Implements spotmesh.agent.engine.Generation."""
+
+    def __init__(self, replica: Replica, model: str, token_count: int, now: float) -> None:
+        body = {"model": model, "prompt": "1, 2, 3, 4,", "max_tokens": token_count, "stream": True}
+        self.request = Start(0, "probe", "completions", msgspec.json.encode(body), Workload(3), "probe", 0)
         self.has_ended = False
         self._meter = replica.meter
+        self.progress = replica.meter.record_start(self, self.request.workload.prompt_token_count, now)
 
-    def add_chunks(self, chunks: bytes, token_count: int) -> None:
-        self._meter.token_count += token_count
-        self._meter.record_first_token(self, time.monotonic())
+    def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
+        if token_count:
+            self.progress.token_count += token_count
+            self._meter.record_first_token(self, time.monotonic())
 
-    def add_token_surplus(self, token_count: int) -> None:
+    def record_activity(self) -> None:
         pass
 
-    def add_event(self, payload: bytes) -> None:
-        self.add_chunks(payload, 1)
+    def expect_silence(self) -> None:
+        pass
 
-    def finish(
-        self,
-        finish_reason: str,
-        prompt_tokens: int,
-        completion_tokens: int,
-        marker_events: Sequence[bytes] = (),
-    ) -> None:
-        self.cut(finish_reason)
+    def allow_silence(self) -> None:
+        pass
+
+    def seal(self) -> None:
+        pass
+
+    def finish(self, end: bytes, counts: TokenCounts) -> None:
+        self.end()
+        if self._meter.speed < HUNG_SPEED:
+            self._meter.reset_speed()
 
     def respond(self, status: int, body: bytes) -> None:
-        self.cut(str(status))
+        self.end()
 
-    def cut(self, cause: str) -> None:
+    def cut(self, cause: CutCause, message: str = "") -> None:
+        self.end()
+
+    def end(self) -> None:
         self.has_ended = True
         self._meter.record_end(self, time.monotonic())
 
 
-async def probe_engine(replica: Replica, model: str) -> None:
-    """Show when an ejected engine recovers, and when one that serves only unmetered streams hangs."""
-    meter = replica.meter
-    while True:
-        await asyncio.sleep(PROBE_INTERVAL_S)
-        if not replica.is_engine_ready or meter.is_measuring:
-            continue
-        if meter.speed < HEALTHY_SPEED or replica.stream_count:
-            probe = _Probe(replica, model)
-            meter.record_start(probe, probe.request.prompt_token_count, True, time.monotonic())
-            replica.engine.start(probe)
-            await asyncio.sleep(PROBE_INTERVAL_S)
-            if not probe.has_ended:
-                replica.engine.cancel(probe)
-                probe.cut("timeout")
+class Prober:
+    """Detects the hang of an idle engine, the recovery of an ejected one, and life behind silent streams."""
+
+    def __init__(self, replica: Replica, model: str) -> None:
+        self._replica = replica
+        self._model = model
+        self._probe: _Probe | None = None
+        self._started_at = self._measured_at = time.monotonic()
+
+    def run_tick(self, now: float) -> None:
+        replica, meter = self._replica, self._replica.meter
+        is_due = now - self._started_at >= PROBE_INTERVAL_S
+        if self._probe is not None and not self._probe.has_ended:
+            if now > self._probe.progress.due_at + PROBE_INTERVAL_S:
+                self.cancel()
+        elif meter.is_measuring:
+            self._measured_at = now
+            if is_due and meter.has_missed_sample:
+                self._start_probe(PROBE_TOKEN_COUNT, now)
+        elif meter.speed < HEALTHY_SPEED:
+            if is_due:
+                self._start_probe(PROBE_TOKEN_COUNT, now)
+        elif replica.stream_count >= replica.bounds.rated_streams:
+            # Streams that are silent by design may fill all of the engine's slots, so a probe would queue.
+            return
+        elif now - max(self._started_at, self._measured_at) >= IDLE_PROBE_INTERVAL_S:
+            self._start_probe(1, now)
+
+    def cancel(self) -> None:
+        if self._probe is not None and not self._probe.has_ended:
+            self._replica.engine.cancel(self._probe)
+            self._probe.end()
+
+    def _start_probe(self, token_count: int, now: float) -> None:
+        self._started_at = now
+        self._probe = _Probe(self._replica, self._model, token_count, now)
+        self._replica.engine.start(self._probe)

@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 
 from spotmesh.agent.credit import CREDIT_LIFETIME_S
 from spotmesh.agent.engine import Engine
+from spotmesh.agent.generation import ForwardedGeneration
 from spotmesh.agent.links import ControllerLink, WorkerLink
-from spotmesh.agent.probe import probe_engine
+from spotmesh.agent.probe import Prober
+from spotmesh.agent.progress import SAMPLE_INTERVAL_S
 from spotmesh.agent.replica import Replica
 from spotmesh.config.base import split_address
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.control import AgentReport, SlotDirective
-from spotmesh.providers.base import LocalMachine
+from spotmesh.protocol.control import HUNG_SPEED, AgentReport, SlotDirective
+from spotmesh.providers.base import LocalMachine, ReclaimForecast
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links, maintain_link
 
@@ -22,7 +25,7 @@ CONFIRMATION_TIMEOUT_S = 45.0
 HANDOVER_MARGIN_S = 2.0
 """How long before the machine's death the remaining streams move. Covers a notice that was read late."""
 SHUTDOWN_TIMEOUT_S = 20.0
-TICK_INTERVAL_S = 0.125
+TICKS_PER_STALL_CHECK = 4
 
 logger = logging.getLogger(__name__)
 
@@ -69,7 +72,6 @@ class Agent:
             tasks.create_task(self._supervise_engine())
             tasks.create_task(self._await_notice())
             tasks.create_task(self._report_periodically())
-            tasks.create_task(probe_engine(self._replica, self._config.model))
 
     def _serve_admin(self, address: str) -> contextlib.AbstractAsyncContextManager[None]:
         # Imported here because aiohttp and prometheus_client add about 20 MB to the process.
@@ -96,6 +98,10 @@ class Agent:
             stream_count=replica.stream_count,
             speed=replica.meter.speed,
             notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
+            flex_stream_count=replica.capacity.flex_stream_count,
+            prefill_utilization=replica.capacity.get_prefill_utilization(time.monotonic()),
+            engine_error=replica.engine.last_error,
+            is_reclaim_likely=isinstance(self._machine, ReclaimForecast) and self._machine.is_reclaim_likely,
         )
 
     def _report_to_controllers(self) -> None:
@@ -128,7 +134,8 @@ class Agent:
             await replica.engine.wait_until_ready()
             logger.info("engine is ready")
             replica.is_engine_ready = True
-            replica.meter.speed = 1.0
+            replica.meter.reset_speed()
+            replica.meter.probed_prefill_tokens_per_s = replica.engine.prefill_tokens_per_s
             self._announce_change()
             ticks = asyncio.create_task(self._run_ticks())
             try:
@@ -158,26 +165,41 @@ class Agent:
         self._announce_change()
         deadline = time.monotonic() + SHUTDOWN_TIMEOUT_S
         while self._replica.stream_count and time.monotonic() < deadline:
-            await asyncio.sleep(TICK_INTERVAL_S)
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
         self._hand_over_streams()
         for session in self._replica.sessions:
             session.outbox.flush()
-        await asyncio.sleep(TICK_INTERVAL_S)
+        await asyncio.sleep(SAMPLE_INTERVAL_S)
 
     async def _run_ticks(self) -> None:
-        replica = self._replica
-        while True:
-            await asyncio.sleep(TICK_INTERVAL_S)
-            now = time.monotonic()
-            replica.meter.update_speed(replica.stream_count, now)
-            for session in replica.sessions:
-                session.outbox.send_heartbeat_if_due(now)
+        replica, meter, prober = self._replica, self._replica.meter, Prober(self._replica, self._config.model)
+        try:
+            for tick_count in itertools.count():
+                await asyncio.sleep(SAMPLE_INTERVAL_S)
+                now, was_hung = time.monotonic(), meter.speed < HUNG_SPEED
+                meter.update_speed(replica.stream_count, now)
+                if (meter.speed < HUNG_SPEED) != was_hung:
+                    self._announce_change()
+                prober.run_tick(now)
+                replica.evict_flex_streams()
+                if tick_count % TICKS_PER_STALL_CHECK == 0:
+                    self._report_stalls(now)
+                for session in replica.sessions:
+                    session.outbox.send_heartbeat_if_due(now)
+        finally:
+            prober.cancel()
+
+    def _report_stalls(self, now: float) -> None:
+        limits = self._config.limits
+        stalls = self._replica.meter.list_stalls(limits.stall_timeout_s / 2, limits.opaque_timeout_s, now)
+        for generation, duration_s in stalls:
+            if isinstance(generation, ForwardedGeneration):
+                generation.report_stall(duration_s)
 
     async def _report_periodically(self) -> None:
         while True:
             await asyncio.sleep(CREDIT_LIFETIME_S)
-            self._replica.stream_credit.expire_grants()
-            self._replica.prompt_credit.expire_grants()
+            self._replica.capacity.expire_grants()
             self._report_to_controllers()
 
 

@@ -45,6 +45,8 @@ class FleetConfig(Section, frozen=True, kw_only=True):
     max_replicas: PositiveInt
     initial_replicas: NonNegativeFloat = 0.0
     """Demand, in replicas at rated load, that is assumed until routers have measured it."""
+    silent_replica_timeout_s: PositiveFloat = 300.0
+    """A machine whose agent stays silent for this long is terminated. Its successor starts at once."""
     replica: ReplicaConfig
     regions: dict[Name, RegionConfig]
     round_trip_ms: dict[Name, dict[Name, NonNegativeFloat]] = {}  # noqa: RUF012

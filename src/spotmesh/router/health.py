@@ -1,58 +1,57 @@
 """Judges replicas by token progress. Times are sums of ticks, so a paused worker blames no replica."""
 
-import statistics
 from collections.abc import Collection
 
-from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.protocol.control import HUNG_SPEED
+from spotmesh.router.replica_load import ReplicaLoad
 
 SILENCE_TIMEOUT_S = 0.65
 """Two missed heartbeats. With the round trip, this is below the lifetime of credit."""
 SILENCE_EVACUATION_S = 1.1
-AGENT_LINK_TIMEOUT_S = ReplicaLink.heartbeat_interval_s * (ReplicaLink.max_silent_intervals + 1)
-"""By this time an agent has closed the link of a silent worker."""
-STALLED_SPEED = 0.1
-SLOW_RELATIVE_SPEED = 0.7
-"""Relative to the median, so that a wrong rated figure or a fleet-wide slowdown ejects nothing."""
-EVACUATION_LOST_S = 0.6
-"""Streams move once they have lost this much time on an ejected replica; a shorter pause costs no prefill."""
+EVACUATION_DELAY_S = 0.6
+"""Streams move once their replica has delayed them this much. A shorter pause is not worth a prefill."""
 MAX_EJECTED_SHARE = 1 / 3
+"""For failing replicas, since requests may be the cause. Stalled ones are always ejected."""
 MAX_CONSECUTIVE_FAILURES = 3
 FAILURE_PENALTY_S = 2.0
 
 
-def record_failure(link: ReplicaLink) -> None:
-    """Count an engine failure. After its penalty, a replica is tried again until the next failure."""
-    link.failure_count += 1
-    if link.failure_count >= MAX_CONSECUTIVE_FAILURES:
-        link.penalty_s = FAILURE_PENALTY_S
+class LinkHealth:
+    def __init__(self, load: ReplicaLoad) -> None:
+        self.is_ejected = False
+        self.silent_s = 0.0
+        self.stalled_s = 0.0
+        self.accumulated_delay_s = 0.0
+        self.failure_count = 0
+        self.penalty_s = 0.0
+        self._load = load
+
+    @property
+    def requires_evacuation(self) -> bool:
+        return self.accumulated_delay_s > EVACUATION_DELAY_S or self.silent_s > SILENCE_EVACUATION_S
+
+    def record_success(self) -> None:
+        self.failure_count = 0
+
+    def record_failure(self) -> None:
+        """Count an engine failure. After its penalty, a replica is tried again until the next failure."""
+        self.failure_count += 1
+        if self.failure_count >= MAX_CONSECUTIVE_FAILURES:
+            self.penalty_s = FAILURE_PENALTY_S
+
+    def advance(self, interval_s: float) -> None:
+        self.silent_s += interval_s
+        if self.penalty_s > 0:
+            self.penalty_s -= interval_s
+        self.is_ejected = self.silent_s > SILENCE_TIMEOUT_S or self._load.speed < HUNG_SPEED
+        self.stalled_s = self.stalled_s + interval_s if self.is_ejected else 0.0
+        delay_share = 1.0 if self.is_ejected else 1 - self._load.relative_speed
+        self.accumulated_delay_s = self.accumulated_delay_s + interval_s * delay_share if delay_share else 0.0
 
 
-def is_stalled(link: ReplicaLink) -> bool:
-    return link.silent_s > SILENCE_TIMEOUT_S or link.speed < STALLED_SPEED
-
-
-def update_ejections(links: Collection[ReplicaLink], interval_s: float) -> None:
-    """Set is_ejected and lost_s. A silent or stalled replica is always ejected, others only up to a bound."""
-    median_speed = statistics.median_high([link.speed for link in links] or [1.0])
-    slow_speed = SLOW_RELATIVE_SPEED * min(1.0, median_speed)
-    suspects = []
+def update_ejections(links: Collection[LinkHealth], interval_s: float) -> None:
     for link in links:
-        link.silent_s += interval_s
-        link.is_ejected = is_stalled(link)
-        if link.penalty_s > 0:
-            link.penalty_s -= interval_s
-        if link.is_ejected:
-            link.lost_s += interval_s
-        elif link.speed < slow_speed or link.penalty_s > 0:
-            suspects.append(link)
-        else:
-            link.lost_s = 0.0
-    suspects.sort(key=lambda link: (-link.failure_count, link.speed))
-    for link in suspects[: min(len(links) - 1, max(1, int(len(links) * MAX_EJECTED_SHARE)))]:
+        link.advance(interval_s)
+    failing = sorted([link for link in links if link.penalty_s > 0], key=lambda link: -link.failure_count)
+    for link in failing[: min(len(links) - 1, max(1, int(len(links) * MAX_EJECTED_SHARE)))]:
         link.is_ejected = True
-        if link.speed < slow_speed:
-            link.lost_s += interval_s * (1 - link.speed)
-
-
-def requires_evacuation(link: ReplicaLink) -> bool:
-    return link.is_ejected and (link.lost_s > EVACUATION_LOST_S or link.silent_s > SILENCE_EVACUATION_S)

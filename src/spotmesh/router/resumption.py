@@ -1,26 +1,20 @@
-"""Continues a stream on another replica, within a limit per stream and a budget per worker."""
+"""Finds another replica for a stream that has lost its own, within a limit per stream and a budget per worker."""
 
 import time
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
-from spotmesh.router import errors, health
+from spotmesh.protocol.frames import Cut
+from spotmesh.router import errors
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.counters import Counters
+from spotmesh.router.failures import MAX_FAILURES
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.stream import Stream
 
-MAX_FAILURES_PER_STREAM = 3
-"""A request that crashes engines is resumed at most this many times."""
-UNSERVED_RESUME_WEIGHT = 0.125
-"""Replicas die together, so a resume may choose one whose death is not known yet. That counts for less."""
 RESUME_BUDGET_PER_ADMISSION = 0.5
 RESUME_BUDGET_PER_S = 20.0
 MIN_RESUME_BUDGET_LIMIT = 100
-
-
-def _is_resumable(stream: Stream) -> bool:
-    return not stream.has_begun or (stream.request.is_plain_text and not stream.event_count)
 
 
 class Resumer:
@@ -31,8 +25,8 @@ class Resumer:
         self._bounds = bounds
         self._balancer = balancer
         self._counters = counters
-        self._queue: dict[Stream, bool] = {}
-        """In order of arrival. The value says whether the resume is charged to the budget."""
+        self._queue: dict[Stream, tuple[bool, float]] = {}
+        """In order of arrival: whether the resume is charged to the budget, and how long it has waited."""
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
 
     @property
@@ -49,78 +43,126 @@ class Resumer:
         self._budget = min(
             self._budget + RESUME_BUDGET_PER_S * interval_s, MIN_RESUME_BUDGET_LIMIT + open_count
         )
-        self._retry_queued_resumes()
+        self._retry_queued_resumes(interval_s)
 
-    def resume_after_handover(self, stream: Stream, link: ReplicaLink) -> None:
-        self._resume_stream(stream, link, "handovers", failure_weight=0)
+    def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
+        failures = stream.record_cut(link, was_accepted=cut.cause != "rejected")
+        if cut.cause == "rejected":
+            self._handle_rejection(stream, may_retry=failures.add_rejection())
+        elif cut.cause == "evicted":
+            stream.fail(errors.FLEX_EVICTED)
+        elif cut.cause == "not_resumable":
+            stream.fail(errors.REPLICA_FAILED)
+        elif cut.cause == "handover":
+            self._resume_stream(stream, cut.cause, is_charged=False)
+        else:
+            link.health.record_failure()
+            if cut.cause == "engine_failure":
+                failures.add_engine_failure(time.monotonic() - stream.attached_at)
+            else:
+                failures.add_failure(was_served=False)
+            if failures.is_cause_of_failures:
+                stream.fail(errors.create_engine_failure(cut.message))
+            else:
+                self._resume_stream(stream, cut.cause, is_charged=cut.cause == "engine_failure")
 
-    def resume_after_failure(self, stream: Stream, link: ReplicaLink) -> None:
-        self._resume_stream(stream, link, "resumes", failure_weight=1)
+    def handle_link_loss(self, link: ReplicaLink) -> None:
+        for stream in list(link.streams.values()):
+            link.cancel_stream(stream)
+            was_served = not stream.is_resume or stream.is_served
+            stream.record_cut(link, was_accepted=True).add_failure(was_served=was_served)
+            self._resume_stream(stream, "link_closed", is_charged=was_served)
 
-    def resume_after_link_loss(self, stream: Stream, link: ReplicaLink) -> None:
-        is_unserved = stream.is_resume and len(stream.text) == stream.started_size
-        self._resume_stream(stream, link, "resumes", UNSERVED_RESUME_WEIGHT if is_unserved else 1)
-
-    def queue_rejected_resume(self, stream: Stream, link: ReplicaLink) -> None:
-        """Wait for the next tick, by which time the load reports have changed."""
-        stream.failed_link = link
-        self._queue[stream] = False
+    def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
+        if not self._move_stream(stream, link, "stalled") and duration_s >= self._config.limits.stall_timeout_s:
+            stream.fail(errors.STREAM_STALLED)
 
     def evacuate_link(self, link: ReplicaLink) -> None:
-        moves_all = health.requires_evacuation(link)
-        is_stalled = health.is_stalled(link)
+        """Move the streams of a replica that is stalled or slow."""
+        health = link.health
         for stream in list(link.streams.values()):
             # Moving a stream that has no token yet loses no work, and its TTFT target leaves no time to wait.
-            awaits_first_token = stream.request.is_streaming and not (stream.text or stream.event_count)
-            if (moves_all or (awaits_first_token and link.lost_s)) and _is_resumable(stream):
-                self.move_stream(stream, link)
-            if stream.link is link and is_stalled and link.lost_s >= self._config.limits.stall_timeout_s:
-                stream.fail(errors.STREAM_STALLED)
+            if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
+                self.handle_stall(stream, link, health.stalled_s)
+            elif health.requires_evacuation and stream.is_resumable and not self._move_stream(stream, link, "slow"):
+                return
 
-    def move_stream(self, stream: Stream, link: ReplicaLink) -> None:
-        """Leave a replica that may yet recover, but only if another can take the stream now."""
-        if self._budget >= 1 and stream.failure_count < MAX_FAILURES_PER_STREAM:
-            stream.failed_link = link
-            if self._balancer.choose_for_resume(stream) not in (None, link):
-                link.cancel_stream(stream)
-                self.resume_after_failure(stream, link)
+    def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
+        """Leave a replica that may yet recover, but only if a better one can take the stream now."""
+        has_attempts = stream.failures is None or stream.failures.weight < MAX_FAILURES
+        if self._budget < 1 or not has_attempts or not stream.is_resumable:
+            return False
+        link.update_transcripts()
+        failures = stream.record_cut(link, was_accepted=True)
+        target = self._balancer.choose_for_resume(stream)
+        if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
+            return False
+        link.cancel_stream(stream)
+        failures.add_failure()
+        self._resume_stream(stream, cause, is_charged=True)
+        return True
 
-    def _resume_stream(
-        self, stream: Stream, link: ReplicaLink, counter_name: str, failure_weight: float
-    ) -> None:
-        """Only a whole failure is charged to the budget."""
-        stream.failure_count += failure_weight
-        if not _is_resumable(stream) or stream.failure_count > MAX_FAILURES_PER_STREAM:
+    def _has_spare_speed(self, link: ReplicaLink) -> bool:
+        """In a fleet that is short, a slow replica keeps its streams: the slack is for those that have none."""
+        return link.load.relative_speed == 1 and link.load.has_stream_room(1, self._bounds.rated_streams)
+
+    def _handle_rejection(self, stream: Stream, *, may_retry: bool) -> None:
+        if stream.is_resume:
+            # By the next tick, the load reports have changed.
+            self._queue[stream] = (False, 0.0)
+            return
+        self._counters.totals["rejections"] += 1
+        if may_retry and (link := self._balancer.choose_after_rejection(stream)):
+            self._start_stream(stream, link)
+        else:
+            stream.count_event("late_refusals")
+            stream.count_event("refused")
+            stream.fail(errors.OVER_CAPACITY)
+
+    def _resume_stream(self, stream: Stream, cause: str, *, is_charged: bool) -> None:
+        stream.prepare_resume()
+        if not stream.is_resumable or (stream.failures and stream.failures.is_exhausted):
             stream.fail(errors.REPLICA_FAILED)
             return
-        if stream.event_count or not stream.request.is_plain_text:
-            stream.discard_output()
-        if not stream.has_begun:
-            stream.silent_s = 0.0
-        stream.is_resume, stream.failed_link = True, link
-        self._counters.totals[counter_name] += 1
-        is_charged = failure_weight == 1
-        if not self._start_resume(stream, is_charged=is_charged):
-            self._queue[stream] = is_charged
+        self._counters.totals["handovers" if cause == "handover" else "resumes"] += 1
+        stream.log_event("resumed", cause)
+        if self._start_resume(stream, is_charged=is_charged):
+            return
+        if stream.request.is_flex:
+            stream.fail(errors.FLEX_EVICTED)
+        else:
+            self._queue[stream] = (is_charged, 0.0)
 
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
         if is_charged and self._budget < 1:
             return False
         link = self._balancer.choose_for_resume(stream)
+        if link is None and not self._has_revision(stream.revision) and stream.discard_unseen_output():
+            link = self._balancer.choose_for_resume(stream)
         if link is None:
             return False
         self._budget -= is_charged
-        link.start_stream(stream)
+        self._start_stream(stream, link)
         return True
 
-    def _retry_queued_resumes(self) -> None:
+    def _has_revision(self, revision: str) -> bool:
+        return any(link.revision == revision for link in self._balancer.links)
+
+    def _start_stream(self, stream: Stream, link: ReplicaLink) -> None:
+        link.start_stream(stream)
+        self._balancer.handle_start(stream, link)
+
+    def _retry_queued_resumes(self, interval_s: float) -> None:
         expired_before = time.monotonic() - self._config.ttft_target_s
         has_room = True
-        for stream, is_charged in list(self._queue.items()):
+        for stream, (is_charged, waited_s) in list(self._queue.items()):
             if has_room and self._start_resume(stream, is_charged=is_charged):
                 del self._queue[stream]
                 continue
             if has_room:
-                has_room = any(link.stream_count < self._bounds.max_streams for link in self._balancer.links)
-            if stream.request.is_streaming and not stream.has_begun and stream.admitted_at < expired_before:
+                max_count = self._bounds.max_streams
+                has_room = any(link.load.has_stream_room(1, max_count) for link in self._balancer.links)
+            self._queue[stream] = (is_charged, waited_s + interval_s)
+            is_late = stream.request.is_streaming and not stream.has_first_token and stream.admitted_at < expired_before
+            if is_late or waited_s >= self._config.limits.stall_timeout_s:
                 stream.fail(errors.REPLICA_FAILED)

@@ -1,70 +1,102 @@
-"""The client's side of one admitted request.
+"""One admitted request, from admission to its end. Only its own methods change it.
 
-    waiting --first output, and the ledger's claim--> streaming --Finish--> committing --grant--> ended
-
-Any state can end with an error: an HTTP status while waiting, and afterwards an error event followed by a
-close without the last chunk. Only the ledger's grant leads to a completion marker. Replicas come and go
-underneath (dispatcher.py); `text` holds all chunks so far, which are the prefix for a resume.
+Replicas come and go underneath (resumption.py), and `transcript` says where the next one continues. Any state
+can end with an error: an HTTP status before the head is sent, and afterwards an error event followed by a
+close without the last chunk. Only the ledger's grant leads to a completion marker.
 """
 
 import asyncio
+import enum
 import time
-from typing import TYPE_CHECKING, Protocol
+from collections.abc import Callable
+from typing import Protocol
 
 from spotmesh.ledger.client import LedgerClient
-from spotmesh.protocol.answers import AnswerFormat, format_event
-from spotmesh.protocol.frames import CHUNK_TERMINATOR, Finish, Response
+from spotmesh.protocol.frames import Finish, Response, format_chunk
 from spotmesh.protocol.ledger import RequestKey, Verdict
 from spotmesh.protocol.openai import ApiError, CompletionRequest
+from spotmesh.router import errors
 from spotmesh.router.connection import HttpConnection
 from spotmesh.router.counters import Counters
-from spotmesh.router.errors import CLIENT_TOO_SLOW, VERDICT_ERRORS
-from spotmesh.router.responses import LAST_CHUNK, STREAM_HEAD, format_chunk
-from spotmesh.router.token_writer import TokenWriter, write_chunks
-
-if TYPE_CHECKING:
-    from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.router.failures import FailureHistory
+from spotmesh.router.request_log import Outcome
+from spotmesh.router.responses import LAST_CHUNK, STREAM_HEAD
+from spotmesh.router.shedding import Tenant
 
 CLAIM_TIMEOUT_S = 0.4
 """Output waits this long after admission for the claim, so that a duplicate gets a 409, not an event."""
+TRANSCRIPT_BYTES_PER_TOKEN = 8
+KEEP_ALIVE_CHUNK = format_chunk(b": keep-alive\n\n")
+
+Send = Callable[[bytes], int]
+
+
+class State(enum.Enum):
+    WAITING = enum.auto()
+    """The client has nothing yet. A non-streaming request stays here while it is generated."""
+    HOLDING = enum.auto()
+    """The first output waits for the ledger's claim."""
+    STREAMING = enum.auto()
+    COMMITTING = enum.auto()
+    """The answer is whole, and its end waits for the ledger's grant."""
+    ENDED = enum.auto()
+
+
+TRANSITIONS = {
+    State.WAITING: (State.STREAMING, State.HOLDING, State.COMMITTING, State.ENDED),
+    State.HOLDING: (State.STREAMING, State.WAITING, State.COMMITTING, State.ENDED),
+    State.STREAMING: (State.COMMITTING, State.ENDED),
+    State.COMMITTING: (State.ENDED,),
+    State.ENDED: (),
+}
 
 
 class StreamOwner(Protocol):
     ledger: LedgerClient
     counters: Counters
-    max_unread_bytes: int
 
     def remove_stream(self, stream: "Stream") -> None: ...
 
 
-class Stream(TokenWriter):
+class StreamLink(Protocol):
+    revision: str
+
+    @property
+    def slot_id(self) -> str: ...
+
+    def cancel_stream(self, stream: "Stream") -> None: ...
+
+
+class Stream:
     __slots__ = (
         "_claim_timer",
         "_connection",
-        "_held_events",
+        "_finish",
+        "_has_head",
+        "_held_output",
         "_is_claim_pending",
+        "_is_sealed",
         "_key",
         "_owner",
-        "_result",
         "_token",
+        "_ttft_s",
         "admitted_at",
-        "checked_size",
-        "event_count",
+        "attached_at",
+        "completion_id",
+        "created",
         "failed_link",
-        "failure_count",
-        "format",
-        "has_begun",
-        "has_ended",
+        "failures",
         "is_resume",
+        "is_served",
         "link",
         "request",
         "request_id",
         "revision",
-        "silent_s",
-        "started_size",
+        "slot_id",
+        "state",
         "stream_id",
         "tenant",
-        "token_surplus",
+        "transcript",
     )
 
     def __init__(
@@ -73,188 +105,228 @@ class Stream(TokenWriter):
         connection: HttpConnection,
         request: CompletionRequest,
         request_id: bytes,
-        tenant: int,
-        answer_format: AnswerFormat,
+        tenant: Tenant,
+        completion_id: str,
     ) -> None:
-        super().__init__()
         self.request = request
         self.request_id = request_id
         self.tenant = tenant
-        self.format = answer_format
-        self.admitted_at = time.monotonic()
-        self.token_surplus = 0
-        self.event_count = 0
-        self.has_begun = False
-        """The response's head is sent."""
-        self.has_ended = False
-        self.link: ReplicaLink | None = None
-        self.failed_link: ReplicaLink | None = None
-        self.stream_id = 0
-        self.revision = ""
+        self.completion_id = completion_id
+        self.created = int(time.time())
+        self.admitted_at = self.attached_at = time.monotonic()
+        self.state = State.WAITING
+        self.transcript = bytearray()
+        """The stream's link appends to it in batches, and at the latest when the stream leaves."""
+        self.link: StreamLink | None = None
+        self.failed_link: StreamLink | None = None
+        self.failures: FailureHistory | None = None
         self.is_resume = False
-        self.failure_count = 0.0
-        self.started_size = 0
-        """The size of `text` when the current replica took the stream."""
-        self.checked_size = 0
-        self.silent_s = 0.0
+        self.is_served = False
+        """The current replica has sent a token."""
+        self.stream_id = 0
+        self.slot_id = self.revision = ""
         self._owner = owner
         self._connection = connection
-        self._held_events = b""
-        self._result: Finish | Response | None = None
+        self._has_head = self._is_sealed = self._is_claim_pending = False
+        self._held_output = b""
+        self._ttft_s: float | None = None
+        self._finish: Finish | None = None
         self._key: RequestKey | None = None
         self._token = 0
-        self._is_claim_pending = False
         self._claim_timer: asyncio.TimerHandle | None = None
         connection.on_hang_up = self._handle_hang_up
+        connection.on_stalled = self._handle_stalled_reader
 
     @property
-    def is_committing(self) -> bool:
-        return self._result is not None
+    def token_count(self) -> int:
+        """An estimate of the answer's length so far, which is 0 only without any output."""
+        return -(-len(self.transcript) // TRANSCRIPT_BYTES_PER_TOKEN)
+
+    @property
+    def has_first_token(self) -> bool:
+        return self._ttft_s is not None
+
+    @property
+    def is_resumable(self) -> bool:
+        return not (self._is_sealed and self._has_head)
 
     def claim(self, key: RequestKey) -> None:
         self._key = key
         self._is_claim_pending = True
         self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
 
-    def add_chunks(self, chunks: bytes) -> None:
-        if self.has_begun:
-            write_chunks([self], [chunks])
-        else:
-            self.text += chunks
+    def attach(self, link: StreamLink, stream_id: int) -> None:
+        self.link, self.stream_id, self.slot_id, self.revision = link, stream_id, link.slot_id, link.revision
+        self.attached_at, self.is_served = time.monotonic(), False
+
+    def detach(self) -> None:
+        self.link = None
+
+    def seal(self) -> None:
+        self._is_sealed = True
+
+    def record_cut(self, link: StreamLink, *, was_accepted: bool) -> FailureHistory:
+        """Prepare for another replica, and return the history for the caller to extend."""
+        self.failed_link = link
+        self.is_resume |= was_accepted
+        if self.failures is None:
+            self.failures = FailureHistory()
+        return self.failures
+
+    def prepare_resume(self) -> None:
+        """Call without a link."""
+        if self._is_sealed:
+            self.discard_unseen_output()
+
+    def discard_unseen_output(self) -> bool:
+        """Return whether there was output that the client had not seen, so that the answer starts again."""
+        if self._has_head or not (self.transcript or self._is_sealed):
+            return False
+        self.transcript.clear()
+        self._held_output, self._is_sealed = b"", False
+        if self.state is State.HOLDING:
+            self._move_to(State.WAITING)
+        return True
+
+    def write_output(self, data: bytes, sent_size: int | None = None) -> Send | None:
+        """Return a function that takes the next output directly, if nothing is buffered ahead of it.
+
+        When that function takes only a part, call this method with the size that it did take.
+        """
+        connection, self.is_served = self._connection, True
+        if sent_size is not None:
+            connection.buffer_unsent(data[sent_size:])
+        elif self._has_head:
+            connection.write(data)
+        elif data:
+            self._held_output += data
             self._begin_response()
+        if self._ttft_s is None:
+            self._ttft_s = time.monotonic() - self.admitted_at
+            if not self.request.is_flex:
+                self._owner.counters.record_ttft(self._ttft_s)
+        return connection.send if self._has_head and not connection.unsent else None
 
-    def buffer_unsent(self, data: bytes) -> None:
-        self._connection.buffer_unsent(data)
-        self._check_unread_size()
+    def send_keep_alive(self) -> None:
+        """This gives up the chance to answer with an HTTP error."""
+        if not self._has_head:
+            self._send_head()
+        self._connection.write(KEEP_ALIVE_CHUNK)
 
-    def discard_output(self) -> None:
-        """Forget output that the client has not seen, so that the request can start again."""
-        self.text.clear()
-        self._held_events = b""
-        self.token_surplus = self.event_count = 0
-
-    def add_event(self, payload: bytes) -> None:
-        self.event_count += 1
-        if self.has_begun:
-            self._write(format_chunk(format_event(payload)))
-        else:
-            self._held_events += format_event(payload)
-            self._begin_response()
-
-    def complete(self, result: Finish | Response) -> None:
+    def commit(self, finish: Finish) -> None:
         """The replica's work is done. Hold the completion marker until the ledger grants it."""
-        if isinstance(result, Response) and result.status != 200:
-            self._pass_engine_error(result)
-            return
-        if not self.has_begun and (self.text or self._held_events):
-            self._begin_response()
-        self._result = result
+        self._move_to(State.COMMITTING)
+        self._finish = finish
+        totals = self._owner.counters.totals
+        totals["tokens"] += finish.completion_tokens
+        totals["engine_prompt_tokens"] += finish.prompt_tokens
+        totals["cached_prompt_tokens"] += finish.cached_tokens or 0
         if self._key is None:
             self._handle_commit_verdict(Verdict.GRANTED)
         else:
             self._owner.ledger.commit(self._key, self._token, self._handle_commit_verdict)
 
-    def fail(self, error: ApiError) -> None:
-        if self.has_ended:
-            return
-        self._end("failed")
-        if self.has_begun:
+    def reject(self, response: Response) -> None:
+        """Pass on the error with which the engine blamed the request."""
+        error = errors.create_engine_rejection(response.status, response.body)
+        if self._has_head:
+            self.fail(error)
+        else:
+            self._end_with_error(error)
             self._owner.counters.errors[error.code] += 1
-            self._connection.abort_response(format_chunk(format_event(error.encode())))
+            self._connection.respond(response.status, response.body, self._format_id_header())
+
+    def fail(self, error: ApiError) -> None:
+        if self.state is State.ENDED:
+            return
+        self._end_with_error(error)
+        if self._has_head:
+            self._owner.counters.errors[error.code] += 1
+            self._connection.abort_response(format_chunk(error.format_event(self.request.endpoint)))
         else:
             self._connection.respond_error(error, self._format_id_header())
 
+    def count_event(self, name: str) -> None:
+        self._owner.counters.totals["flex_" + name if self.request.is_flex else name] += 1
+
+    def log_event(self, outcome: Outcome, cause: str) -> None:
+        self._owner.counters.log_request(
+            outcome,
+            cause,
+            self.request_id,
+            self.request,
+            replica=self.slot_id,
+            elapsed_s=time.monotonic() - self.admitted_at,
+            ttft_s=self._ttft_s,
+        )
+
+    def _move_to(self, state: State) -> None:
+        if state not in TRANSITIONS[self.state]:
+            raise RuntimeError(f"a stream cannot go from {self.state.name} to {state.name}")
+        self.state = state
+
     def _begin_response(self) -> None:
         """Send the head and the first output, unless the claim is still worth waiting for."""
-        if self.has_begun or self._claim_timer is not None or not self.request.is_streaming:
-            return
         wait_s = self.admitted_at + CLAIM_TIMEOUT_S - time.monotonic()
-        if self._is_claim_pending and wait_s > 0:
-            self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_waiting_for_claim)
-        else:
+        if not self._is_claim_pending or wait_s <= 0:
+            self._send_head()
+        elif self.state is State.WAITING:
+            self._move_to(State.HOLDING)
+            if self._claim_timer is None:
+                self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_holding)
+
+    def _stop_holding(self) -> None:
+        self._is_claim_pending = False
+        if self._held_output:
             self._send_head()
 
     def _send_head(self) -> None:
-        first_prefix, prefix, suffix = self.format.get_event_affixes()
-        self.set_event_affixes(prefix, suffix)
-        events, self._held_events = self._held_events, b""
-        if self.text or not events or self.request.is_plain_text:
-            texts = self.text[:-1].replace(CHUNK_TERMINATOR, self.separator)
-            events = first_prefix + texts + suffix + events
-        self.has_begun = True
-        self._owner.counters.record_ttft(time.monotonic() - self.admitted_at)
+        if self.state is not State.COMMITTING:
+            self._move_to(State.STREAMING)
         head = STREAM_HEAD % (self.request_id, self._connection.announce_last_stream())
-        self._connection.write(head + format_chunk(events))
-        self.send = self._write if self._connection.unsent else self._connection.send
-
-    def _write(self, data: bytes) -> int:
-        self._connection.write(data)
-        self._check_unread_size()
-        return len(data)
-
-    def _check_unread_size(self) -> None:
-        unsent_size = len(self._connection.unsent)
-        self.send = self._write if unsent_size else self._connection.send
-        if unsent_size > self._owner.max_unread_bytes:
-            self.fail(CLIENT_TOO_SLOW)
-
-    def _stop_waiting_for_claim(self) -> None:
-        self._is_claim_pending = False
-        if self._claim_timer is not None:
-            self._claim_timer.cancel()
-            self._claim_timer = None
-            if self.text or self._held_events:
-                self._begin_response()
+        self._connection.write(head + self._held_output)
+        self._has_head, self._held_output = True, b""
 
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
         if verdict is Verdict.GRANTED:
-            self._stop_waiting_for_claim()
+            self._stop_holding()
         else:
-            self._owner.counters.totals["duplicates"] += 1
-            self.fail(VERDICT_ERRORS[verdict])
+            self.count_event("duplicates")
+            self.fail(errors.VERDICT_ERRORS[verdict])
 
     def _handle_commit_verdict(self, verdict: Verdict) -> None:
         if verdict is not Verdict.GRANTED:
-            self.fail(VERDICT_ERRORS[verdict])
+            self.fail(errors.VERDICT_ERRORS[verdict])
             return
-        result, self._key = self._result, None
-        assert result is not None
-        if isinstance(result, Finish) and self.request.is_streaming:
-            if not self.has_begun:
-                self._send_head()
-            self._end("completed")
-            marker = self.format.format_marker(result, self.request.includes_usage)
-            self._connection.end_response(format_chunk(marker) + LAST_CHUNK)
-            return
-        body = (
-            result.body if isinstance(result, Response) else self.format.format_body(bytes(self.text), result)
-        )
+        assert self._finish is not None
+        end, self._key = self._finish.end, None
+        if self.request.is_streaming and not self._has_head:
+            self._send_head()
         self._end("completed")
-        self._connection.respond(200, body, self._format_id_header())
-
-    def _pass_engine_error(self, response: Response) -> None:
-        if self.has_begun:
-            self.fail(
-                ApiError(502, "replica_failed", f"The replica refused to resume (HTTP {response.status}).")
-            )
+        if self.request.is_streaming:
+            self._connection.end_response(format_chunk(end) + LAST_CHUNK)
         else:
-            self._end("failed")
-            self._owner.counters.errors["engine_rejected"] += 1
-            self._connection.respond(response.status, response.body, self._format_id_header())
+            self._connection.respond(200, end, self._format_id_header())
 
     def _handle_hang_up(self) -> None:
         self._end("cancelled")
 
+    def _handle_stalled_reader(self) -> None:
+        self.fail(errors.CLIENT_TOO_SLOW)
+
+    def _end_with_error(self, error: ApiError) -> None:
+        self.log_event("failed", error.code)
+        self._end("failed")
+
     def _end(self, outcome: str) -> None:
-        self.has_ended = True
+        self._move_to(State.ENDED)
         self._owner.counters.totals[outcome] += 1
-        self._owner.counters.totals["tokens"] += self.text.count(CHUNK_TERMINATOR) + self.token_surplus
-        if self.has_begun:
-            del self.send  # It may be a bound method of this object, which is a reference cycle.
         if self._claim_timer is not None:
             self._claim_timer.cancel()
         if self._key is not None:
             self._owner.ledger.release(self._key, self._token)
+        if self.link is not None:
+            self.link.cancel_stream(self)
         self._owner.remove_stream(self)
 
     def _format_id_header(self) -> bytes:
