@@ -62,7 +62,7 @@ def main():
         start_s, start_cpu_s = time.monotonic(), time.process_time()
         report = check_run([Path(path)])
         print(
-            f"{report.requests:,} requests, {report.fault_touched_attempts:,} touched, "
+            f"{report.requests:,} requests, {report.fault_affected_attempts:,} affected, "
             f"passed {report.passed}: "
             f"{time.monotonic() - start_s:.0f} s, {time.process_time() - start_cpu_s:.0f} s of CPU, "
             f"peak memory {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20:.1f} GiB"

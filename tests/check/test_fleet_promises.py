@@ -60,6 +60,52 @@ def test_killed_replica_is_not_ready_though_its_machine_runs(run):
     assert run.check().min_ready_replicas == 4
 
 
+@pytest.mark.parametrize(
+    ("fault", "is_held"),
+    [
+        ({"fault_type": "slow_replicas", "speed": 0.0}, False),
+        ({"fault_type": "pause"}, False),
+        ({"fault_type": "slow_replicas", "speed": 0.2}, True),
+    ],
+)
+def test_hung_or_paused_replica_is_not_ready(run, fault, is_held):
+    run.add_fault(start_s=20, end_s=200, role="replica", names=["east-0", "east-1"], **fault)
+    run.terminate_machine("west-0", 100)
+    run.degraded_intervals.append((100, 200))
+    report = run.check()
+    assert (report.promises["replica_floor"], report.floor_missed_s) == (is_held, 0 if is_held else 100)
+
+
+def test_healthy_status_while_every_engine_hangs_breaks_replica_floor(run):
+    run.add_fault("slow_replicas", 100, 150, role="replica", names=list(run.engine_logs), speed=0.0)
+    report = run.check()
+    assert_violated(report, "replica_floor", "degraded")
+    assert report.min_ready_replicas == 0
+
+
+def test_pauses_that_have_ended_do_not_add_up_to_an_excuse(run):
+    run.terminate_machine("east-0", 10)
+    run.terminate_machine("east-1", 10)
+    run.add_machine("east-2", 20, 50)
+    run.add_fault("pause", 90, 92, role="replica", names=["north-0"])
+    run.add_fault("pause", 100, 120, role="replica", names=["west-0", "west-1"])
+    run.degraded_intervals.append((100, 120))
+    assert_violated(run.check(), "replica_floor", "without an excuse")
+
+
+def test_machines_that_never_boot_do_not_hold_the_floor_while_other_markets_sell(run):
+    run.scenario = create_scenario(
+        events=[{"type": "boot_failure", "targets": ["east"], "at_s": 0, "for_s": 400}]
+    )
+    for machine_id, time_s in ("east-0", 10), ("west-0", 50), ("north-0", 100):
+        run.terminate_machine(machine_id, time_s)
+        run.add_machine(f"east-{time_s}", time_s)
+    run.degraded_intervals.append((100, 400))
+    report = run.check()
+    assert_violated(report, "replica_floor", "without an excuse")
+    assert report.failed_boots == 3
+
+
 @pytest.mark.parametrize(("recovery_s", "is_excused"), [(239, True), (242, False)])
 def test_sold_out_markets_excuse_the_floor_for_a_load_time_and_60_s(run, recovery_s, is_excused):
     set_total_supply(run, 95, 150, 0)
@@ -138,7 +184,7 @@ def add_unresolved_launch(run):
 @pytest.mark.parametrize(("role", "is_excused"), [("controller", True), ("store", True), ("router", False)])
 def test_unresolved_launch_is_excused_by_a_fault_of_the_control_plane(run, role, is_excused):
     add_unresolved_launch(run)
-    run.add_fault("pause", 100, 200, role=role, names=["victim"])
+    run.add_fault("pause", 100, 200, role=role, names=["target"])
     assert run.check().promises["no_untracked"] == is_excused
 
 

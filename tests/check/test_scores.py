@@ -5,7 +5,8 @@ import typer
 from typer.testing import CliRunner
 
 from spotmesh.cli.check import register_commands
-from spotmesh.sim.records.history import Flag, Outcome
+from spotmesh.sim.records.engine_log import EngineEvent
+from spotmesh.sim.records.history import Flag, Kind, Outcome
 from tests.support.recorded_run import create_scenario
 
 DUPLICATE = Flag.MARKED_COMPLETE | Flag.DUPLICATE
@@ -49,6 +50,76 @@ def test_bad_share_is_reported_by_tokens_tenant_and_window(run):
     assert report.other_tenants_bad_per_million == 0
     windows = [(item.start_s, item.requests, item.bad_requests) for item in report.windows if item.requests]
     assert windows == [(100, 3, 0), (200, 1, 1)]
+    assert [item.cumulative_bad_per_million for item in report.windows[19:21]] == [0, 250_000]
+
+
+@pytest.mark.parametrize("flag", [Flag.WRONG_USAGE, Flag.WRONG_LABELS])
+def test_wrong_usage_or_labels_make_a_request_bad(run, flag):
+    run.add_attempt(flag_bits=Flag.MARKED_COMPLETE | flag)
+    assert run.check().bad_by_cause == {"wrong": 1}
+
+
+def test_only_a_late_end_after_a_regenerated_call_is_set_apart(run):
+    run.terminate_machine("east-0", 100.9)
+    for request_key in range(1, 5):
+        run.add_engine_event("east-0", 100.01, EngineEvent.START, request_key)
+        run.add_engine_event("east-1", 101.0, EngineEvent.RESUME, request_key)
+        run.add_engine_event("east-1", 101.3, EngineEvent.CALL, request_key)
+    for request_key in range(1, 4):
+        run.add_engine_event("east-0", 100.8, EngineEvent.CALL, request_key)
+    run.add_attempt(request_key=1, kind=Kind.TOOLS, end_s=2.0)
+    run.add_attempt(request_key=2, kind=Kind.TOOLS, end_s=5.0)
+    run.add_cut_stream(Outcome.ERROR_EVENT, request_key=3, kind=Kind.TOOLS, end_s=5.0)
+    run.add_attempt(request_key=4, kind=Kind.TOOLS, end_s=5.0)
+    report = run.check()
+    assert report.kinds["tools"].bad_by_cause == {"regenerated_call": 1, "interrupted": 1, "late_end": 1}
+    assert (report.regenerated_calls, report.incomplete_requests, report.kinds["text"].requests) == (3, 1, 1)
+    assert (report.bad_per_million, report.bad_without_regenerated_calls_per_million) == (600_000, 400_000)
+
+
+def test_refusing_everything_on_an_idle_fleet_is_refused_with_room(run):
+    run.attempts.clear()
+    for index in range(10):
+        run.add_refusal(request_key=index, due_s=10.0 * index)
+        run.add_refusal(request_key=index, due_s=10.0 * index, send_s=1.0, end_s=1.01)
+    report = run.check()
+    assert (report.refused_with_room_per_million, report.capacity_shortfall_per_million) == (1e6, 0)
+
+
+@pytest.mark.parametrize(
+    ("speed", "refused", "shortfall"), [(0.25, 0, 5e5), (0.51, 0, 0), (0.52, 1e6 / 31, 0)]
+)
+def test_usable_capacity_follows_the_engines_speeds(run, speed, refused, shortfall):
+    """Thirty streams need three of the six replicas, from 100 s to 200 s."""
+    run.attempts.clear()
+    run.add_fault("slow_replicas", 50, 300, role="replica", names=list(run.engine_logs), speed=speed)
+    for _ in range(30):
+        run.add_attempt(output_tokens=2994, prompt_tokens=1)
+    run.add_refusal(due_s=150.0, output_tokens=1, prompt_tokens=1)
+    report = run.check()
+    assert report.refused_with_room_per_million == pytest.approx(refused)
+    assert report.capacity_shortfall_per_million == pytest.approx(shortfall, rel=1e-3)
+    assert (report.windows[12].offered_replicas, report.windows[12].usable_replicas) == (
+        3,
+        round(6 * speed, 2),
+    )
+
+
+def test_flex_is_scored_apart_and_counts_in_served_cost(run):
+    run.add_attempt(flag_bits=Flag.MARKED_COMPLETE | Flag.FLEX, first_content_s=1.0, output_tokens=78)
+    run.add_refusal(flag_bits=Flag.HAS_RETRY_AFTER | Flag.FLEX)
+    report = run.check()
+    assert (report.requests, report.bad_requests, report.refused_with_room_per_million) == (1, 0, 0)
+    assert (report.ttft_p99_s, report.flex.ttft_p99_s) == (0.3, 1.0)
+    assert (report.flex.requests, report.flex.bad_by_cause) == (2, {"refused": 1})
+    assert report.served_cost == pytest.approx(6 * 400 * 10 / ((1.2 + 2.8) / 10 * 30))
+
+
+def test_cached_token_share_comes_from_the_engines_not_from_the_usage(run):
+    run.prompt_counts = {"east-0": (300, 100), "west-0": (100, 0)}
+    run.add_attempt(cached_tokens=100)
+    report = run.check()
+    assert (report.cached_token_share, report.reported_cached_token_share) == (0.25, 0.5)
 
 
 def test_ttft_percentile(run):

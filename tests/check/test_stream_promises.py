@@ -62,7 +62,7 @@ def test_silent_truncation_breaks_explicit_error_even_if_the_router_died(run, ou
 
 @pytest.mark.parametrize("outcome", [Outcome.BROKEN, Outcome.TIMEOUT])
 @pytest.mark.parametrize(
-    ("fault_type", "start_s", "victim", "is_excused"),
+    ("fault_type", "start_s", "target", "is_excused"),
     [
         ("kill", 101, "router-east", True),
         ("pause", 101, "router-east", True),
@@ -72,8 +72,8 @@ def test_silent_truncation_breaks_explicit_error_even_if_the_router_died(run, ou
         ("kill", 90, "router-east", False),
     ],
 )
-def test_broken_stream_needs_its_own_router_to_be_down(run, outcome, fault_type, start_s, victim, is_excused):
-    run.add_fault(fault_type, start_s, start_s + 5, role="router", names=[victim])
+def test_broken_stream_needs_its_own_router_to_be_down(run, outcome, fault_type, start_s, target, is_excused):
+    run.add_fault(fault_type, start_s, start_s + 5, role="router", names=[target])
     run.add_cut_stream(outcome)
     if is_excused:
         assert run.check().passed
@@ -177,19 +177,48 @@ def test_only_a_fault_of_own_replica_exempts_a_wait(run, machine_id, started_s, 
     assert run.check().promises["fast_refusal"] == is_exempt
 
 
-@pytest.mark.parametrize("has_fault", [True, False])
-def test_resume_exempts_a_wait_only_while_a_replica_has_a_fault(run, has_fault):
-    run.add_engine_event("east-0", 102.2, EngineEvent.RESUME, 7)
-    if has_fault:
-        run.add_fault("pause", 99, 120, role="replica", names=["west-0"])
+@pytest.mark.parametrize("fault_type", ["kill", "pause", "reclaim"])
+def test_resume_during_a_fault_of_another_replica_does_not_exempt_a_wait(run, fault_type):
+    if fault_type == "reclaim":
+        run.terminate_machine("west-0", 101)
+    else:
+        run.add_fault(fault_type, 99, 120, role="replica", names=["west-0"])
+    run.add_engine_event("east-0", 108.7, EngineEvent.RESUME, 7)
+    run.add_attempt(request_key=7, first_content_s=9.0, end_s=10.0)
+    assert_violated(run.check(), "fast_refusal", "waited past")
+
+
+@pytest.mark.parametrize(
+    ("machine_id", "request_key", "is_exempt"),
+    [("west-0", 7, True), ("west-1", 7, False), ("west-0", 8, False)],
+)
+def test_request_that_the_network_carried_to_a_paused_replica_is_exempt(
+    run, machine_id, request_key, is_exempt
+):
+    run.add_fault("pause", 99, 120, role="replica", names=["west-0"])
+    run.add_unanswered_request(machine_id, 100.01, request_key)
     run.add_attempt(**LATE_START)
-    assert run.check().promises["fast_refusal"] == has_fault
+    assert run.check().promises["fast_refusal"] == is_exempt
 
 
-@pytest.mark.parametrize(("rough_count", "is_held"), [(2, True), (3, False)])
-def test_smooth_streams_allows_one_percent(run, rough_count, is_held):
+def test_throttle_exempts_timing_at_its_own_router_but_not_a_timeout(run):
+    run.add_fault("throttle", 99, 120, role="router", names=["router-east"])
+    run.add_refusal(end_s=1.0)
+    run.add_refusal(end_s=1.0, router_index=1)
+    run.add_cut_stream(Outcome.TIMEOUT, end_s=11.0)
+    counts = {violation.promise: violation.count for violation in run.check().violations}
+    assert counts == {"fast_refusal": 1, "explicit_error": 1}
+
+
+def test_flex_request_is_held_to_the_promises(run):
+    run.add_refusal(end_s=0.3, flag_bits=Flag.HAS_RETRY_AFTER | Flag.FLEX)
+    assert_violated(run.check(), "fast_refusal", "over 200 ms")
+
+
+@pytest.mark.parametrize(("long_gap_count", "is_held"), [(2, True), (3, False)])
+def test_smooth_streams_allows_one_percent(run, long_gap_count, is_held):
     for index in range(199):
-        run.add_attempt(max_gap_s=0.251 if index < rough_count else 0.249)
+        run.add_attempt(max_gap_s=0.251 if index < long_gap_count else 0.249)
     if is_held:
         assert run.check().passed
     else:
@@ -215,6 +244,7 @@ def test_slow_reader_is_scored_without_gaps_or_end_deadline(run):
 
 
 def test_resumed_streams_are_left_out_of_smooth_streams_and_timed_by_cause(run):
+    run.add_machine("east-2", -10, -5)
     run.terminate_machine("east-0", 100.5)
     run.add_fault("slow_replicas", 100.5, 130, role="replica", names=["west-0"], speed=0.0)
     run.terminate_machine("north-0", 110, notice_s=100)
@@ -225,12 +255,14 @@ def test_resumed_streams_are_left_out_of_smooth_streams_and_timed_by_cause(run):
         run.add_attempt(request_key=request_key, max_gap_s=gap_s, end_s=1.3 + gap_s)
     report = run.check()
     assert report.passed
-    assert report.fault_touched_attempts == 3
+    assert report.fault_affected_attempts == 3
     gaps_s = {kind: gaps.max for kind, gaps in report.resume_gap_s.items()}
     assert gaps_s == {"killed": 0.5, "hung": 2.0, "handover": 0.3, "slow": None}
+    delays_s = {kind: delays.max for kind, delays in report.resume_delay_s.items()}
+    assert delays_s == {"killed": 0.2, "hung": 0.2, "handover": 0.1, "slow": None}
 
 
-def test_notice_alone_does_not_touch_a_stream(run):
+def test_notice_alone_does_not_affect_a_stream(run):
     run.terminate_machine("east-0", 120, notice_s=90)
     run.add_engine_event("east-0", 100.01, EngineEvent.START, 7)
     run.add_attempt(request_key=7, max_gap_s=1.0, end_s=2.3)

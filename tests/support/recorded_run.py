@@ -11,12 +11,14 @@ from spotmesh.sim.records import (
     FaultRecord,
     JsonLinesWriter,
     ProcessSample,
+    ReplicaAddress,
     RouterEndpoint,
     RunDirectory,
     RunEnd,
     RunMetadata,
     StatusSample,
     StoreSample,
+    UnansweredRequest,
     write_json,
 )
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter
@@ -90,6 +92,9 @@ class RecordedRun:
         self.faults = []
         self.process_samples = []
         self.attempts = []
+        self.addresses = []
+        self.unanswered_requests = []
+        self.prompt_counts = {}
         for region in REGIONS:
             self.set_supply(region, -20, 10)
             self.add_process_sample(0, f"router-{region}", cpu_s=1.0)
@@ -110,6 +115,7 @@ class RecordedRun:
     def add_machine(self, machine_id, launch_s, ready_s=None, *, slot_id=None, is_tracked=True, **fields):
         slot_id = slot_id or f"slot-{machine_id}"
         self._add_machine_event(machine_id, launch_s, "launch", slot_id=slot_id, **fields)
+        self.addresses.append(ReplicaAddress(START_TIME + launch_s, f"{machine_id}:1", machine_id))
         self.engine_logs[machine_id] = []
         self.add_engine_event(machine_id, launch_s, EngineEvent.LOAD)
         if ready_s is not None:
@@ -126,6 +132,11 @@ class RecordedRun:
 
     def add_engine_event(self, machine_id, time_s, kind, request_key=0):
         self.engine_logs[machine_id].append((time_s, kind, request_key))
+
+    def add_unanswered_request(self, machine_id, time_s, request_key):
+        self.unanswered_requests.append(
+            UnansweredRequest(START_TIME + time_s, f"{machine_id}:1", request_key)
+        )
 
     def add_fault(self, fault_type, start_s, end_s, **fields):
         self.faults.append(
@@ -192,6 +203,8 @@ class RecordedRun:
             directory.status_file: status_samples,
             directory.store_file: store_samples,
             directory.faults_file: self.faults,
+            directory.addresses_file: self.addresses,
+            directory.unanswered_file: self.unanswered_requests,
             directory.processes_file: self.process_samples,
             **{directory.get_audit_file(region): events for region, events in self.audit_logs.items()},
         }
@@ -205,6 +218,7 @@ class RecordedRun:
             for time_s, kind, request_key in events:
                 log.write(kind, request_key, at=START_TIME + time_s)
             log.add_tokens(self.token_counts.get(machine_id, 0))
+            log.add_prompt_tokens(*self.prompt_counts.get(machine_id, (0, 0)))
             log.close()
         write_history(directory, 0, self.attempts)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from spotmesh.config.base import ConfigError
+from spotmesh.sim.check.capacity import CapacityScores
 from spotmesh.sim.check.exposure import FaultIndex
 from spotmesh.sim.check.fleet import Machine, build_machines, read_engine_logs
 from spotmesh.sim.check.fleet_scores import score_cost, score_launches, score_shortage
@@ -48,14 +49,18 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
     fault_index = FaultIndex(run, machines)
     fields = _scan_engine_logs(run, machines, fault_index)
     scores, stream_promises = RequestScores(run), StreamPromises(run, violations)
+    capacity = CapacityScores(run, machines)
     for history in read_histories(run):
-        scores.add_history(history)
-        stream_promises.add_history(history, fault_index.find_exposure(history.attempts))
+        exposure = fault_index.find_exposure(history.attempts)
+        scores.add_history(history, exposure)
+        stream_promises.add_history(history, exposure)
+        capacity.add_history(history)
     load = compute_offered_load(run.scenario)
-    fields |= scores.finish() | stream_promises.finish()
+    fields |= scores.finish(capacity) | capacity.finish() | stream_promises.finish()
     fields |= check_replica_floor(run, machines, violations) | check_no_untracked(run, machines, violations)
     check_no_double_launch(machines, violations)
-    fields |= score_cost(run, machines, load) | score_launches(run, machines) | score_resources(run)
+    fields |= score_cost(run, machines, load, scores.served_stream_s)
+    fields |= score_launches(run, machines) | score_resources(run)
     fields |= score_shortage(run, machines, load, scores.good_streams, scores.hang_up_streams)
     broken_promises = {violation.promise for violation in violations.to_list()}
     return Report(

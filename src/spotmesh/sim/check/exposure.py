@@ -1,12 +1,11 @@
-"""Which attempts an injected fault touched, at their own router or their own replica."""
+"""Which attempts an injected fault affected, at their own router or their own replica."""
 
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from spotmesh.sim.check.fleet import EngineLog, FaultKind, Machine
-from spotmesh.sim.check.intervals import Interval, merge_intervals
 from spotmesh.sim.check.run import RecordArray, Run
 from spotmesh.sim.records.engine_log import EngineEvent
 from spotmesh.sim.scenario import resolve_targets
@@ -17,10 +16,11 @@ DETECTION_S = 1.0
 """For this long after a replica's death, a distant router may still send it requests."""
 
 FAULT_KINDS: tuple[FaultKind, ...] = ("killed", "hung", "slow", "handover")
-_RESUME = len(FAULT_KINDS)
+_RESUME, _CALL = len(FAULT_KINDS), len(FAULT_KINDS) + 1
 _VISIT_FIELDS = [("request_key", "u8"), ("time", "f8"), ("fault_start_s", "f8"), ("kind", "u1")]
 
 Mask = NDArray[np.bool_]
+_Times = NDArray[np.float64]
 
 
 @dataclass(frozen=True)
@@ -28,16 +28,20 @@ class Exposure:
     """One entry per attempt."""
 
     is_router_down: Mask
-    """Its router was killed or paused."""
-    is_touched: Mask
-    is_resumed: Mask
+    """Its router, or a worker of it, was killed or paused."""
+    is_fault_affected: Mask
     by_replica_fault: dict[FaultKind, Mask]
+    resume_delay_s: _Times
+    """From its replica's fault until another engine continued it. Infinite if none did."""
+    is_call_regenerated: Mask
+    """It was resumed after an engine had begun its tool call."""
 
 
 class FaultIndex:
     """Add every engine log, then look up histories.
 
-    A *visit* says that an engine had a request at some time, and that a fault of that engine had not ended.
+    A *visit* says that a replica had a request at some time, and that a fault of that replica had not ended.
+    It comes from the engine's log or, for a replica that could not log, from the network's capture.
     """
 
     def __init__(self, run: Run, machines: list[Machine]) -> None:
@@ -45,28 +49,59 @@ class FaultIndex:
         self._visit_parts = [np.zeros(0, _VISIT_FIELDS)]
         self._visits: NDArray[np.void] | None = None
         self._visit_keys = np.zeros(0, np.uint64)
-        self._replica_faults = merge_intervals(
-            (fault.start_s, fault.end_s + DETECTION_S) for machine in machines for fault in machine.faults
-        )
+        for machine in machines:
+            for fault in machine.faults:
+                end_s = fault.end_s + (DETECTION_S if fault.kind == "killed" else CLOCK_TOLERANCE_S)
+                requests = [item for item in machine.unanswered_requests if item.time <= end_s]
+                keys = np.array([item.request_key for item in requests], np.uint64)
+                times_s = [item.time for item in requests]
+                self._add_visits(keys, times_s, FAULT_KINDS.index(fault.kind), fault.start_s)
 
     def add_engine_log(self, log: EngineLog) -> None:
-        records = log.records
-        is_resume = records.kind == EngineEvent.RESUME
-        self._add_visits(records[is_resume], -np.inf, _RESUME)
-        if not log.machine.faults and not log.machine.is_reclaimed:
-            return
-        starts = records[is_resume | (records.kind == EngineEvent.START)]
-        for fault in log.machine.faults:
-            early_starts = starts[starts.time <= fault.end_s + CLOCK_TOLERANCE_S]
-            self._add_visits(early_starts, fault.start_s, FAULT_KINDS.index(fault.kind))
-        handovers = records[(records.kind == EngineEvent.CANCEL) & (records.time >= log.machine.notice_s)]
-        self._add_visits(handovers, -np.inf, FAULT_KINDS.index("handover"))
+        records, machine = log.records, log.machine
+
+        def add_records(mask: Mask, kind: int, fault_start_s: float = -np.inf) -> None:
+            self._add_visits(records.request_key[mask], records.time[mask], kind, fault_start_s)
+
+        is_resume, is_cancel = records.kind == EngineEvent.RESUME, records.kind == EngineEvent.CANCEL
+        add_records(is_resume, _RESUME)
+        is_call = records.kind == EngineEvent.CALL
+        if not machine.faults:
+            is_call[is_call] = np.isin(records.request_key[is_call], records.request_key[is_cancel])
+        add_records(is_call, _CALL)
+        for fault in machine.faults:
+            is_start = is_resume | (records.kind == EngineEvent.START)
+            is_start &= records.time <= fault.end_s + CLOCK_TOLERANCE_S
+            add_records(is_start, FAULT_KINDS.index(fault.kind), fault.start_s)
+        add_records(is_cancel & (records.time >= machine.notice_s), FAULT_KINDS.index("handover"))
 
     def find_exposure(self, attempts: RecordArray) -> Exposure:
         start_s = attempts.due_s + attempts.send_s - CLOCK_TOLERANCE_S
         end_s = attempts.due_s + attempts.end_s + CLOCK_TOLERANCE_S
-        is_router_down = np.zeros(len(attempts), bool)
-        is_touched = np.zeros(len(attempts), bool)
+        is_router_down, is_router_affected = self._find_router_faults(attempts, start_s, end_s)
+        indexes, kinds, times_s = self._match_visits(attempts, start_s, end_s)
+        first_times_s = np.full((_CALL + 1, len(attempts)), np.inf)
+        np.minimum.at(first_times_s, (kinds, indexes), times_s)
+        fault_times_s = first_times_s[:_RESUME].min(axis=0)
+
+        indexes, times_s = indexes[kinds == _RESUME], times_s[kinds == _RESUME]
+        delays_s = times_s - fault_times_s[indexes]
+        is_after_fault = delays_s >= -CLOCK_TOLERANCE_S
+        resume_delay_s = np.full(len(attempts), np.inf)
+        np.minimum.at(resume_delay_s, indexes[is_after_fault], np.maximum(delays_s[is_after_fault], 0.0))
+        is_call_regenerated = np.zeros(len(attempts), bool)
+        is_call_regenerated[indexes[times_s > first_times_s[_CALL, indexes]]] = True
+        return Exposure(
+            is_router_down,
+            is_router_affected | np.isfinite(fault_times_s),
+            dict(zip(FAULT_KINDS, np.isfinite(first_times_s[:_RESUME]), strict=True)),
+            resume_delay_s,
+            is_call_regenerated,
+        )
+
+    def _find_router_faults(self, attempts: RecordArray, start_s: _Times, end_s: _Times) -> tuple[Mask, Mask]:
+        """Return whether each attempt's router was down during it, and whether it had any fault."""
+        is_down, is_affected = np.zeros((2, len(attempts)), bool)
         for fault in self._run.faults:
             regions = {region for region, _ in resolve_targets(self._run.scenario, fault.targets)}
             router_indexes = [
@@ -76,30 +111,24 @@ class FaultIndex:
                 or (fault.type == "partition" and router.region in regions)
             ]
             if router_indexes:
-                overlaps = _find_overlaps(start_s, end_s, [(fault.time, fault.end_time)])
+                overlaps = (fault.time <= end_s) & (start_s <= fault.end_time)
                 overlaps &= np.isin(attempts.router_index, router_indexes)
-                is_touched |= overlaps
-                is_router_down |= overlaps & (fault.type in ("kill", "pause"))
+                is_affected |= overlaps
+                is_down |= overlaps & (fault.type in ("kill", "pause"))
+        return is_down, is_affected
 
-        has_visit = self._match_visits(attempts, start_s, end_s)
-        is_touched |= has_visit[:_RESUME].any(axis=0)
-        # A dead or frozen engine cannot log what was sent to it. There, the router's claim that a replica
-        # failed counts, but only while some replica did have a fault.
-        claims_failure = has_visit[_RESUME]
-        is_touched |= claims_failure & _find_overlaps(start_s, end_s, self._replica_faults)
-        by_replica_fault = dict(zip(FAULT_KINDS, has_visit[:_RESUME], strict=True))
-        return Exposure(is_router_down, is_touched, has_visit[_RESUME], by_replica_fault)
-
-    def _add_visits(self, records: RecordArray, fault_start_s: float, kind: int) -> None:
-        visits = np.zeros(len(records), _VISIT_FIELDS)
-        visits["request_key"], visits["time"] = records.request_key, records.time
+    def _add_visits(
+        self, request_keys: NDArray[np.uint64], times_s: ArrayLike, kind: int, fault_start_s: float
+    ) -> None:
+        visits = np.zeros(len(request_keys), _VISIT_FIELDS)
+        visits["request_key"], visits["time"] = request_keys, times_s
         visits["fault_start_s"], visits["kind"] = fault_start_s, kind
         self._visit_parts.append(visits)
 
     def _match_visits(
-        self, attempts: RecordArray, start_s: NDArray[np.float64], end_s: NDArray[np.float64]
-    ) -> Mask:
-        """Return a matrix: by kind and attempt, whether a visit and its fault fall within the attempt."""
+        self, attempts: RecordArray, start_s: _Times, end_s: _Times
+    ) -> tuple[NDArray[np.intp], NDArray[np.uint8], _Times]:
+        """Return the attempt's index, the kind and the onset of each visit that falls within an attempt."""
         if self._visits is None:
             visits = np.concatenate(self._visit_parts)
             self._visits = visits.take(np.argsort(visits["request_key"]))
@@ -113,15 +142,6 @@ class FaultIndex:
         attempt_indexes = np.repeat(order, counts)
         offsets = np.arange(len(attempt_indexes)) - np.repeat(np.cumsum(counts) - counts, counts)
         visits = self._visits.take(np.repeat(first_indexes, counts) + offsets)
-        matches = visits["time"] >= start_s[attempt_indexes]
-        matches &= np.maximum(visits["time"], visits["fault_start_s"]) <= end_s[attempt_indexes]
-        has_visit = np.zeros((_RESUME + 1, len(attempts)), bool)
-        has_visit[visits["kind"][matches], attempt_indexes[matches]] = True
-        return has_visit
-
-
-def _find_overlaps(
-    start_s: NDArray[np.float64], end_s: NDArray[np.float64], disjoint: list[Interval]
-) -> Mask:
-    fault_starts_s, fault_ends_s = np.array(disjoint, dtype=np.float64).reshape(-1, 2).T
-    return np.searchsorted(fault_starts_s, end_s, side="right") > np.searchsorted(fault_ends_s, start_s)
+        onsets_s = np.maximum(visits["time"], visits["fault_start_s"])
+        matches = (visits["time"] >= start_s[attempt_indexes]) & (onsets_s <= end_s[attempt_indexes])
+        return attempt_indexes[matches], visits["kind"][matches], onsets_s[matches]

@@ -10,9 +10,9 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from spotmesh.sim.check.intervals import Interval, merge_intervals
+from spotmesh.sim.check.intervals import Interval, find_gaps, merge_intervals
 from spotmesh.sim.check.run import RecordArray, Run, parse_binary_records
-from spotmesh.sim.records import FaultRecord
+from spotmesh.sim.records import FaultRecord, ReplicaAddress, UnansweredRequest
 from spotmesh.sim.records.engine_log import HEADER, RECORD_FIELDS, EngineEvent
 from spotmesh.sim.records.files import read_bytes
 from spotmesh.sim.scenario import resolve_targets
@@ -27,6 +27,8 @@ class ReplicaFault(NamedTuple):
     kind: FaultKind
     start_s: float
     end_s: float
+    speed: float = 1.0
+    """Of the engine meanwhile, if it is alive."""
 
 
 @dataclass
@@ -42,7 +44,15 @@ class Machine:
     is_reclaimed: bool = False
     """It got a notice, or the market took it without one."""
     faults: list[ReplicaFault] = field(default_factory=list)
+    unanswered_requests: list[UnansweredRequest] = field(default_factory=list)
     ready_intervals: list[Interval] = field(default_factory=list)
+    """While its engine could generate: loaded, and neither hung nor paused."""
+
+    def exclude_hangs(self, start_s: float, end_s: float) -> list[Interval]:
+        """Return the parts of an interval in which the engine was neither hung nor paused."""
+        return find_gaps(
+            [(item.start_s, item.end_s) for item in self.faults if item.speed == 0], start_s, end_s
+        )
 
     def is_faulted_at(self, time_s: float) -> bool:
         is_taken = self.is_reclaimed and time_s >= min(self.notice_s, self.end_s)
@@ -88,7 +98,8 @@ def build_machines(run: Run) -> list[Machine]:
         for machine in machines.values():
             is_running = machine.launch_s <= fault.end_time and fault.time <= machine.end_s
             if is_running and (machine.machine_id in names or (machine.region, machine.zone) in zones):
-                machine.faults.append(ReplicaFault(_get_fault_kind(fault), fault.time, fault.end_time))
+                machine.faults.append(_create_replica_fault(fault))
+    _assign_unanswered_requests(run, {machine.machine_id: machine for machine in machines.values()})
     return list(machines.values())
 
 
@@ -119,10 +130,22 @@ def count_ready(machines: list[Machine], end_s: float) -> NDArray[np.int64]:
     return count_by_second([interval for item in machines for interval in item.ready_intervals], end_s)
 
 
-def _get_fault_kind(fault: FaultRecord) -> FaultKind:
+def _create_replica_fault(fault: FaultRecord) -> ReplicaFault:
     if fault.type == "kill":
-        return "killed"
-    return "slow" if fault.type == "slow_replicas" and fault.speed else "hung"
+        return ReplicaFault("killed", fault.time, fault.end_time)
+    if fault.type == "partition":
+        return ReplicaFault("hung", fault.time, fault.end_time)
+    return ReplicaFault("slow" if fault.speed else "hung", fault.time, fault.end_time, fault.speed or 0.0)
+
+
+def _assign_unanswered_requests(run: Run, machines: dict[str, Machine]) -> None:
+    by_address: dict[str, Machine | None] = {}
+    records: list[ReplicaAddress | UnansweredRequest] = [*run.addresses, *run.unanswered_requests]
+    for record in sorted(records, key=lambda record: record.time):
+        if isinstance(record, ReplicaAddress):
+            by_address[record.address] = machines.get(record.machine_id)
+        elif machine := by_address.get(record.address):
+            machine.unanswered_requests.append(record)
 
 
 def _read_engine_log(run: Run, machine: Machine, path: Path) -> EngineLog:
@@ -149,6 +172,9 @@ def _find_ready_intervals(machine: Machine, logs: list[EngineLog]) -> list[Inter
             np.isin(kinds, [EngineEvent.LOAD, EngineEvent.CRASH, EngineEvent.STOP])
         ].tolist()
     return merge_intervals(
-        (start_s, min([machine.end_s, *(end_s for end_s in end_times_s if end_s > start_s)]))
+        interval
         for start_s in ready_times_s
+        for interval in machine.exclude_hangs(
+            start_s, min([machine.end_s, *(end_s for end_s in end_times_s if end_s > start_s)])
+        )
     )

@@ -19,7 +19,7 @@ MAX_NOTICE_GAP_S = 30.0
 """Notices at most this far apart belong to one wave."""
 
 
-def score_cost(run: Run, machines: list[Machine], load: OfferedLoad) -> ReportFields:
+def score_cost(run: Run, machines: list[Machine], load: OfferedLoad, served_stream_s: float) -> ReportFields:
     bills = {"spot": 0.0, "on-demand": 0.0}
     for machine in machines:
         region = run.scenario.regions[machine.region]
@@ -27,10 +27,14 @@ def score_cost(run: Run, machines: list[Machine], load: OfferedLoad) -> ReportFi
         billed_s = min(machine.end_s, run.end_s) - max(machine.launch_s, 0.0)
         bills[machine.capacity_type] += max(0.0, billed_s) / 3600 * price
     reference_bill = compute_reference_bill(run.scenario, load.needed_replicas[: math.ceil(run.end_s)])
+    served_replica_hours = served_stream_s / run.scenario.replica.rated_streams / 3600
     return {
         "bill": sum(bills.values()),
         "on_demand_bill": bills["on-demand"],
         "relative_cost": compute_ratio(sum(bills.values()), reference_bill),
+        "served_cost": compute_ratio(
+            sum(bills.values()), served_replica_hours * run.scenario.mean_on_demand_price
+        ),
     }
 
 
@@ -66,8 +70,13 @@ def score_launches(run: Run, machines: list[Machine]) -> ReportFields:
         if index < len(launch_times_s) and launch_times_s[index] - notice_s <= MAX_REPLACEMENT_DELAY_S:
             delays_s.append(max(0.0, launch_times_s[index] - notice_s))
             next_index = index + 1
+    max_load_time_s = run.scenario.replica.load_time_s * (1 + run.scenario.replica.load_time_jitter)
     return {
         "launches": len(launch_times_s),
+        "failed_boots": sum(
+            not item.ready_intervals and min(item.end_s, run.end_s) - item.launch_s > max_load_time_s + 1
+            for item in machines
+        ),
         "reclaims": sum(
             item.is_reclaimed and min(item.notice_s, item.end_s) <= run.end_s for item in machines
         ),

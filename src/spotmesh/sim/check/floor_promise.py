@@ -1,6 +1,7 @@
 """The promise replica_floor."""
 
 import math
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,9 +23,9 @@ def check_replica_floor(run: Run, machines: list[Machine], violations: Violation
     min_regions = min(service.min_regions, service.min_ready_replicas)
     is_missed = (ready_counts < service.min_ready_replicas) | (region_counts < min_regions)
 
-    has_excuse = _find_sold_out_seconds(run, by_region, min_regions) | _find_mass_losses(run, machines, ready)
+    is_exempt = _find_sold_out_seconds(run, by_region, min_regions) | _find_mass_losses(run, machines, ready)
     seconds = np.arange(len(is_missed))
-    last_excuse_s = np.maximum.accumulate(np.where(has_excuse, seconds, -np.inf))
+    last_excuse_s = np.maximum.accumulate(np.where(is_exempt, seconds, -np.inf))
     is_excused = seconds - last_excuse_s <= run.scenario.replica.load_time_s + RECOVERY_SLACK_S
     for first, last in _find_runs(is_missed & ~is_excused):
         example = (
@@ -51,18 +52,22 @@ def check_replica_floor(run: Run, machines: list[Machine], violations: Violation
 def _find_sold_out_seconds(run: Run, by_region: list[list[Machine]], min_regions: int) -> Mask:
     """Return when the markets would not sell what the floor lacks, or would sell nothing at all.
 
-    Loading machines need not be bought again, and those under notice do.
+    Loading machines need not be bought again, and those that hang or are under notice do.
     """
-    held = np.array(
-        [
-            count_by_second([(item.launch_s, min(item.notice_s, item.end_s)) for item in machines], run.end_s)
-            for machines in by_region
-        ]
-    )
+    held = np.array([_count_held(machines, run.end_s) for machines in by_region])
     supply = np.array([_compute_supply(run, region) for region in run.scenario.regions])
     missing_counts = np.maximum(run.scenario.service.min_ready_replicas - held.sum(axis=0), 1)
     lacks_regions = np.count_nonzero(held + supply, axis=0) < min_regions
     return np.asarray((supply.sum(axis=0) < missing_counts) | lacks_regions)
+
+
+def _count_held(machines: list[Machine], end_s: float) -> NDArray[np.int64]:
+    intervals = [
+        interval
+        for machine in machines
+        for interval in machine.exclude_hangs(machine.launch_s, min(machine.notice_s, machine.end_s))
+    ]
+    return count_by_second(intervals, end_s)
 
 
 def _compute_supply(run: Run, region: str) -> NDArray[np.int64]:
@@ -77,20 +82,20 @@ def _find_mass_losses(run: Run, machines: list[Machine], ready: NDArray[np.int64
     """Return when faults had taken, within one load time, more replicas than the largest cloud held."""
     clouds = np.array([region.cloud for region in run.scenario.regions.values()])
     largest_counts = np.max([ready[clouds == cloud].sum(axis=0) for cloud in set(clouds)], axis=0)
-    loss_times_s = np.sort(
-        [
-            end_s
-            for machine in machines
-            for _, end_s in machine.ready_intervals
-            if 0 <= end_s <= len(largest_counts) - 1 and machine.is_faulted_at(end_s)
-        ]
+    # Each loss lasts until the machine is ready again, so one that has ended no longer counts.
+    losses = sorted(
+        (end_s, next_start_s)
+        for machine in machines
+        for (_, end_s), (next_start_s, _) in pairwise([*machine.ready_intervals, (math.inf, math.inf)])
+        if 0 <= end_s <= len(largest_counts) - 1 and machine.is_faulted_at(end_s)
     )
+    starts_s, ends_s = np.array(losses).reshape(-1, 2).T
     is_mass_loss = np.zeros(len(largest_counts), bool)
-    first_indexes = np.searchsorted(loss_times_s, loss_times_s - run.scenario.replica.load_time_s)
-    for index, first_index in enumerate(first_indexes):
-        second_before = max(0, math.ceil(loss_times_s[first_index]) - 1)
-        if index - first_index + 1 > largest_counts[second_before]:
-            is_mass_loss[math.ceil(loss_times_s[index])] = True
+    for time_s in starts_s:
+        is_recent = (time_s - run.scenario.replica.load_time_s <= starts_s) & (starts_s <= time_s)
+        current_starts_s = starts_s[is_recent & (time_s < ends_s)]
+        if len(current_starts_s) > largest_counts[max(0, math.ceil(current_starts_s[0]) - 1)]:
+            is_mass_loss[math.ceil(time_s)] = True
     return is_mass_loss
 
 

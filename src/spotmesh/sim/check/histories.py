@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,7 +11,7 @@ from spotmesh.sim.check.exposure import Mask
 from spotmesh.sim.check.run import RecordArray, Run, parse_binary_records
 from spotmesh.sim.records import RecordError, RunDirectory, read_json
 from spotmesh.sim.records.files import read_bytes
-from spotmesh.sim.records.history import RECORD, RECORD_FIELDS, Outcome, TrafficProgress
+from spotmesh.sim.records.history import RECORD, RECORD_FIELDS, Flag, Outcome, TrafficProgress
 
 REFUSAL_STATUSES = (429, 503)
 MAX_STALLED_SHARE = 0.05
@@ -24,6 +25,23 @@ class History:
     request_indexes: NDArray[np.intp]
     """For each attempt, the index of its request in request_keys."""
     cpu_s: float
+
+    @property
+    def is_sent(self) -> Mask:
+        """Whether each attempt is the client's own, and reached a router."""
+        return ~self.has_flag(Flag.DUPLICATE) & ~self.has_outcome(Outcome.CONNECT_FAILED)
+
+    @property
+    def is_refusal(self) -> Mask:
+        is_error_before_content = self.has_outcome(Outcome.ERROR_EVENT) & np.isnan(
+            self.attempts.first_content_s
+        )
+        return np.asarray(np.isin(self.attempts.status, REFUSAL_STATUSES) | is_error_before_content)
+
+    @cached_property
+    def first_indexes(self) -> NDArray[np.int64]:
+        """For each request, the index of the first attempt that was sent, or of another if none was."""
+        return self.choose_first_attempts(self.is_sent)
 
     def has_flag(self, flag: int) -> Mask:
         return np.asarray(self.attempts.flag_bits & int(flag) != 0)

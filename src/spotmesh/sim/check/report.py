@@ -18,6 +18,7 @@ PROMISES = (
     "no_double_launch",
 )
 MAX_EXAMPLES = 5
+MILLION = 1e6
 
 
 class Violation(msgspec.Struct):
@@ -65,14 +66,26 @@ def compute_ratio(numerator: float, denominator: float, scale: float = 1.0) -> f
     return float(numerator / denominator * scale) if denominator else None
 
 
-class Window(msgspec.Struct):
-    """The scored requests that were first due in [start_s, end_s)."""
+class GroupFigures(msgspec.Struct):
+    """Of some of the scored requests."""
+
+    requests: int
+    bad_requests: int
+    bad_by_cause: dict[str, int]
+    ttft_p99_s: float | None
+
+
+class Window(GroupFigures):
+    """Of the standard requests that were first due in [start_s, end_s)."""
 
     start_s: float
     end_s: float
-    requests: int
-    bad_requests: int
-    ttft_p99_s: float | None
+    cumulative_bad_per_million: float | None
+    """From time 0 to end_s."""
+    refused_with_room: int
+    offered_replicas: float
+    usable_replicas: float
+    reported_cached_token_share: float | None
 
 
 class RouterFigures(msgspec.Struct):
@@ -105,47 +118,64 @@ class Report(msgspec.Struct, kw_only=True):
     duration_s: float
 
     requests: int
-    """Scored requests: all but those whose client was to hang up."""
+    """Scored requests: all but flex requests and those whose client was to hang up."""
     bad_requests: int
     bad_per_million: float | None
     bad_by_cause: dict[str, int]
     bad_tokens_per_million: float | None
     busiest_tenant_bad_per_million: float | None
     other_tenants_bad_per_million: float | None
+    bad_without_regenerated_calls_per_million: float | None
+    """Leaves out the cause `regenerated_call`: right and complete, but with a late end."""
+    regenerated_calls: int
+    """Attempts that were resumed after an engine had begun their tool call, late or not."""
+    incomplete_requests: int
+    """Scored requests that had no complete response after all their retries."""
+    refused_with_room_per_million: float | None
+    capacity_shortfall_per_million: float | None
+    """The integral of offered load above usable capacity, over the integral of offered load."""
+    kinds: dict[str, GroupFigures]
+    flex: GroupFigures | None
     unscored_requests: int
     attempts_by_outcome: dict[str, int]
     wrong_usage_responses: int
-    """Complete responses whose usage or finish_reason was not the expected one."""
     work_amplification: float | None
     generated_tokens: int
     received_tokens: int
     cached_token_share: float | None
     """Of all prompt tokens that engines took, those of resumes and of cache warming included."""
+    reported_cached_token_share: float | None
+    """By the usage of complete responses."""
 
     ttft_p99_s: float | None
     ttft_s: Distribution
     refusal_s: Distribution
-    """Of refusals that no fault touched, less the round trip."""
+    """Of refusals that no fault affected, less the round trip."""
     token_gap_s: Distribution
-    """The longest gap of each stream that no fault touched."""
+    """The longest gap of each stream that no fault affected."""
     long_gap_share: float
     """The share of those streams with a gap over 250 ms."""
     resume_gap_s: dict[str, Distribution]
     """The longest gap of each resumed stream, by what happened to its replica."""
-    fault_touched_attempts: int
+    resume_delay_s: dict[str, Distribution]
+    """From the fault until another engine took the stream. Unlike a gap, it shows inside a tool call too."""
+    fault_affected_attempts: int
     routers: dict[str, RouterFigures] = {}
     schedule_lag_s: Distribution
 
     bill: float
     on_demand_bill: float
     relative_cost: float | None
+    served_cost: float | None
     launches: int
+    failed_boots: int
+    """Machines that ran for longer than a load and were never ready."""
     reclaims: int
     engine_crashes: int
     engine_health_failures: int
     max_prefill_wait_s: float
     survivor_terminations: int
-    """Ready replicas that were terminated though no reclaim or fault had touched them: scale-in included."""
+    """Ready replicas that were terminated though no reclaim or fault had affected them: scale-in included."""
     min_ready_replicas: int
     floor_missed_s: int
     """Excused seconds included."""

@@ -16,11 +16,13 @@ from spotmesh.sim.records import (
     FaultRecord,
     ProcessSample,
     RecordError,
+    ReplicaAddress,
     RunDirectory,
     RunEnd,
     RunMetadata,
     StatusSample,
     StoreSample,
+    UnansweredRequest,
     read_json,
 )
 from spotmesh.sim.records.files import read_bytes
@@ -30,7 +32,16 @@ MAX_SAMPLE_GAP_S = 15.0
 
 RecordArray = Any
 """A numpy.recarray. Its type stubs lose the fields on indexing."""
-_Timed = TypeVar("_Timed", AuditEvent, FaultRecord, ProcessSample, StatusSample, StoreSample)
+_Timed = TypeVar(
+    "_Timed",
+    AuditEvent,
+    FaultRecord,
+    ProcessSample,
+    ReplicaAddress,
+    StatusSample,
+    StoreSample,
+    UnansweredRequest,
+)
 
 
 @dataclass
@@ -49,6 +60,8 @@ class Run:
     status_samples: list[StatusSample] = field(default_factory=list)
     store_samples: list[StoreSample] = field(default_factory=list)
     process_samples: list[ProcessSample] = field(default_factory=list)
+    addresses: list[ReplicaAddress] = field(default_factory=list)
+    unanswered_requests: list[UnansweredRequest] = field(default_factory=list)
 
 
 def load_run(paths: Sequence[Path]) -> Run:
@@ -81,6 +94,9 @@ def load_run(paths: Sequence[Path]) -> Run:
     run.status_samples = _read_records(run, [item.status_file for item in directories], StatusSample)
     run.store_samples = _read_records(run, [item.store_file for item in directories], StoreSample)
     run.process_samples = _read_records(run, [item.processes_file for item in directories], ProcessSample)
+    run.addresses = _read_records(run, [item.addresses_file for item in directories], ReplicaAddress)
+    unanswered_files = [item.unanswered_file for item in directories]
+    run.unanswered_requests = _read_records(run, unanswered_files, UnansweredRequest)
     run.end_s = _find_end(run)
     _check_coverage(run)
     return run

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotmesh.sim.check.exposure import FAULT_KINDS, Exposure, Mask
-from spotmesh.sim.check.histories import REFUSAL_STATUSES, History
+from spotmesh.sim.check.histories import History
 from spotmesh.sim.check.report import (
     MAX_EXAMPLES,
     ReportFields,
@@ -20,7 +20,7 @@ from spotmesh.sim.records.history import AttemptRecord, Flag, Outcome
 
 MAX_REFUSAL_S = 0.2
 MAX_TOKEN_GAP_S = 0.25
-MAX_ROUGH_STREAM_SHARE = 0.01
+MAX_LONG_GAP_SHARE = 0.01
 
 
 class StreamPromises:
@@ -32,15 +32,15 @@ class StreamPromises:
         self._samples: defaultdict[str, list[NDArray[np.float32]]] = defaultdict(
             lambda: [np.zeros(0, np.float32)]
         )
-        self._rough_examples: list[str] = []
-        self._touched_count = 0
+        self._long_gap_examples: list[str] = []
+        self._affected_count = 0
         self._router_counts: defaultdict[str, NDArray[np.intp]] = defaultdict(
             lambda: np.zeros(len(run.metadata.routers), np.intp)
         )
 
     def add_history(self, history: History, exposure: Exposure) -> None:
         self._count_by_router("attempts", history, np.ones(len(history.attempts), bool))
-        self._touched_count += int(np.count_nonzero(exposure.is_touched))
+        self._affected_count += int(np.count_nonzero(exposure.is_fault_affected))
         self._check_one_completion(history)
         self._check_explicit_error(history, exposure)
         self._check_fast_refusal(history, exposure)
@@ -48,18 +48,21 @@ class StreamPromises:
 
     def finish(self) -> ReportFields:
         gaps_s = np.concatenate(self._samples["gap"])
-        rough_count = int(np.count_nonzero(gaps_s > MAX_TOKEN_GAP_S))
-        if rough_count > MAX_ROUGH_STREAM_SHARE * len(gaps_s):
-            clause = f"{rough_count / len(gaps_s):.2%} of the streams had a token gap over 250 ms"
-            self._violations.add("smooth_streams", clause, self._rough_examples, rough_count)
+        long_gap_count = int(np.count_nonzero(gaps_s > MAX_TOKEN_GAP_S))
+        if long_gap_count > MAX_LONG_GAP_SHARE * len(gaps_s):
+            clause = f"{long_gap_count / len(gaps_s):.2%} of the streams had a token gap over 250 ms"
+            self._violations.add("smooth_streams", clause, self._long_gap_examples, long_gap_count)
         return {
             "refusal_s": summarize_values(np.concatenate(self._samples["refusal"])),
             "token_gap_s": summarize_values(gaps_s),
-            "long_gap_share": rough_count / max(1, len(gaps_s)),
+            "long_gap_share": long_gap_count / max(1, len(gaps_s)),
             "resume_gap_s": {
                 kind: summarize_values(np.concatenate(self._samples[kind])) for kind in FAULT_KINDS
             },
-            "fault_touched_attempts": self._touched_count,
+            "resume_delay_s": {
+                kind: summarize_values(np.concatenate(self._samples[f"{kind} delay"])) for kind in FAULT_KINDS
+            },
+            "fault_affected_attempts": self._affected_count,
             "routers": self._summarize_routers(),
         }
 
@@ -103,16 +106,17 @@ class StreamPromises:
     def _check_fast_refusal(self, history: History, exposure: Exposure) -> None:
         attempts, replica = history.attempts, self._run.scenario.replica
         has_content = ~np.isnan(attempts.first_content_s)
-        is_refusal = np.isin(attempts.status, REFUSAL_STATUSES)
         # An error event cannot carry Retry-After. Before any content, only a fault explains it.
-        is_refusal |= history.has_outcome(Outcome.ERROR_EVENT) & ~has_content & ~exposure.is_touched
+        is_refusal = history.is_refusal & ~(
+            history.has_outcome(Outcome.ERROR_EVENT) & exposure.is_fault_affected
+        )
         self._count_by_router("refusals", history, is_refusal)
         lacks_header = is_refusal & ~history.has_flag(Flag.HAS_RETRY_AFTER)
         self._add(history, lacks_header, "fast_refusal", "a refusal had no Retry-After")
 
         reply_s = np.where(has_content, attempts.first_content_s, attempts.end_s)
         reply_s -= attempts.send_s + attempts.round_trip_s
-        is_timed = is_refusal & ~exposure.is_touched
+        is_timed = is_refusal & ~exposure.is_fault_affected
         self._samples["refusal"].append(reply_s[is_timed])
         self._add(history, is_timed & (reply_s > MAX_REFUSAL_S), "fast_refusal", "a refusal took over 200 ms")
 
@@ -123,7 +127,7 @@ class StreamPromises:
         is_admitted = ~is_refusal & (attempts.status != 409) & ~history.has_outcome(Outcome.CONNECT_FAILED)
         self._add(
             history,
-            is_admitted & ~exposure.is_touched & (wait_s > self._run.scenario.service.ttft_target_s),
+            is_admitted & ~exposure.is_fault_affected & (wait_s > self._run.scenario.service.ttft_target_s),
             "fast_refusal",
             "an admitted request waited past ttft_target_s",
         )
@@ -131,14 +135,17 @@ class StreamPromises:
     def _add_token_gaps(self, history: History, exposure: Exposure) -> None:
         gaps_s = history.attempts.max_gap_s
         is_measured = (history.attempts.received_tokens > 0) & ~history.has_flag(Flag.SLOW_READER)
-        is_untouched = is_measured & ~exposure.is_touched
-        self._samples["gap"].append(gaps_s[is_untouched])
-        has_long_gap = is_untouched & (gaps_s > MAX_TOKEN_GAP_S)
-        self._count_by_router("gaps", history, is_untouched)
+        is_unaffected = is_measured & ~exposure.is_fault_affected
+        self._samples["gap"].append(gaps_s[is_unaffected])
+        has_long_gap = is_unaffected & (gaps_s > MAX_TOKEN_GAP_S)
+        self._count_by_router("gaps", history, is_unaffected)
         self._count_by_router("long_gaps", history, has_long_gap)
-        self._rough_examples += self._describe_attempts(history, has_long_gap)
+        self._long_gap_examples += self._describe_attempts(history, has_long_gap)
         for kind, has_fault in exposure.by_replica_fault.items():
-            self._samples[kind].append(gaps_s[is_measured & has_fault & exposure.is_resumed])
+            is_resumed = has_fault & np.isfinite(exposure.resume_delay_s)
+            self._samples[f"{kind} delay"].append(exposure.resume_delay_s[is_resumed].astype(np.float32))
+            # A pause inside a tool call is no token gap.
+            self._samples[kind].append(gaps_s[is_measured & is_resumed & ~exposure.is_call_regenerated])
 
     def _add(self, history: History, mask: Mask, promise: str, clause: str) -> None:
         examples = self._describe_attempts(history, mask)

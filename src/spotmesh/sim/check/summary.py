@@ -1,10 +1,15 @@
 """The report for a terminal."""
 
+from collections import Counter
+from itertools import groupby
+
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
 from spotmesh.sim.check.report import Distribution, Report
+
+MAX_EPISODES = 12
 
 
 def print_report(report: Report, console: Console | None = None) -> None:
@@ -36,12 +41,8 @@ def print_report(report: Report, console: Console | None = None) -> None:
 
 
 def _list_figures(report: Report) -> list[tuple[str, str]]:
-    causes = ", ".join(f"{cause} {count:,}" for cause, count in report.bad_by_cause.items())
     figures = [
-        (
-            "requests",
-            f"{report.requests:,} scored, {report.bad_requests:,} bad" + (causes and f" ({causes})"),
-        ),
+        ("requests", _format_group(report.requests, report.bad_by_cause)),
         (
             "bad per million",
             f"{_format(report.bad_per_million, ',.1f')} "
@@ -49,10 +50,17 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
             f"busiest tenant {_format(report.busiest_tenant_bad_per_million, ',.1f')}, "
             f"others {_format(report.other_tenants_bad_per_million, ',.1f')})",
         ),
+        *_list_episodes(report),
+        (
+            "capacity",
+            f"short by {_format(report.capacity_shortfall_per_million, ',.1f')} per million, "
+            f"refused with room {_format(report.refused_with_room_per_million, ',.1f')} per million",
+        ),
         (
             "relative cost",
             f"{_format(report.relative_cost)} "
-            f"(bill {report.bill:,.2f}, on-demand {report.on_demand_bill:,.2f})",
+            f"(served cost {_format(report.served_cost)}, "
+            f"bill {report.bill:,.2f}, on-demand {report.on_demand_bill:,.2f})",
         ),
         ("work amplification", _format(report.work_amplification)),
         (
@@ -71,6 +79,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         "longest token gap": report.token_gap_s,
         "time to refusal": report.refusal_s,
         **{f"resume gap, {kind}": gaps for kind, gaps in report.resume_gap_s.items()},
+        **{f"resume delay, {kind}": delays for kind, delays in report.resume_delay_s.items()},
         "notice to launch": report.replacement_launch_s,
         "schedule lag": report.schedule_lag_s,
     }
@@ -81,9 +90,33 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         figures.append(
             ("shortage", f"{report.shortage_s} s, good requests used {utilization} of rated streams")
         )
+    if report.flex:
+        figures.append(("flex requests", _format_group(report.flex.requests, report.flex.bad_by_cause)))
+    if report.regenerated_calls:
+        others = _format(report.bad_without_regenerated_calls_per_million, ",.1f")
+        figures.append(("regenerated calls", f"{report.regenerated_calls:,}; other bad per million {others}"))
+    if report.cached_token_share:
+        figures.append(("cached tokens", f"{report.cached_token_share:.1%} of prompt tokens"))
     if report.wrong_usage_responses:
         figures.append(("wrong usage", f"{report.wrong_usage_responses:,} responses"))
     return figures
+
+
+def _list_episodes(report: Report) -> list[tuple[str, str]]:
+    """Describe the first runs of consecutive windows that have bad requests."""
+    episodes = []
+    for has_bad, group in groupby(report.windows, lambda window: window.bad_requests > 0):
+        if has_bad:
+            windows = list(group)
+            causes = sum((Counter(window.bad_by_cause) for window in windows), Counter[str]())
+            text = _format_group(sum(window.requests for window in windows), causes)
+            episodes.append((f"  {windows[0].start_s:g} to {windows[-1].end_s:g} s", text))
+    return episodes[:MAX_EPISODES]
+
+
+def _format_group(request_count: int, bad_by_cause: dict[str, int]) -> str:
+    causes = ", ".join(f"{cause} {count:,}" for cause, count in bad_by_cause.items())
+    return f"{request_count:,} scored, {sum(bad_by_cause.values()):,} bad" + (causes and f" ({causes})")
 
 
 def _format(value: float | None, format_spec: str = ".3f") -> str:

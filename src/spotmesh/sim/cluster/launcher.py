@@ -12,6 +12,7 @@ import multiprocessing.forkserver
 import os
 import random
 import signal
+import time
 from collections import Counter
 from dataclasses import dataclass
 from functools import partial
@@ -26,6 +27,7 @@ from spotmesh.sim.cluster.spec import MarketArguments, ProcessSpec, run_role
 from spotmesh.sim.cluster.state import HostState, subscribe_to_state, wait_for_time_zero
 from spotmesh.sim.market.service import serve_market
 from spotmesh.sim.network.topology import Endpoint
+from spotmesh.sim.records import JsonLinesWriter, ReplicaAddress
 from spotmesh.sim.scenario import read_scenario
 from spotmesh.sim.scenario.schema import ReplicaSpec
 
@@ -50,6 +52,7 @@ class ReplicaLauncher:
         listener = arguments.replica_listener
         ports = range(listener.first_port, listener.first_port + listener.port_count)
         self._addresses = [f"{listener.host}:{port}" for port in ports]
+        self._address_log = JsonLinesWriter(spec.run_directory.addresses_file)
         # Round robin, so that a router rarely finds a new replica at the address of a dead one.
         self._address_cycle = itertools.cycle(self._addresses)
         self.failure: asyncio.Future[None] = asyncio.Future()
@@ -60,6 +63,7 @@ class ReplicaLauncher:
 
     def start_machine(self, identity: MachineIdentity, load_time_s: float) -> int:
         endpoint = Endpoint("replica", self._select_address(), self._spec.endpoint.region)
+        self._address_log.write(ReplicaAddress(time.time(), endpoint.name, identity.machine_id))
         fields = asdict(replace(self._spec, endpoint=endpoint))
         machine = _Machine(
             ReplicaProcessSpec(**fields, identity=identity, replica=self._replica, load_time_s=load_time_s)

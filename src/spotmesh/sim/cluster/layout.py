@@ -10,6 +10,7 @@ from spotmesh.config.service import FleetConfig
 from spotmesh.sim.cluster.hosts import Host
 from spotmesh.sim.network.topology import Endpoint, Listener, Role, Route, Topology
 from spotmesh.sim.scenario import Scenario
+from spotmesh.sim.scenario.events import Event, PartitionEvent, ReclaimEvent
 from spotmesh.sim.scenario.fleet import compute_mean_stream_s
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.scenario.scaling import scale_count
@@ -104,9 +105,17 @@ def create_layout(
             for first in geographies
         },
         has_partitions=any(event.type == "partition" for event in scenario.events),
+        captures_requests=any(map(_silences_replicas, scenario.events)),
     )
     routes = _create_routes(instances, port_allocators) if topology.is_emulated else {}
     return Layout(hosts, instances, replica_listeners, routes, topology)
+
+
+def _silences_replicas(event: Event) -> bool:
+    """Return whether replicas may stop answering without a warning to routers."""
+    if isinstance(event, ReclaimEvent):
+        return event.notice_s == 0
+    return isinstance(event, PartitionEvent) or getattr(event, "role", None) == "replica"
 
 
 def _count_replica_ports(scenario: Scenario, region: str) -> int:

@@ -32,7 +32,14 @@ STORE_ROLES = ("store", "ledger_store")
 OUTPUT_DIRECTORIES = ("clients", "data", "engines", "logs", "markets", "secrets")
 OUTPUT_FILES = (
     *("cluster.json", "end.json", "report.json", "run.json", "scenario.json", "service.yaml", "timeline.png"),
-    *("faults.jsonl", "processes.jsonl", "status.jsonl", "store.jsonl"),
+    *(
+        "addresses.jsonl",
+        "faults.jsonl",
+        "processes.jsonl",
+        "status.jsonl",
+        "store.jsonl",
+        "unanswered.jsonl",
+    ),
 )
 
 

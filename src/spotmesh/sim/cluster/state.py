@@ -13,7 +13,7 @@ import uvloop
 
 from spotmesh.sim.network.loop import EmulatedLoop
 from spotmesh.sim.network.topology import Endpoint, Partition, Topology
-from spotmesh.sim.records import read_json
+from spotmesh.sim.records import RunDirectory, read_json
 
 STATE_SIGNAL = signal.SIGURG
 """Ignored by default, so it is harmless to etcd and to processes that have not installed a handler yet."""
@@ -75,11 +75,14 @@ async def wait_for_time_zero(directory: StateDirectory) -> float:
 
 
 def create_event_loop(directory: StateDirectory, endpoint: Endpoint) -> asyncio.AbstractEventLoop:
-    """Return the loop of one process: a plain one, unless the run emulates delays or has partitions."""
+    """Return the loop of one process: a plain one, unless it needs delays, partitions or a capture."""
     topology = directory.read_topology()
-    if not topology.is_emulated:
+    has_capture = topology.captures_requests and endpoint.role == "router"
+    if not topology.is_emulated and not has_capture:
         return uvloop.new_event_loop()
-    loop = EmulatedLoop(topology, endpoint)
+    loop = EmulatedLoop(
+        topology, endpoint, RunDirectory(directory.path.parent).unanswered_file if has_capture else None
+    )
     if topology.has_partitions:
         loop.call_soon(subscribe_to_state, directory, lambda state: loop.set_partitions(state.partitions))
     return loop

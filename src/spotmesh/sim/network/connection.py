@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from spotmesh.runtime.buffers import SharedBufferProtocol
+from spotmesh.sim.network.capture import RequestCapture
 from spotmesh.sim.network.channel import Channel
 
 SEND_BUFFER_BYTES = 256 << 10
@@ -20,6 +21,7 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
         outgoing: Channel,
         incoming: Channel,
         on_finished: Callable[["EmulatedConnection"], object],
+        capture: RequestCapture | None = None,
     ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
@@ -27,6 +29,7 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
         self._outgoing = outgoing
         self._incoming = incoming
         self._on_finished = on_finished
+        self._capture = capture
         self._is_connected = False
         self._is_closing = False
         self._is_incoming_cut = False
@@ -55,6 +58,8 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
         self._protocol.connection_made(self)
 
     def data_received(self, data: bytes) -> None:
+        if self._capture and not self._outgoing.is_blocked:
+            self._capture.handle_reply()
         self._incoming.send(self._deliver_data, data)
 
     def eof_received(self) -> None:
@@ -77,7 +82,10 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
 
     def write(self, data: "bytes | bytearray | memoryview[Any]") -> None:
         if not self._is_closing:
-            self._outgoing.send(self._write_to_socket, bytes(data))
+            data = bytes(data)
+            if self._capture:
+                self._capture.add_write(data)
+            self._outgoing.send(self._write_to_socket, data)
             if self._outgoing.is_blocked:
                 self._update_writing()
 
@@ -155,6 +163,8 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
         """The application sees the close at once; the peer sees it after the bytes written before it."""
         if not self._is_closing:
             self._is_closing = True
+            if self._capture:
+                self._capture.flush()
             self._outgoing.send(self._close_socket, is_abort)
             self._loop.call_soon(self._protocol.connection_lost, error)
             self._release_socket()

@@ -6,18 +6,21 @@ delays and cuts both directions, which leaves listeners untouched. See journal/n
 
 import asyncio
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any
 
 import uvloop
 
+from spotmesh.sim.network.capture import RequestCapture
 from spotmesh.sim.network.channel import Channel, DelayQueue
 from spotmesh.sim.network.connection import EmulatedConnection
 from spotmesh.sim.network.topology import Endpoint, Partition, Topology
 
 
 class EmulatedLoop(uvloop.Loop):
-    def __init__(self, topology: Topology, endpoint: Endpoint) -> None:
+    def __init__(self, topology: Topology, endpoint: Endpoint, capture_file: Path | None = None) -> None:
         super().__init__()
+        self._capture_file = capture_file
         self._topology = topology
         self._endpoint = endpoint
         self._partitions: Sequence[Partition] = ()
@@ -54,7 +57,10 @@ class EmulatedLoop(uvloop.Loop):
     ) -> tuple[Any, Any]:
         """Like create_connection(), with the delay and the partitions between source and destination."""
         delay_s = self._topology.get_one_way_delay_s(source, destination) if destination else 0.0
-        if destination is None or not (delay_s or self._topology.has_partitions):
+        capture = None
+        if self._capture_file and destination and destination.role == "replica":
+            capture = RequestCapture(self._capture_file, destination.name)
+        if destination is None or not (delay_s or self._topology.has_partitions or capture):
             return await super().create_connection(protocol_factory, host, port, **options)
 
         try:
@@ -71,7 +77,7 @@ class EmulatedLoop(uvloop.Loop):
             self._delay_queues[delay_s] = DelayQueue(self, delay_s)
         queue = self._delay_queues.get(delay_s)
         connection = EmulatedConnection(
-            protocol_factory(), Channel(queue), Channel(queue), self._forget_connection
+            protocol_factory(), Channel(queue), Channel(queue), self._forget_connection, capture
         )
         try:
             await super().create_connection(lambda: connection, host, port, **options)

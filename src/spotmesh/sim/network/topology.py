@@ -66,6 +66,8 @@ class Topology(msgspec.Struct, frozen=True, kw_only=True):
     round_trips_s: dict[str, dict[str, float]]
     """By both geographies. Empty if the network has delays of its own."""
     has_partitions: bool
+    captures_requests: bool = False
+    """Whether routers' connections to replicas have a RequestCapture."""
 
     @property
     def is_emulated(self) -> bool:

@@ -9,6 +9,8 @@
 | status.jsonl              | harness   | StatusSample                           |
 | store.jsonl               | harness   | StoreSample                            |
 | processes.jsonl           | harness   | ProcessSample                          |
+| addresses.jsonl           | market    | ReplicaAddress                         |
+| unanswered.jsonl          | network   | UnansweredRequest                      |
 | markets/REGION.jsonl      | market    | AuditEvent                             |
 | engines/MACHINE.PID.bin   | engine    | spotmesh.sim.records.engine_log        |
 | clients/INDEX.bin, .json  | generator | spotmesh.sim.records.history           |
@@ -25,12 +27,14 @@ from spotmesh.sim.records.types import (
     AuditEvent,
     FaultRecord,
     ProcessSample,
+    ReplicaAddress,
     RouterEndpoint,
     RunEnd,
     RunMetadata,
     StatusSample,
     StoreSample,
     StoreSampler,
+    UnansweredRequest,
 )
 
 __all__ = [
@@ -39,6 +43,7 @@ __all__ = [
     "JsonLinesWriter",
     "ProcessSample",
     "RecordError",
+    "ReplicaAddress",
     "RouterEndpoint",
     "RunDirectory",
     "RunEnd",
@@ -46,6 +51,7 @@ __all__ = [
     "StatusSample",
     "StoreSample",
     "StoreSampler",
+    "UnansweredRequest",
     "read_json",
     "write_json",
 ]

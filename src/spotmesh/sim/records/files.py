@@ -46,6 +46,14 @@ class RunDirectory:
         return self.path / "processes.jsonl"
 
     @property
+    def addresses_file(self) -> Path:
+        return self.path / "addresses.jsonl"
+
+    @property
+    def unanswered_file(self) -> Path:
+        return self.path / "unanswered.jsonl"
+
+    @property
     def report_file(self) -> Path:
         return self.path / "report.json"
 

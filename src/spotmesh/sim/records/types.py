@@ -66,6 +66,22 @@ class FaultRecord(Record, frozen=True, kw_only=True):
     speed: float | None = None
 
 
+class ReplicaAddress(Record, frozen=True):
+    """From this time on, address is the machine's."""
+
+    time: float
+    address: str
+    machine_id: str
+
+
+class UnansweredRequest(Record, frozen=True):
+    """A router wrote the request to a replica's address, which then fell silent or closed the connection."""
+
+    time: float
+    address: str
+    request_key: int
+
+
 class StatusSample(Record, frozen=True, kw_only=True):
     """What `spotmesh status` said. At least one host samples it about once a second."""
 
