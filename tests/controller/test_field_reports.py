@@ -118,7 +118,7 @@ def test_busy_survivors_are_not_replaced(start_world):
     survivors = world.markets["r1"].machines + world.markets["r2"].machines
     for second in range(400):
         for machine in survivors:
-            machine.stream_count, machine.speed, machine.is_silent = 150, 0.9, second % 10 < 6
+            machine.stream_count, machine.speed, machine.is_silent = 100, 0.9, second % 10 < 6
         world.run_for(1)
     assert all(machine.is_running and not machine.is_draining for machine in survivors)
     assert len(world.list_running_machines()) == 9
