@@ -24,8 +24,14 @@ are off, and a test counts one request on the wire for each error. A wrong "refu
 may exist, and a wrong "unknown" only costs a repeat, so every unlisted code is unknown. "Not found" is ambiguous
 under eventual consistency: it becomes "gone" after 5 minutes, a margin that was chosen, not measured.
 
+That rule was too cautious. `UnauthorizedOperation` and `PendingVerification` were replayed forever, until unresolved
+slots filled `max_replicas`. Any status from 400 to 499 shows that this call did nothing, though not that earlier ones
+did. It is now its own error type: the slot closes at once if no call was uncertain, and otherwise after a listing
+20 s later lacks it. A machine that appears even later is adopted.
+
 ## Testing
 
 moto ignores client tokens and has no stockouts, so a loopback proxy in front of it adds both, and the same contract
 test then runs on EC2 and on the simulated market. That test first failed because moto always reports `CurrentState`
-as `shutting-down`. The provider now also accepts `PreviousState: terminated`.
+as `shutting-down`. That state now counts as gone: it is irreversible and not billed, and on GPU instances it held a
+slot for minutes, so that recovery at `max_replicas` took 390 s instead of 63.

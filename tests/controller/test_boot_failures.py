@@ -74,11 +74,11 @@ def test_failures_everywhere_back_off_also_under_a_new_leader(start_world):
     machine_count = len(world.list_machines())
     world.leader.crash(restart_after_s=5)
     world.run_for(600)
-    assert len(world.list_machines()) - machine_count <= 12
+    assert len(world.list_machines()) - machine_count <= 3
     assert "InvalidKMSKey" in get_warnings(world)
     for market in world.markets.values():
         market.on_launch = lambda machine: None
-    world.run_until(lambda: world.leader.get_status().health == "healthy", 330)
+    world.run_until(lambda: world.leader.get_status().health == "healthy", 350)
 
 
 def test_engines_that_all_fail_once_and_restart_cause_no_third_fleet(start_world):

@@ -2,9 +2,10 @@
 
 While launches can go elsewhere, a failing offering is closed for a delay, and then gets one probe at a time
 that the policy does not count. A failing revision gives way to the revision that is serving. With nowhere
-else to go, the policy launches all that it needs, once per delay.
+else to go, the policy launches all that it needs once per delay, and after three such rounds a probe first.
 """
 
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
@@ -18,6 +19,7 @@ from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 MIN_DELAY_S = 30.0
 MAX_DELAY_S = 300.0
 MIN_REPEATED_FAILURES = 2
+MAX_FULL_ROUNDS = 3
 PROVING_DURATION_S = 10.0
 """A boot has succeeded once the replica has been able to generate for this long."""
 BATCH_DURATION_S = 10.0
@@ -36,6 +38,7 @@ class Restrictions:
     """These take one launch."""
     probe_slot_ids: set[str] = field(default_factory=set)
     """The policy must not count these."""
+    launch_limit: int = sys.maxsize
     fails_everywhere: bool = False
     """A new machine would then do no better than one that restarts its engine."""
 
@@ -135,8 +138,8 @@ class BootFailures:
             return restrictions
         if selling_offerings <= streaks.keys():
             restrictions.fails_everywhere = self._is_failing(revision)
-            if restrictions.fails_everywhere and self._is_delayed(self._streaks[revision, None]):
-                restrictions.closed_offerings.update(streaks)
+            if restrictions.fails_everywhere:
+                restrictions.launch_limit = self._get_launch_limit(self._streaks[revision, None], records)
             restrictions.closed_offerings.update(
                 offering
                 for offering, item in streaks.items()
@@ -174,6 +177,19 @@ class BootFailures:
                 f"{streak.machine_count} machines of revision {revision} failed: {streak.cause}"
             )
         return warnings
+
+    def _get_launch_limit(self, streak: FailureStreak, records: Mapping[str, SlotRecord]) -> int:
+        """A probe releases the other launches once it has run twice as long as the last failed machine."""
+        if self._is_delayed(streak):
+            return 0
+        if streak.round_count < MAX_FULL_ROUNDS:
+            return sys.maxsize
+        ages_s = [
+            self._get_time() - item.created_at for item in self._list_booting_slots(streak.revision, records)
+        ]
+        if not ages_s:
+            return 1
+        return sys.maxsize if max(ages_s) > 2 * (streak.failed_at - streak.launched_at) else 0
 
     def _get_offering_streaks(self, revision: str) -> dict[Offering, FailureStreak]:
         """Failures in two zones also apply to the region's other zones, which share its image and network."""

@@ -113,14 +113,14 @@ class Reconciler:
         )
         events = [event for event in self._events if event.offering in self._offerings]
         self._events.clear()
-        free_slot_count = max(self._config.max_replicas - len(records), 0)
+        launch_limit = min(max(self._config.max_replicas - len(records), 0), restrictions.launch_limit)
         snapshot = Snapshot(
             now=now,
             replicas=replicas,
             demand=self._observer.estimator.demand,
             events=events,
             unavailable_offerings=self.offerings_in_backoff | (self._offerings - usable_offerings),
-            launch_limit=free_slot_count if settings.mode == "running" else 0,
+            launch_limit=launch_limit if settings.mode == "running" else 0,
             is_paused=settings.mode != "running",
         )
         return snapshot, restrictions
