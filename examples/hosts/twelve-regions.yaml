@@ -1,6 +1,6 @@
 # For `spotmesh run --hosts`: a 12-region scenario at 25,000 requests/s, on 3 hosts of 4 cores and 40 of 8.
 # Each list names one region per process. Routers have 64 workers in all, and their hosts also run the
-# traffic generators. Replace the addresses with your own, and add these options:
+# traffic generators. Replace the addresses and regions with your own, and add these options:
 #   --set harness.pin_cpus=true --set harness.router_niceness=-15 --set harness.generators=88
 hosts:
   control-1: {address: host-1, controllers: [aws-us-east-1], ledgers: [aws-us-east-1], store_members: [aws-us-east-1], ledger_store_members: [aws-us-east-1]}

@@ -84,6 +84,19 @@ def test_large_fleet_gets_quorums_across_clouds_and_workers_for_its_load(tmp_pat
         assert sorted(router.worker_count for router in plan.config.routers.values()) == [2, 2, 2, 3, 3, 3]
 
 
+def test_hosts_file_of_one_machine_moves_only_the_routers(tmp_path):
+    scenario = load_scenario(EXAMPLES / "global-slow-routers.yaml", fleet_scale=0.1)
+    options = RunOptions(tmp_path, local_hosts_file=EXAMPLES / "hosts" / "one-machine.yaml")
+    with prepare_run(scenario, options) as plan:
+        routers = plan.config.routers.values()
+        assert sorted(scenario.regions[router.region].geography for router in routers) == scenario.geographies
+        assert {router.worker_count for router in routers} == {2}
+        assert (len(plan.layout.list_instances("market")), plan.layout.list_instances("store")) == (12, [])
+    options = RunOptions(tmp_path, local_hosts_file=EXAMPLES / "hosts" / "twelve-regions.yaml")
+    with pytest.raises(ConfigError, match="without --host"), prepare_run(scenario, options):
+        pass
+
+
 def test_each_store_client_gets_proxy_ports_of_its_own(tmp_path):
     with prepare_tiny_run(tmp_path, store="etcd") as plan:
         addresses = [

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from spotmesh.config.base import ConfigError, Name, PositiveInt, Section
 from spotmesh.config.document import convert_document, read_document
@@ -27,6 +28,7 @@ class Host(Section, frozen=True):
     markets: tuple[Name, ...] = ()
     """A market's replicas run on its host."""
     routers: tuple[Name, ...] = ()
+    """A geography stands for its first region."""
     controllers: tuple[Name, ...] = ()
     ledgers: tuple[Name, ...] = ()
     store_members: tuple[Name, ...] = ()
@@ -40,7 +42,7 @@ class HostsFile(Section, frozen=True):
     first_port: Annotated[int, msgspec.Meta(ge=1024, le=MAX_HOST_PORT)] = 7000
 
 
-REQUIRED_PROCESS_FIELDS = (
+PROCESS_FIELDS = (
     "markets",
     "routers",
     "controllers",
@@ -52,13 +54,33 @@ REQUIRED_PROCESS_FIELDS = (
 
 def load_hosts(path: Path, scenario: Scenario) -> HostsFile:
     """Return the validated file, with each address resolved to an IPv4 address."""
-    hosts_file = convert_document(read_document(path), HostsFile, path)
-    hosts = {}
+    return _resolve_hosts(path, convert_document(read_document(path), HostsFile, path), scenario)
+
+
+def load_local_host(path: Path, scenario: Scenario, default_host: Host) -> Host:
+    """Return the only host of a file, with default_host's processes for the roles that it leaves out."""
+    hosts = convert_document(read_document(path), HostsFile, path).hosts
+    if [host.address for host in hosts.values()] != [LOOPBACK_HOST]:
+        raise ConfigError(
+            f"{path}: without --host, --start-time and --secrets, expected one host at {LOOPBACK_HOST}"
+        )
+    ((name, host),) = hosts.items()
+    defaults = {field: getattr(default_host, field) for field in PROCESS_FIELDS if not getattr(host, field)}
+    return _resolve_hosts(path, HostsFile({name: replace(host, **defaults)}), scenario).hosts[name]
+
+
+def _resolve_hosts(path: Path, hosts_file: HostsFile, scenario: Scenario) -> HostsFile:
+    regions = {spec.geography: name for name, spec in reversed(scenario.regions.items())}
+    regions |= {name: name for name in scenario.regions}
+    hosts = {
+        name: replace(host, routers=tuple(regions.get(item, item) for item in host.routers))
+        for name, host in hosts_file.hosts.items()
+    }
     try:
-        _validate_placement(hosts_file.hosts, scenario)
-        for name, host in hosts_file.hosts.items():
+        _validate_placement(hosts, scenario)
+        for name, host in hosts.items():
             try:
-                hosts[name] = msgspec.structs.replace(host, address=socket.gethostbyname(host.address))
+                hosts[name] = replace(host, address=socket.gethostbyname(host.address))
             except (OSError, UnicodeError) as error:
                 raise ConfigError(f"hosts.{name}: cannot resolve {host.address!r}: {error}") from None
         for address, host_count in Counter(host.address for host in hosts.values()).items():
@@ -69,18 +91,8 @@ def load_hosts(path: Path, scenario: Scenario) -> HostsFile:
     return HostsFile(hosts, hosts_file.first_port)
 
 
-def load_local_host(path: Path, scenario: Scenario, *, has_etcd: bool) -> Host:
-    """Return the only host of a file. Without etcd, its store members are left out."""
-    host, *other_hosts = load_hosts(path, scenario).hosts.values()
-    if other_hosts or host.address != LOOPBACK_HOST:
-        raise ConfigError(
-            f"{path}: without --host, --start-time and --secrets, expected one host at {LOOPBACK_HOST}"
-        )
-    return host if has_etcd else msgspec.structs.replace(host, store_members=(), ledger_store_members=())
-
-
 def _validate_placement(hosts: dict[str, Host], scenario: Scenario) -> None:
-    for field in REQUIRED_PROCESS_FIELDS:
+    for field in PROCESS_FIELDS:
         if not any(getattr(host, field) for host in hosts.values()):
             raise ConfigError(f"no host has {field}")
         for name, host in hosts.items():
@@ -97,9 +109,7 @@ def _validate_placement(hosts: dict[str, Host], scenario: Scenario) -> None:
             raise ConfigError(f"geography {geography} has clients but no router")
 
 
-def create_local_host(
-    scenario: Scenario, fleet: FleetConfig, settings: HarnessSettings, *, has_etcd: bool
-) -> Host:
+def create_local_host(scenario: Scenario, fleet: FleetConfig, settings: HarnessSettings) -> Host:
     regions = _order_regions_for_quorum(scenario, fleet)
     is_small = max(fleet.initial_replicas, fleet.min_ready_replicas) < SMALL_FLEET_REPLICAS
 
@@ -112,8 +122,8 @@ def create_local_host(
         routers=tuple(scenario.regions),
         controllers=select_regions(CONTROLLER_COUNT),
         ledgers=select_regions(2 if is_small else 3),
-        store_members=select_regions(settings.store_members or (3 if is_small else 5)) if has_etcd else (),
-        ledger_store_members=select_regions(settings.ledger_store_members) if has_etcd else (),
+        store_members=select_regions(settings.store_members or (3 if is_small else 5)),
+        ledger_store_members=select_regions(settings.ledger_store_members),
     )
 
 

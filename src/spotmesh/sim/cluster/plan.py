@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
+from msgspec.structs import replace
+
 from spotmesh.config.base import ConfigError
 from spotmesh.config.loader import write_config
 from spotmesh.config.policy import PolicyName
@@ -196,12 +198,12 @@ def _create_layout(
             raise ConfigError(f"{options.hosts.hosts_file} has no host {options.hosts.host_name!r}")
         allocators = {name: PortSequence(name, hosts_file.first_port).allocate_ports for name in hosts}
     else:
-        has_etcd = options.store == "etcd"
-        hosts = {
-            LOCAL_HOST_NAME: load_local_host(options.local_hosts_file, scenario, has_etcd=has_etcd)
-            if options.local_hosts_file
-            else create_local_host(scenario, fleet, settings, has_etcd=has_etcd)
-        }
+        host = create_local_host(scenario, fleet, settings)
+        if options.local_hosts_file:
+            host = load_local_host(options.local_hosts_file, scenario, host)
+        if options.store != "etcd":
+            host = replace(host, store_members=(), ledger_store_members=())
+        hosts = {LOCAL_HOST_NAME: host}
         allocators = {
             LOCAL_HOST_NAME: stack.enter_context(contextlib.closing(PortReservation())).allocate_ports
         }
