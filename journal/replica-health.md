@@ -53,6 +53,10 @@ stall; it waits up to 20 s while agents reconnect; and with under a quarter of t
 routers' count. Refusing to buy whenever few agents report was rejected: an upgrade, in which no old agent can link,
 looks just like that.
 
+The first version of this flapped: two replicas that were silent or hung for 10 s in every 20 got successors each time,
+which were cancelled when they returned: 60 launches in 10 minutes, against 2 now. An agent that has returned once now gets 40 s,
+and a replica that has hung stays uncounted until it has generated for 15 s.
+
 | Option | Why not |
 | --- | --- |
 | Close a record that listings omit | One bad listing would leave running machines untracked. The record goes through `terminating` instead, which needs a silent agent too, and the market then confirms. |

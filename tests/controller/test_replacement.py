@@ -73,6 +73,29 @@ def test_fault_of_three_seconds_buys_nothing(start_world, fault):
     assert len(world.list_machines()) == 12
 
 
+@pytest.mark.parametrize("fault", ["hang", "silence"])
+def test_intermittent_fault_buys_successors_only_once(start_world, fault):
+    world = start_world(build_config(12, load_time_s=60))
+    world.run_for(15)
+    faulty_machines = world.markets["r0"].machines[:2]
+    for second in range(600):
+        set_fault(faulty_machines, fault, is_faulty=second % 20 < 10)
+        world.run_for(1)
+    assert len(world.list_machines()) == 14
+    assert [machine.is_running for machine in faulty_machines] == [fault == "silence"] * 2
+
+
+def test_slow_replicas_with_late_reports_cause_no_churn(start_world):
+    world = start_world(build_config(9))
+    slow_machines, machine_counts = world.list_machines()[:6], []
+    for second in range(400):
+        for machine in slow_machines:
+            machine.stream_count, machine.speed, machine.is_silent = 100, 0.8, second % 10 < 6
+        world.run_for(1)
+        machine_counts.append(len(world.list_machines()))
+    assert machine_counts[-1] == machine_counts[200]
+
+
 def test_hung_replicas_are_terminated_at_a_limited_rate(start_world):
     world = start_world(build_config(12))
     world.run_for(15)

@@ -27,6 +27,8 @@ class Agent:
     reported_at: float
     working_at: float
     """The time of the last report that showed no hang, or else of the first report."""
+    hung_at: float = -math.inf
+    """The time of the last report that showed a hang."""
     connection: AgentConnection | None = None
     directive: SlotDirective | None = None
     """The last one sent on this connection."""
@@ -85,7 +87,9 @@ class AgentRegistry:
         agent.report, agent.reported_at = report, now
         if report.state == "loading":
             agent.working_at, agent.smoothed_speed = now, 1.0
-        elif not agent.is_hung:
+        elif agent.is_hung:
+            agent.hung_at = now
+        else:
             agent.working_at = now
             agent.smoothed_speed += weight * (report.speed - agent.smoothed_speed)
 

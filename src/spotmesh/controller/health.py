@@ -21,6 +21,11 @@ LOSS_TIMEOUT_S = 5.0
 """A replica that has been silent or hung for this long gets a successor."""
 MAX_SETTLING_S = 20.0
 """The same, while the silence may be this controller's own fault."""
+UNSTABLE_LINK_TIMEOUT_S = 40.0
+"""The same, for an agent that returned after it got a successor within UNSTABLE_LINK_RETENTION_S."""
+UNSTABLE_LINK_RETENTION_S = 1800.0
+HANG_RECOVERY_S = 15.0
+"""A replica that got a successor after a hang counts again once it has generated for this long."""
 MIN_REPORTING_SHARE = 0.25
 """With fewer agents reporting, silence more likely shows a fault of this controller."""
 SILENCE_TIMEOUT_S = 300.0
@@ -47,7 +52,7 @@ class Assessment:
     replaced: set[str] = field(default_factory=set)
     """Slots that serve until a successor is ready."""
     capacities: dict[str, float] = field(default_factory=dict)
-    """For the slots that serve less than their rated load."""
+    """By slot, the share of its rated load that it can serve. The default is 1."""
     lost: list[SlotRecord] = field(default_factory=list)
     """Missing slots whose agents' processes have ended."""
     failed_boots: list[tuple[SlotRecord, str]] = field(default_factory=list)
@@ -74,6 +79,10 @@ class HealthMonitor:
         self._reachable_since: dict[str, float] = {}
         """Per region, since when its API has been reachable."""
         self._slow_since: dict[str, float] = {}
+        self._hung_since: dict[str, float] = {}
+        """For the slots that have a successor because of a hang."""
+        self._lost_at: dict[str, float] = {}
+        """When each slot was last missing because of silence."""
         self._unlisted_since: dict[str, float] = {}
         self._listed_ids: dict[str, tuple[Listing, set[str | None]]] = {}
         self._token_count = 0.0
@@ -96,6 +105,7 @@ class HealthMonitor:
             if (
                 record.state != "ready"
                 or agent.is_hung
+                or record.slot_id in self._hung_since
                 or agent.capacity < 1
                 or agent.report.is_reclaim_likely
             ):
@@ -106,12 +116,18 @@ class HealthMonitor:
         assessment = Assessment()
         self._assess_silent_replicas(silent, reporting_counts.total(), assessment, now)
         is_fleet_full = len(records) >= self._observer.config.max_replicas
+        hung_since, self._hung_since = self._hung_since, {}
+        serving = []
         for record, agent in suspects:
+            is_recovering = record.slot_id in hung_since and now - agent.hung_at < HANG_RECOVERY_S
             if record.state == "loading":
                 self._assess_load(record, agent, is_fleet_full, assessment, now)
-            elif agent.is_hung:
+            elif is_recovering or (agent.is_hung and now - agent.working_at >= LOSS_TIMEOUT_S):
+                self._hung_since[record.slot_id] = hung_since.get(record.slot_id, agent.working_at)
                 self._assess_hang(record, agent, is_fleet_full, assessment, now)
-        self._assess_serving_replicas([item for item in suspects if item[1].is_ready(now)], assessment, now)
+            elif agent.is_ready(now):
+                serving.append((record, agent))
+        self._assess_serving_replicas(serving, assessment, now)
         self._previous = assessment
         return assessment
 
@@ -133,6 +149,9 @@ class HealthMonitor:
         # After a start or a stall of this controller, agents open their links over several seconds.
         is_settled = now - max(observer.registry.reconnected_at, observed_since) >= REPORT_TIMEOUT_S
         unlisted_since, self._unlisted_since = self._unlisted_since, {}
+        self._lost_at = {
+            slot_id: time for slot_id, time in self._lost_at.items() if now - time < UNSTABLE_LINK_RETENTION_S
+        }
         for record, agent in silent:
             heard_at = agent.reported_at if agent else record.state_changed_at
             silence_s = now - max(observed_since, heard_at)
@@ -148,12 +167,16 @@ class HealthMonitor:
                     continue
             if agent is not None and silence_s < MIN_RECOVERY_TIMEOUT_S:
                 assessment.regions_to_list[record.offering.region] = None
+            assessment.capacities[record.slot_id] = agent.capacity if agent else 1.0
             closed_at = agent.closed_by_peer_at if agent else None
             has_exited = closed_at is not None and now - max(closed_at, observed_since) >= REDIAL_TIMEOUT_S
             is_lost = silence_s >= MAX_SETTLING_S or (
                 is_settled and not is_minority and (has_exited or silence_s >= LOSS_TIMEOUT_S)
             )
+            if record.slot_id in self._lost_at:
+                is_lost = silence_s >= UNSTABLE_LINK_TIMEOUT_S
             if (is_lost and not is_cut_off) or record.slot_id in self._previous.missing:
+                self._lost_at[record.slot_id] = now
                 assessment.missing.add(record.slot_id)
                 if has_exited:
                     assessment.lost.append(record)
@@ -216,15 +239,18 @@ class HealthMonitor:
     def _assess_hang(
         self, record: SlotRecord, agent: Agent, is_fleet_full: bool, assessment: Assessment, now: float
     ) -> None:
-        duration_s = now - agent.working_at
-        if duration_s < LOSS_TIMEOUT_S and record.slot_id not in self._previous.missing:
-            return
+        hung_since = self._hung_since[record.slot_id]
         assessment.missing.add(record.slot_id)
-        if agent.working_at - record.state_changed_at < PROVING_DURATION_S:
+        if hung_since - record.state_changed_at < PROVING_DURATION_S:
             assessment.failed_boots.append((record, "the engine hung as soon as it was ready"))
         timeout_s = FULL_FLEET_RECOVERY_TIMEOUT_S if is_fleet_full else self._recovery_timeout_s
-        if duration_s >= timeout_s and record.offering.region in self._reachable_since and self._take_token():
-            assessment.expired.append((record, f"its engine generated nothing for {timeout_s:.0f} s"))
+        if (
+            agent.is_hung
+            and now - hung_since >= timeout_s
+            and record.offering.region in self._reachable_since
+            and self._take_token()
+        ):
+            assessment.expired.append((record, f"its engine has been hanging for {timeout_s:.0f} s"))
 
     def _assess_serving_replicas(
         self, suspects: list[tuple[SlotRecord, Agent]], assessment: Assessment, now: float
