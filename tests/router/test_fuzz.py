@@ -7,9 +7,9 @@ import socket
 import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from spotmesh.protocol.answers import AnswerFormat
 
 from spotmesh.config.router import LimitsConfig
-from spotmesh.protocol.answers import AnswerFormat
 from spotmesh.protocol.frames import Finish, decode_chunks, encode_chunk
 from spotmesh.protocol.openai import ApiError, parse_request
 from spotmesh.router.connection import HttpConnection

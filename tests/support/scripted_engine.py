@@ -55,6 +55,9 @@ class ScriptedEngine:
 
     def start(self, generation):
         scripted = ScriptedGeneration(generation, self._withheld)
+        if generation.request.request_id == "probe":
+            asyncio.get_running_loop().call_soon(scripted.finish)
+            return
         self.requests.append(generation.request)
         self.generations.append(scripted)
         asyncio.get_running_loop().call_soon(lambda: scripted in self.generations and self._script(scripted))

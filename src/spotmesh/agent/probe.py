@@ -1,6 +1,5 @@
 """A short generation that shows whether the engine works while no client's stream does."""
 
-import asyncio
 import time
 
 import msgspec

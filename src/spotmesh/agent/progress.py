@@ -126,7 +126,9 @@ class ProgressMeter:
             self._add_sample(token_count, stream_s * share * self._replica.tokens_per_s)
         self._sampled_at = now
 
-    def list_stalls(self, min_duration_s: float, max_silence_s: float, now: float) -> list[tuple[Hashable, float]]:
+    def list_stalls(
+        self, min_duration_s: float, max_silence_s: float, now: float
+    ) -> list[tuple[Hashable, float]]:
         """Return the generations that a working engine leaves without tokens, and for how long it has.
 
         One that has a reason to be silent is listed only after max_silence_s.
@@ -134,7 +136,9 @@ class ProgressMeter:
         stalls = []
         for key, progress in self._progresses.items():
             duration_s = now - max(progress.active_at, progress.due_at, self._explained_at)
-            has_reason = progress.may_be_silent or (progress.has_long_prompt and progress.first_token_at is None)
+            has_reason = progress.may_be_silent or (
+                progress.has_long_prompt and progress.first_token_at is None
+            )
             if progress.is_silent and duration_s >= (max_silence_s if has_reason else min_duration_s):
                 stalls.append((key, duration_s))
         return stalls

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import Counter
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from typing import Literal, cast
 
 from spotmesh.agent.capacity import Capacity
@@ -27,7 +27,7 @@ class Replica:
         self.engine = engine
         self.capacity = Capacity(config)
         self.bounds = self.capacity.bounds
-        self.meter = ProgressMeter(config.replica, self._handle_first_token, time.monotonic())
+        self.meter = ProgressMeter(config.replica, self.capacity.prefill, time.monotonic())
         self.sessions: list[WorkerSession] = []
         self.start_counts: Counter[str] = Counter()
         self.is_engine_ready = False
@@ -59,11 +59,11 @@ class Replica:
             self.engine.cancel(generation)
             generation.cut("evicted")
 
-    def _handle_first_token(self, key: Hashable, now: float) -> None:
-        self.capacity.record_first_token(key, now)
-        if isinstance(key, ForwardedGeneration) and key.request.workload.kind == "warm":
+    def handle_first_token(self, generation: ForwardedGeneration, now: float) -> None:
+        self.capacity.record_first_token(generation, now)
+        if generation.request.workload.kind == "warm":
             # The engine is in the middle of a call, which a cancel must not interrupt.
-            asyncio.get_running_loop().call_soon(self._end_warming, key)
+            asyncio.get_running_loop().call_soon(self._end_warming, generation)
 
     def _end_warming(self, generation: ForwardedGeneration) -> None:
         if self.capacity.has_stream(generation):
@@ -132,14 +132,16 @@ class WorkerSession:
     def _start_generation(self, request: Start, outbox: Outbox) -> bool:
         replica, capacity, now = self._replica, self._replica.capacity, time.monotonic()
         generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
-        generation = generation_type(request, outbox, replica.meter, self._remove_generation)
+        generation = generation_type(
+            request, outbox, replica.meter, replica.handle_first_token, self._remove_generation
+        )
         prompt = b"".join(parse_segments(request.endpoint, request.body))
         previous_wait_s = capacity.prefill.get_wait_s(now)
         if not capacity.admit_stream(generation, request.workload, prompt, self._account, now):
             return False
         self.generations[request.stream_id] = generation
         replica.evict_flex_streams()
-        replica.meter.record_start(generation, request.workload.prompt_token_count, now)
+        generation.record_start(now)
         replica.engine.start(generation)
         if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.prefill.get_wait_s(now):
             # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
@@ -151,6 +153,8 @@ class WorkerSession:
         replica, now = self._replica, time.monotonic()
         del self.generations[generation.request.stream_id]
         previous_wait_s = replica.capacity.prefill.get_wait_s(now)
+        if (counts := generation.counts) is not None:
+            replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
         replica.capacity.release_stream(generation, now)
         replica.meter.record_end(generation, now)
         if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
@@ -169,4 +173,5 @@ class WorkerSession:
             speed=replica.meter.speed,
             remaining_s=None if replica.handover_at is None else replica.handover_at - now,
             load=load,
+            max_model_len=replica.engine.max_model_len,
         )

@@ -8,9 +8,9 @@ from typing import Literal
 
 import msgspec
 
+from spotmesh.protocol.load import Endpoint as Endpoint
 from spotmesh.protocol.load import Status, Warm, Workload
 
-Endpoint = Literal["chat", "completions", "responses", "messages"]
 CutCause = Literal["rejected", "handover", "evicted", "unavailable", "engine_failure", "not_resumable"]
 """`unavailable`: the engine did not take the request. `engine_failure`: it did, and then failed or died."""
 STATUS_INTERVAL_S = 0.2
@@ -98,7 +98,7 @@ class AgentFrame(Message):
     outputs: list[bytes]
     """For each stream, an HTTP chunk of whole events, or nothing. Even nothing marks the first token."""
     transcript: bytes
-    """encode_entries() of one entry per stream. A worker decodes it only for a resume."""
+    """encode_entries() of one entry per stream."""
     messages: list[StreamMessage]
     status: Status | None
     is_urgent: bool = False

@@ -6,7 +6,7 @@ import msgspec
 
 from spotmesh.protocol.control import AgentState
 
-Endpoint = Literal["chat", "completions"]
+Endpoint = Literal["chat", "completions", "responses", "messages"]
 WorkloadKind = Literal["balanced", "hashed", "committed", "warm"]
 
 
@@ -50,6 +50,7 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     remaining_s: float | None
     """Time until the agent hands its streams over, if it has a notice."""
     load: Load
+    max_model_len: int | None = None
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

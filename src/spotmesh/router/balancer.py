@@ -13,7 +13,7 @@ from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.affinity import ConversationKeys, RendezvousSet
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import NO_NOTICE, REFUSAL_DEADLINE_S
-from spotmesh.router.stream import Stream
+from spotmesh.router.stream import Stream, StreamLink
 
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
@@ -133,7 +133,7 @@ class Balancer:
                     return
 
     def _choose_for_admission(
-        self, request: CompletionRequest, elapsed_s: float, failed_link: ReplicaLink | None
+        self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
         duration_s = self._estimate_duration_s(request, 0)
         if request.affinity_key:
@@ -208,7 +208,7 @@ class Balancer:
             yield from hashed_set.rank_members(key)
 
     def _list_hashed_links(
-        self, request: CompletionRequest, duration_s: float, failed_link: ReplicaLink | None
+        self, request: CompletionRequest, duration_s: float, failed_link: StreamLink | None
     ) -> Iterator[ReplicaLink]:
         """Yield the key's first choices that outlive the request; after a rejection, those behind that link."""
         links = (

@@ -176,7 +176,7 @@ class HttpConnection(RequestReader):
             self._reset_deadline()
         elif request is not None and not self._is_polled:
             self.deadline += self._read_size / MIN_UPLOAD_BYTES_PER_S
-        if request is not None and request.headers.pop(b"expect", None):
+        if request is not None and request.headers.pop(b"expect", None) is not None:
             self.write(CONTINUE)
 
     def handle_data(self, data: bytes) -> None:

@@ -35,6 +35,7 @@ class Dispatcher:
         self.resumer = Resumer(config, self.bounds, self.balancer, self.counters)
         self.links: set[ReplicaLink] = set()
         self.streams: set[Stream] = set()
+        self.flex_stream_count = 0
         self.flush_interval_s = 0.0
         self.on_pause: Callable[[], object] = lambda: None
         """Called first when this process continues after a long pause."""
@@ -43,6 +44,7 @@ class Dispatcher:
 
     def add_stream(self, stream: Stream, link: ReplicaLink, key: RequestKey | None) -> None:
         self.streams.add(stream)
+        self.flex_stream_count += stream.request.is_flex
         self.admission.shedder.add_stream(stream.tenant)
         self.resumer.record_admission()
         self.balancer.handle_admission(stream)
@@ -53,6 +55,7 @@ class Dispatcher:
 
     def remove_stream(self, stream: Stream) -> None:
         self.streams.remove(stream)
+        self.flex_stream_count -= stream.request.is_flex
         self.admission.shedder.remove_stream(stream.tenant)
         self.resumer.discard_stream(stream)
         self.balancer.handle_end(stream)

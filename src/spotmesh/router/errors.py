@@ -1,5 +1,7 @@
 """The errors with which a valid request can end. docs/api.md lists them."""
 
+import msgspec
+
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.protocol.openai import ApiError
 
@@ -21,6 +23,7 @@ LEDGER_UNAVAILABLE = ApiError(
 )
 REPLICA_FAILED = ApiError(503, "replica_failed", "The replica failed and the answer could not be resumed.")
 STREAM_STALLED = ApiError(503, "replica_failed", "The replica stopped producing tokens.")
+FLEX_EVICTED = ApiError(429, "flex_evicted", "Standard requests needed the capacity of this flex request.")
 CLIENT_TOO_SLOW = ApiError(400, "client_too_slow", "The client stopped reading the response.")
 ROUTER_STOPPED = ApiError(503, "router_stopped", "The router stopped before the answer was complete.")
 
@@ -41,3 +44,22 @@ CLIENT_CAUSES = frozenset(
     {"client_too_slow", "engine_rejected", "request_completed", "request_in_progress", "request_id_expired"}
 )
 """An admitted request that ends with one of these shows no fault of the service."""
+
+
+class _ErrorObject(msgspec.Struct):
+    message: object = "The engine rejected the request."
+
+
+class _ErrorBody(msgspec.Struct):
+    error: _ErrorObject
+
+
+def create_engine_rejection(status: int, body: bytes) -> ApiError:
+    """body is the JSON of a Response."""
+    return ApiError(status, "engine_rejected", str(msgspec.json.decode(body, type=_ErrorBody).error.message))
+
+
+def create_engine_failure(engine_message: str) -> ApiError:
+    """Clients are told not to retry it, since each attempt may crash an engine."""
+    message = "Two engines failed on this request" + (f": {engine_message}" if engine_message else ".")
+    return ApiError(502, "engine_failed", message)

@@ -31,10 +31,6 @@ _RETRY_HEADERS = [
 _REASONS = {status.value: status.phrase.encode() for status in HTTPStatus}
 
 
-def format_chunk(data: bytes) -> bytes:
-    return b"%x\r\n%b\r\n" % (len(data), data)
-
-
 def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
     return b"HTTP/1.1 %d %b\r\nContent-Type: application/json\r\nContent-Length: %d\r\n%b\r\n%b" % (
         status,
@@ -50,7 +46,7 @@ def format_error_headers(error: ApiError) -> bytes:
         return _RETRY_HEADERS[int(random.random() * len(_RETRY_HEADERS))]
     if error.status == 401:
         return b"WWW-Authenticate: Bearer\r\n"
-    return b"x-should-retry: false\r\n" if error.status == 409 else b""
+    return b"x-should-retry: false\r\n" if error.status in (409, 502) else b""
 
 
 def format_options_headers(methods: tuple[bytes, ...]) -> bytes:

@@ -74,7 +74,10 @@ class Resumer:
             self._resume_stream(stream, "link_closed", is_charged=was_served)
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
-        if not self._move_stream(stream, link, "stalled") and duration_s >= self._config.limits.stall_timeout_s:
+        if (
+            not self._move_stream(stream, link, "stalled")
+            and duration_s >= self._config.limits.stall_timeout_s
+        ):
             stream.fail(errors.STREAM_STALLED)
 
     def evacuate_link(self, link: ReplicaLink) -> None:
@@ -84,7 +87,11 @@ class Resumer:
             # Moving a stream that has no token yet loses no work, and its TTFT target leaves no time to wait.
             if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
                 self.handle_stall(stream, link, health.stalled_s)
-            elif health.requires_evacuation and stream.is_resumable and not self._move_stream(stream, link, "slow"):
+            elif (
+                health.requires_evacuation
+                and stream.is_resumable
+                and not self._move_stream(stream, link, "slow")
+            ):
                 return
 
     def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
@@ -163,6 +170,10 @@ class Resumer:
                 max_count = self._bounds.max_streams
                 has_room = any(link.load.has_stream_room(1, max_count) for link in self._balancer.links)
             self._queue[stream] = (is_charged, waited_s + interval_s)
-            is_late = stream.request.is_streaming and not stream.has_first_token and stream.admitted_at < expired_before
+            is_late = (
+                stream.request.is_streaming
+                and not stream.has_first_token
+                and stream.admitted_at < expired_before
+            )
             if is_late or waited_s >= self._config.limits.stall_timeout_s:
                 stream.fail(errors.REPLICA_FAILED)

@@ -124,7 +124,6 @@ class Worker:
                 self._subset.update_links()
                 self._send_report()
             if tick_count % TICKS_PER_SWEEP == 0:
-                self.dispatcher.check_stalls(TICKS_PER_SWEEP * TICK_INTERVAL_S)
                 for connection in [each for each in self._api.connections if each.deadline < now]:
                     connection.handle_deadline()
 
@@ -140,7 +139,9 @@ class Worker:
     def _send_report(self) -> None:
         dispatcher = self.dispatcher
         ready_links = [
-            link for link in dispatcher.links if link.is_ready and link.silent_s < health.SILENCE_EVACUATION_S
+            link
+            for link in dispatcher.links
+            if link.is_ready and link.health.silent_s < health.SILENCE_EVACUATION_S
         ]
         self._supervisor.send(
             WorkerReport(

@@ -239,7 +239,7 @@ class SleepingEngine:
                 stream.add_text(stream.label, token.decode(), 1)
             elif remaining_count:
                 stream.emit_tokens(step_count)
-                if not stream.remaining_count and self._streams.pop(stream.generation, None):
+                if not stream.remaining_count and self._streams.pop(stream.generation, None) is not None:
                     stream.finish()
         self._log.add_tokens(token_count)
 
