@@ -7,15 +7,17 @@ from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
+from spotmesh.router.admission_credit import AdmissionCredit
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
 from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.cost_meter import CostMeter
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.send_queue import SendQueue
-from spotmesh.router.shedding import STREAM_SHEDDING_START, LoadShedder, Tenant
+from spotmesh.router.shedding import LoadShedder, Tenant
 from spotmesh.router.siblings import LoadLevel
 
+TARGET_UTILIZATION = 1.06
 TICK_INTERVAL_S = 0.1
 """Half of the time within which a refusal is due."""
 MAX_BACKLOG_TTFT_SHARE = 1 / 3
@@ -34,9 +36,10 @@ class Admission:
         """Clients should reconnect, since their TLS connections cannot be passed to a sibling with room."""
         self.backlog_s = 0.0
         self.committing_count = 0
-        """These streams only wait for the ledger. They cost no CPU time, so the limit does not count them."""
+        """The streams that only wait for the ledger."""
         self._ttft_target_s = config.ttft_target_s
-        self._bounds = bounds
+        self._credit = AdmissionCredit(TICK_INTERVAL_S)
+        self._admitted_count = 0
         self._balancer = balancer
         self._send_queue = send_queue
         self._meter = CostMeter(TICK_INTERVAL_S)
@@ -45,21 +48,27 @@ class Admission:
 
     def is_overloaded(self) -> bool:
         """Return whether every new request must be refused. The caller need not parse it."""
-        stream_count = self.shedder.open_count - self.committing_count
-        return stream_count >= self.capacity.stream_limit or self._is_missing_deadlines()
+        now = time.monotonic()
+        return self._credit.get_pressure(now) == 1 or self._is_missing_deadlines(now)
 
     def choose_link(
         self, request: CompletionRequest, tenant: Tenant, key: RequestKey | None
     ) -> ReplicaLink | ApiError:
         """Return the replica for a new request, or its refusal."""
-        if self.is_overloaded() or (request.is_flex and self.level is not LoadLevel.HAS_ROOM):
+        now = time.monotonic()
+        worker_pressure = self._credit.get_pressure(now)
+        if worker_pressure == 1 or self._is_missing_deadlines(now):
             return errors.ROUTER_OVERLOADED
-        if self.shedder.pressure:
+        if request.is_flex and self.level is not LoadLevel.HAS_ROOM:
+            return errors.ROUTER_OVERLOADED
+        if pressure := max(worker_pressure, self.shedder.get_pressure()):
             if request.is_flex:
                 return errors.OVER_CAPACITY
-            if self.shedder.is_over_fair_share(tenant, self._is_overdue(key)):
+            if self.shedder.is_over_fair_share(tenant, pressure, self._is_overdue(key)):
                 return errors.OVER_FAIR_SHARE
         if link := self._balancer.choose_for_request(request):
+            self._credit.consume_credit()
+            self._admitted_count += 1
             return link
         if not request.is_flex:
             self.shedder.record_capacity_refusal(tenant)
@@ -70,30 +79,41 @@ class Admission:
         load = max(self.capacity.load, 1.0 if self.level is LoadLevel.REFUSING else BUSY_LOAD)
         return (BUSY_LOAD / load) ** 2
 
+    def get_pressure(self) -> float:
+        return max(self._credit.get_pressure(time.monotonic()), self.shedder.get_pressure())
+
     def run_tick(self, generating_count: int, loop_lag_s: float) -> None:
+        now = time.monotonic()
         self.committing_count = self.shedder.open_count - generating_count
-        self.capacity.update(self._meter.measure_costs(generating_count, self._send_queue.take_times()))
+        costs = self._meter.measure_costs(
+            generating_count, self._admitted_count, self._send_queue.take_times()
+        )
+        self._admitted_count = 0
+        self.capacity.update(costs)
+        self._credit.set_rate(self.capacity.max_admission_rate, costs.duration_s, now)
         self._send_queue.flush_interval_s = self.capacity.flush_interval_s
-        send_wait_s = self._send_queue.get_longest_wait_s(time.monotonic())
+
+        send_wait_s = self._send_queue.get_longest_wait_s(now)
         self._late_send_tick_count = (
             self._late_send_tick_count + 1 if send_wait_s > MAX_FLUSH_INTERVAL_S else 0
         )
-        self.backlog_s = max(loop_lag_s, send_wait_s, time.monotonic() - self.poller.backlogged_since)
-
-        occupancy = generating_count / self.capacity.stream_limit
-        stream_utilization, prefill_occupancy = self._balancer.get_utilization()
-        fleet_occupancy = stream_utilization / 1.06
-        self.shedder.update_reservation(TICK_INTERVAL_S, *self._balancer.count_free_and_total_streams())
-        self.shedder.update_pressure(max(occupancy, fleet_occupancy), prefill_occupancy)
-        if occupancy > STREAM_SHEDDING_START or self._is_missing_deadlines():
+        self.backlog_s = max(loop_lag_s, send_wait_s, now - self.poller.backlogged_since)
+        if self._credit.get_pressure(now) or self._is_missing_deadlines(now):
             self.level = LoadLevel.REFUSING
         else:
             self.level = LoadLevel.BUSY if self.capacity.load > BUSY_LOAD else LoadLevel.HAS_ROOM
 
-    def _is_missing_deadlines(self) -> bool:
+        stream_utilization, prefill_occupancy = self._balancer.get_utilization()
+        self.shedder.update_fleet(
+            TICK_INTERVAL_S,
+            stream_utilization / TARGET_UTILIZATION,
+            prefill_occupancy,
+            *self._balancer.count_free_and_total_streams(),
+        )
+
+    def _is_missing_deadlines(self, now: float) -> bool:
         """Only a backlog that lasts counts. After a single stall, the worker catches up."""
-        is_reading_late = time.monotonic() - self.poller.backlogged_since > self._max_backlog_s
-        return is_reading_late or self._late_send_tick_count > 1
+        return now - self.poller.backlogged_since > self._max_backlog_s or self._late_send_tick_count > 1
 
     def _is_overdue(self, key: RequestKey | None) -> bool:
         """Return whether the time in a UUIDv7 request ID leaves less than half of the TTFT target."""

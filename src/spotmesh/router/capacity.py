@@ -1,13 +1,15 @@
-"""Derives a worker's flush interval, load and stream limit from its measured costs. No I/O.
+"""Derives a worker's flush interval, load and admission rate from its measured costs. No I/O.
 
 At a flush interval F, a worker is busy for this share of the time:
 
     utilization(F) = slowdown * (request_cpu_share + round_cpu_s / F)
 
-Its load is the utilization at the longest interval that keeps streams smooth, over MAX_UTILIZATION. A load above
-1 has two causes, which call for opposite reactions. If demand has risen, refusing the excess keeps the open
-streams smooth. If the machine has become slower, their gaps are long whatever is refused, and every request can
-still meet its deadlines. So the stream limit leaves out the slowdown, and never falls below a stream count that
+Its load is the utilization at the longest interval that keeps streams smooth, over MAX_UTILIZATION. It admits
+requests at the rate that takes the CPU time which the sends leave, so the rate falls as streams accumulate.
+
+A load above 1 has two causes, which call for opposite reactions. If demand has risen, refusing the excess keeps
+the open streams smooth. If the machine has become slower, their gaps are long whatever is refused, and every
+request can still meet its deadlines. So the rate leaves out the slowdown, and never falls below a demand that
 the worker had room for. journal/overload-control.md has the alternatives.
 """
 
@@ -15,10 +17,10 @@ import math
 
 from spotmesh.router.cost_meter import WINDOW_TICK_COUNT, Costs
 
-MAX_UTILIZATION = 0.8
+MAX_UTILIZATION = 0.9
 """The rest of the core absorbs bursts of requests and variations of the machine's speed."""
-BUSY_LOAD = 0.75
-"""Below this a worker has room: its demand may grow by a third before it reaches its limit."""
+BUSY_LOAD = 2 / 3
+"""Below this a worker has room: its demand may grow by half before it reaches its limit."""
 MAX_FLUSH_INTERVAL_S = 1.0
 """Of a slow worker. It delays an answer's end by half of the 2 s that a good request may lose."""
 
@@ -29,27 +31,40 @@ class CapacityModel:
         """The router's max_flush_interval_s. If it is 0, so is flush_interval_s."""
         self.flush_interval_s = 0.0
         self.load = 0.0
-        self.stream_limit = math.inf
+        self.max_admission_rate = math.inf
         self._token_interval_s = token_interval_s
-        self._baseline_count = 0.0
-        """The streams that the worker had room for when it last was not busy."""
+        self._baseline = Costs(1.0, 0, 0.0, 0.0, 0.0, 1.0)
+        """The last costs that left room at the machine's full speed."""
         self._unchanged_tick_count = 0
 
     def update(self, costs: Costs) -> None:
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
-        cpu_load = self.load / costs.slowdown
-        if cpu_load < BUSY_LOAD:
-            self._baseline_count = costs.stream_count / BUSY_LOAD
-            self.stream_limit = math.inf
+        if self.load / costs.slowdown < BUSY_LOAD:
+            self._baseline, self.max_admission_rate = costs, math.inf
         else:
-            self.stream_limit = max(1.0, costs.stream_count / cpu_load, self._baseline_count)
+            self.max_admission_rate = max(
+                self._compute_affordable_rate(costs), self._get_baseline_rate(costs)
+            )
         interval_s = self._choose_flush_interval_s(costs) if self.smooth_interval_s else 0.0
         self._unchanged_tick_count = (self._unchanged_tick_count + 1) * (interval_s == self.flush_interval_s)
         self.flush_interval_s = interval_s
 
+    def _compute_affordable_rate(self, costs: Costs) -> float:
+        spare_cpu_share = MAX_UTILIZATION - self._predict_send_cpu_share(costs, self.smooth_interval_s)
+        # One more request in the window lets the rate rise from zero.
+        return (costs.admission_rate + 1 / costs.duration_s) * spare_cpu_share / costs.request_cpu_share
+
+    def _get_baseline_rate(self, costs: Costs) -> float:
+        """Demand may use half of the room that the baseline left. In a surge, refusals need the other half."""
+        growth = (1 + 1 / BUSY_LOAD) / 2
+        is_baseline_demand = costs.stream_count < growth * self._baseline.stream_count
+        return growth * self._baseline.admission_rate if is_baseline_demand else 0.0
+
+    def _predict_send_cpu_share(self, costs: Costs, interval_s: float) -> float:
+        return costs.round_cpu_s / max(interval_s, self._token_interval_s)
+
     def _predict_utilization(self, costs: Costs, interval_s: float) -> float:
-        send_cpu_share = costs.round_cpu_s / max(interval_s, self._token_interval_s)
-        return costs.slowdown * (costs.request_cpu_share + send_cpu_share)
+        return costs.slowdown * (costs.request_cpu_share + self._predict_send_cpu_share(costs, interval_s))
 
     def _find_interval_s(self, costs: Costs, utilization: float) -> float:
         """Return the shortest interval with at most this utilization, in whole token intervals."""

@@ -8,14 +8,16 @@ from typing import NamedTuple
 
 from spotmesh.router.send_queue import SendTimes
 
-WINDOW_TICK_COUNT = 10
-"""One second: several flushes of every link, but little of a stream's duration."""
+WINDOW_TICK_COUNT = 5
+"""Half a second: several flushes of every link, but too short for a surge to build a backlog."""
 SCHEDULER_STATISTICS_FILE = Path("/proc/self/schedstat")
 
 
 class Costs(NamedTuple):
-    stream_count: float
-    """The mean number of streams that caused these costs."""
+    duration_s: float
+    stream_count: int
+    admission_rate: float
+    """Requests per second."""
     round_cpu_s: float
     """The CPU time of one send to every stream. It is spent once per flush interval."""
     request_cpu_share: float
@@ -26,7 +28,7 @@ class Costs(NamedTuple):
 
 class _Sample(NamedTuple):
     duration_s: float
-    stream_count: int
+    admitted_count: int
     cpu_s: float
     wait_s: float
     send_cpu_s: float
@@ -48,13 +50,13 @@ class CostMeter:
         self._samples = deque([idle_sample] * WINDOW_TICK_COUNT, maxlen=WINDOW_TICK_COUNT)
         self._slowdowns = deque([1.0] * WINDOW_TICK_COUNT, maxlen=WINDOW_TICK_COUNT)
 
-    def measure_costs(self, stream_count: int, sends: SendTimes) -> Costs:
+    def measure_costs(self, stream_count: int, admitted_count: int, sends: SendTimes) -> Costs:
         """Take one tick's sample, and return the costs over the window."""
         clocks = (time.monotonic(), time.thread_time(), _read_run_queue_wait_s() or self._clocks[2])
         duration_s, cpu_s, wait_s = (now - before for now, before in zip(clocks, self._clocks, strict=True))
         self._clocks = clocks
         self._samples.append(
-            _Sample(duration_s, stream_count, cpu_s, wait_s, sends.cpu_s, sends.interval_cpu_s2)
+            _Sample(duration_s, admitted_count, cpu_s, wait_s, sends.cpu_s, sends.interval_cpu_s2)
         )
         if sends.busy_cpu_s or not stream_count:
             self._slowdowns.append(sends.busy_wall_s / sends.busy_cpu_s if sends.busy_cpu_s else 1.0)
@@ -63,7 +65,9 @@ class CostMeter:
         # precedes the work, so only the scheduler's count includes it.
         slowdown = max(statistics.median(self._slowdowns), 1 + total.wait_s / (total.cpu_s or 1.0))
         return Costs(
-            stream_count=total.stream_count / WINDOW_TICK_COUNT,
+            duration_s=total.duration_s,
+            stream_count=stream_count,
+            admission_rate=total.admitted_count / total.duration_s,
             round_cpu_s=total.interval_cpu_s2 / total.duration_s,
             request_cpu_share=(total.cpu_s - total.send_cpu_s) / total.duration_s,
             slowdown=slowdown,

@@ -16,7 +16,7 @@ from collections.abc import Hashable
 from typing import Any, NamedTuple
 
 STREAM_SHEDDING_START = 0.96
-"""Of a limit on streams, the fleet's or the worker's. Lower values refuse the heaviest tenant at 3% spare."""
+"""Of the replicas' target streams. Lower values refuse the heaviest tenant at 3% spare."""
 PREFILL_SHEDDING_START = 0.5
 """Of the target for the prefill wait. One prompt moves a queue far more than one stream moves a count."""
 OVERDUE_LIMIT_FACTOR = 0.25
@@ -49,32 +49,46 @@ def _decrement_count(counts: dict[Any, int], key: Hashable) -> None:
 
 class LoadShedder:
     def __init__(self) -> None:
-        self.pressure = 0.0
+        self._other_pressure = 0.0
+        self._stream_occupancy = 0.0
+        self._occupancy_per_stream = 0.0
+        self._updated_open_count = 0
         self._key_stream_counts: dict[int, int] = {}
         self._tenant_stream_counts: dict[Tenant, int] = {}
         self.open_count = 0
         self._refusal_pressure = 0.0
-        self._reservation_weight = 0.0
-        """How much of _refusal_pressure applies: 0 with the reserved streams free, 1 with half of them."""
         self._competition_s = 0.0
         """Positive while more than one key is active."""
 
-    def update_reservation(self, elapsed_s: float, free_count: int, total_count: int) -> None:
-        """Call before update_pressure, with the free and the total streams of the worker's replicas."""
+    def update_fleet(
+        self,
+        elapsed_s: float,
+        stream_occupancy: float,
+        prefill_occupancy: float,
+        free_count: int,
+        total_count: int,
+    ) -> None:
+        """Take the state of the worker's replicas. An occupancy is 1 where every request is refused."""
         self._refusal_pressure = max(0.0, self._refusal_pressure - elapsed_s / MEMORY_S)
         self._competition_s = (
             MEMORY_S if len(self._key_stream_counts) > 1 else self._competition_s - elapsed_s
         )
         reserved_count = max(1.0, min(MAX_RESERVED_STREAMS, MAX_RESERVED_SHARE * total_count))
-        self._reservation_weight = 1 - normalize_to_range(free_count, (reserved_count / 2, reserved_count))
-
-    def update_pressure(self, stream_occupancy: float, prefill_occupancy: float) -> None:
-        """An occupancy is 1 at the limit at which every request is refused."""
-        self.pressure = max(
-            normalize_to_range(stream_occupancy, (STREAM_SHEDDING_START, 1.0)),
+        reservation_weight = 1 - normalize_to_range(free_count, (reserved_count / 2, reserved_count))
+        self._other_pressure = max(
             normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0)),
-            self._refusal_pressure * self._reservation_weight,
+            self._refusal_pressure * reservation_weight,
         )
+        self._stream_occupancy, self._updated_open_count = stream_occupancy, self.open_count
+        self._occupancy_per_stream = 1 / max(1, total_count)
+
+    def get_pressure(self) -> float:
+        """Count this worker's admissions since the update, which in a surge would cross the whole range."""
+        added_count = self.open_count - self._updated_open_count
+        occupancy = self._stream_occupancy + added_count * self._occupancy_per_stream
+        if occupancy <= STREAM_SHEDDING_START:
+            return self._other_pressure
+        return max(self._other_pressure, normalize_to_range(occupancy, (STREAM_SHEDDING_START, 1.0)))
 
     def record_capacity_refusal(self, tenant: Tenant) -> None:
         """Count only a tenant that is lighter than others: a sole tenant reserves nothing."""
@@ -84,8 +98,8 @@ class LoadShedder:
         if key_count < mean_count or (key_count and tenant not in self._tenant_stream_counts):
             self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
 
-    def is_over_fair_share(self, tenant: Tenant, is_overdue: bool = False) -> bool:
-        pressure, key_count = self.pressure, self._key_stream_counts.get(tenant.api_key_id)
+    def is_over_fair_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
+        key_count = self._key_stream_counts.get(tenant.api_key_id)
         if not pressure or not key_count:
             return False
         # The heaviest key is shed first, and at full pressure every key with at least an equal share.

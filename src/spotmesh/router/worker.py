@@ -158,7 +158,7 @@ class Worker:
                 ejected_link_count=sum(link.is_ejected for link in dispatcher.links),
                 backlog_s=self._admission.backlog_s,
                 load=self._admission.capacity.load,
-                pressure=self._admission.shedder.pressure,
+                pressure=self._admission.get_pressure(),
                 flush_interval_s=dispatcher.flush_interval_s,
                 cpu_s=time.process_time(),
             )

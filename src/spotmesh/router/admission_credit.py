@@ -1,0 +1,30 @@
+"""A token bucket for admissions, whose rate changes with every tick."""
+
+import math
+
+
+class AdmissionCredit:
+    def __init__(self, reserve_s: float) -> None:
+        """Pressure rises as the credit falls below what accrues in reserve_s."""
+        self._reserve_s = reserve_s
+        self._rate = math.inf
+        self._credit = 0.0
+        self._updated_at = 0.0
+
+    def set_rate(self, rate: float, burst_s: float, now: float) -> None:
+        """Keep the credit of at most burst_s. A limit starts with little, as a surge may have caused it."""
+        credit = 2 * self._reserve_s * rate if self._rate == math.inf else self._get_credit(now)
+        self._rate, self._credit, self._updated_at = rate, min(credit, burst_s * rate), now
+
+    def consume_credit(self) -> None:
+        self._credit -= 1
+
+    def get_pressure(self, now: float) -> float:
+        """Return 0 with ample credit, and 1 with none."""
+        if self._rate == math.inf:
+            return 0.0
+        credit = self._get_credit(now)
+        return max(0.0, 1 - credit / (self._reserve_s * self._rate)) if credit > 0 and self._rate else 1.0
+
+    def _get_credit(self, now: float) -> float:
+        return self._credit + self._rate * (now - self._updated_at)

@@ -1,0 +1,117 @@
+"""The capacity model in a closed loop with a simulated worker, whose costs are those of a real one."""
+
+import random
+from collections import deque
+
+import pytest
+
+from spotmesh.router import cost_meter
+from spotmesh.router.capacity import CapacityModel
+from spotmesh.router.cost_meter import CostMeter
+from spotmesh.router.send_queue import SendTimes
+
+TICK_S = 0.1
+TOKEN_INTERVAL_S = 1 / 30
+SMOOTH_INTERVAL_S = 0.17
+MAX_GAP_S = 0.25
+STREAM_DURATION_S = 8
+SEND_CPU_S, REQUEST_CPU_S, REFUSAL_CPU_S = 12e-6, 300e-6, 40e-6
+PEAK_RATE = 390
+SATURATING_RATE = 1 / (REQUEST_CPU_S + STREAM_DURATION_S / SMOOTH_INTERVAL_S * SEND_CPU_S)
+
+
+class SimulatedWorker:
+    def __init__(self, monkeypatch, smooth_interval_s=SMOOTH_INTERVAL_S):
+        self._now, self._cpu_s = 0.0, 0.0
+        monkeypatch.setattr(cost_meter, "time", self)
+        monkeypatch.setattr(cost_meter, "_read_run_queue_wait_s", lambda: 0.0)
+        self.model, self._meter = CapacityModel(TOKEN_INTERVAL_S), CostMeter(TICK_S)
+        self.model.smooth_interval_s = smooth_interval_s
+        self.stream_count = 0.0
+        self.gaps_s = deque()
+        self._random = random.Random(1)
+
+    def monotonic(self):
+        return self._now
+
+    def thread_time(self):
+        return self._cpu_s
+
+    def run(self, duration_s, rate, *, cpu_share=1.0, cost_factor=1.0, stall_s=0.0):
+        """Return the refused share. cost_factor multiplies CPU time, and cpu_share withholds it."""
+        refused_count = 0.0
+        self.gaps_s.clear()
+        for _ in range(round(duration_s / TICK_S)):
+            factor = cost_factor * self._random.uniform(0.8, 1.2)
+            self.stream_count *= 1 - TICK_S / STREAM_DURATION_S
+            admitted_count = min(rate, self.model.max_admission_rate) * TICK_S
+            self.stream_count += admitted_count
+            refused_count += (excess_count := rate * TICK_S - admitted_count)
+            # Half of a request's cost comes at its end.
+            request_count = (admitted_count + self.stream_count * TICK_S / STREAM_DURATION_S) / 2
+            request_cpu_s = factor * (request_count * REQUEST_CPU_S + excess_count * REFUSAL_CPU_S)
+            round_cpu_s = factor * self.stream_count * SEND_CPU_S
+            round_s = round_cpu_s / max(0.01, cpu_share - request_cpu_s / TICK_S)
+            self.gaps_s.append(gap_s := max(TOKEN_INTERVAL_S, self.model.flush_interval_s, round_s))
+            send_cpu_s = round_cpu_s * TICK_S / gap_s
+            self._now += TICK_S + stall_s
+            self._cpu_s += request_cpu_s + send_cpu_s
+            sends = SendTimes(send_cpu_s, send_cpu_s * gap_s, send_cpu_s, send_cpu_s / cpu_share + stall_s)
+            self.model.update(self._meter.measure_costs(self.stream_count, admitted_count, sends))
+        return refused_count / (rate * duration_s)
+
+
+@pytest.fixture
+def worker(monkeypatch):
+    return SimulatedWorker(monkeypatch)
+
+
+def test_idle_worker_delays_no_token(worker):
+    worker.run(30, PEAK_RATE)
+    assert worker.model.flush_interval_s > 0
+    worker.run(60, rate=10)
+    assert worker.model.flush_interval_s == 0
+
+
+@pytest.mark.parametrize("cost_factor", [1, 2])
+def test_step_from_no_load_to_the_peak_is_served_smoothly(worker, cost_factor):
+    assert worker.run(60, PEAK_RATE, cost_factor=cost_factor) == 0
+    assert max(worker.gaps_s) < MAX_GAP_S
+
+
+@pytest.mark.parametrize("initial_rate", [1, PEAK_RATE])
+@pytest.mark.parametrize("factor", [1.3, 2, 3])
+def test_surge_is_refused_before_it_lengthens_gaps_and_leaves_nothing_behind(worker, initial_rate, factor):
+    worker.run(30, initial_rate)
+    refused_share = worker.run(120, factor * SATURATING_RATE)
+    assert max(worker.gaps_s) < MAX_GAP_S
+    assert (1 - refused_share) * factor > 0.6
+    worker.run(2, PEAK_RATE)
+    assert worker.run(30, PEAK_RATE) == 0
+
+
+@pytest.mark.parametrize("slowness", [{"cpu_share": 0.3}, {"cpu_share": 0.2}, {"cost_factor": 4}])
+def test_slow_worker_lengthens_its_flush_interval_and_refuses_nothing(worker, slowness):
+    worker.run(30, PEAK_RATE)
+    assert worker.run(300, PEAK_RATE, **slowness) == 0
+    assert worker.model.load > 1 and SMOOTH_INTERVAL_S < worker.model.flush_interval_s <= 1
+    worker.run(5, PEAK_RATE)
+    assert worker.model.load < 1 and worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
+
+
+def test_worker_whose_cpu_time_was_always_withheld_refuses_nothing(worker):
+    assert worker.run(60, PEAK_RATE, cpu_share=0.3) == 0
+
+
+def test_single_stall_changes_nothing(worker):
+    worker.run(30, PEAK_RATE)
+    interval_s = worker.model.flush_interval_s
+    worker.run(TICK_S, PEAK_RATE, stall_s=1)
+    assert worker.run(1, PEAK_RATE) == 0
+    assert max(worker.gaps_s) <= interval_s + TOKEN_INTERVAL_S
+
+
+def test_max_flush_interval_of_zero_disables_batching_but_not_the_limit(monkeypatch):
+    worker = SimulatedWorker(monkeypatch, smooth_interval_s=0)
+    assert worker.run(60, SATURATING_RATE) > 0.5
+    assert worker.model.flush_interval_s == 0 and max(worker.gaps_s) < 2 * TOKEN_INTERVAL_S
