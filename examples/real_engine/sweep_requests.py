@@ -16,8 +16,9 @@ MARKUP = ("<think>", "</think>", "<tool_call>", "</tool_call>", "<|im_", "\ufffd
 OPENING_LENGTH = 16
 
 
-def build_chat(question, **fields):
-    return {"messages": [{"role": "user", "content": question}], "max_tokens": 200, **fields}
+def build_chat(question, system=None, **fields):
+    messages = [{"role": "system", "content": system}] if system else []
+    return {"messages": [*messages, {"role": "user", "content": question}], "max_tokens": 400, **fields}
 
 
 def build_prefilled_chat(question, prefill, **fields):
@@ -31,19 +32,19 @@ REQUESTS = {
         "Write a Python function for the factorial. Code only.", **NO_REASONING, max_tokens=40
     ),
     "text, then calls": build_chat(
-        'Say "I will now open both files to look for the bug." and then call read_file on a.py and on b.py.',
+        "Use read_file on a.py and b.py to find the bug.",
+        "Before each tool call, tell the user in one sentence what you are about to do.",
         tools=TOOLS,
         **NO_REASONING,
     ),
-    "reasoning": build_chat("What is 17 + 25?"),
+    "reasoning": build_chat("What is the capital of France?"),
     "reasoning, then a call": build_chat("Read the file src/app.py.", tools=TOOLS),
     "stop": build_chat(
-        "Count from one to twenty in lowercase words, separated by commas.",
-        stop=["ten, eleven"],
-        **NO_REASONING,
+        "List the twelve months on one line, separated by commas.", stop=["September, Oct"], **NO_REASONING
     ),
     "tools and an unmatched stop": build_chat(
-        'Do not call a tool. Repeat exactly: "If a<b and b < c, then a<c. 世界 🦀 done."',
+        "Is it true that a<b and b<c imply a<c? One sentence, then say 你好 🦀",
+        "Answer in plain text. Use no tool.",
         tools=TOOLS,
         stop="done!",
         **NO_REASONING,
@@ -53,7 +54,7 @@ REQUESTS = {
         "stop": ["\ndef ", "\n#"],
         "max_tokens": 32,
     },
-    "schema": build_chat("Describe Python as JSON.", response_format=SCHEMA_FORMAT, **NO_REASONING),
+    "schema": build_chat("Describe the C language as JSON.", response_format=SCHEMA_FORMAT, **NO_REASONING),
     "prefill": build_prefilled_chat(
         "List the eight planets on one line.", "The planets are Mercury,", **NO_REASONING, max_tokens=40
     ),

@@ -159,7 +159,7 @@ def test_unreadable_body_gets_400(replica, body):
 
 
 def test_prefill_is_a_queue_and_first_tokens_do_not_wait_for_a_step(replica):
-    generations = [replica.start({"prompt": "a" * length}) for length in (2000, 44, 444)]
+    generations = [replica.start({"prompt": str(length)[-1] * length}) for length in (2000, 43, 444)]
     replica.advance(2)
     assert [item.token_times[0] for item in generations] == pytest.approx([0.7, 0.711, 0.822], abs=0.002)
     assert all(item.token_times[1] - item.token_times[0] >= 1 / 30 - 0.002 for item in generations)
@@ -241,7 +241,7 @@ def test_log_is_exact_without_closing_the_engine(replica):
     replica.call(replica.engine.cancel, generations[0])
     token_count, records = replica.read_log()
     assert token_count == sum(len(item.token_times) for item in generations) > 0
-    request_key = compute_request_key("id")
+    request_key = compute_request_key("request-1")
     assert [(record[0], record[2]) for record in records] == [
         (EngineEvent.LOAD, 0),
         (EngineEvent.READY, 0),

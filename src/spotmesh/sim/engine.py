@@ -239,7 +239,8 @@ class SleepingEngine:
                 stream.add_text(stream.label, token.decode(), 1)
             elif remaining_count:
                 stream.emit_tokens(step_count)
-                if not stream.remaining_count and self._streams.pop(stream.generation, None):
+                if not stream.remaining_count and stream.generation in self._streams:
+                    del self._streams[stream.generation]
                     stream.finish()
         self._log.add_tokens(token_count)
 

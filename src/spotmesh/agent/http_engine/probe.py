@@ -183,7 +183,7 @@ async def fetch_max_model_len(client: ServerClient) -> int | None:
 
 
 async def measure_prefill_rate(client: ServerClient) -> float:
-    """Return prompt tokens, as routers estimate them, per second. The prompts are random, so none is cached."""
+    """Return prompt tokens, as routers estimate them, per second. Random prompts are never cached."""
     durations_s, byte_counts = [], []
     for word_count in (1, COLD_PROMPT_WORD_COUNT):
         text, started_at = " ".join(random.choices(COLD_PROMPT_WORDS, k=word_count)), time.monotonic()
