@@ -55,7 +55,8 @@ async def test_etcd_dies_with_its_supervisor_and_a_single_member_restarts(tmp_pa
     async with SupervisedCluster(tmp_path, 1) as cluster:
         (name,) = cluster.names
         await commit_with_retries(cluster.store, Put("key", b"value"))
-        (etcd,) = psutil.Process(cluster.processes[name].pid).children()
+        children = psutil.Process(cluster.processes[name].pid).children()
+        (etcd,) = [child for child in children if child.name() == "etcd"]
         cluster.processes[name].kill()
 
         async def has_etcd_exited():
