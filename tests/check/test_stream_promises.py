@@ -152,6 +152,11 @@ def test_timeout_without_any_reply_breaks_fast_refusal(run):
     assert_violated(run.check(), "fast_refusal", "waited past")
 
 
+def test_cached_tokens_do_not_explain_a_wait(run):
+    run.add_attempt(**LATE_START, prompt_tokens=2000, cached_tokens=1900)
+    assert_violated(run.check(), "fast_refusal", "waited past")
+
+
 def test_own_prefill_is_not_waiting(run):
     run.add_attempt(**LATE_START, prompt_tokens=2000)
     report = run.check()

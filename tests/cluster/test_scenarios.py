@@ -71,8 +71,17 @@ def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_pa
         host["address"] = f"{network}.{index + 1}"
     (tmp_path / "hosts.yaml").write_text(json.dumps({"hosts": hosts}))
     subprocess.run(build_command("create-secrets", tmp_path / "secrets"), check=True)
-    event = {"at_s": 5, "type": "kill", "role": "controller", "count": 1, "for_s": 3}
-    scenario_file = write_scenario_file(tmp_path, {"duration_s": 45, "events": [event]})
+    events = [
+        {"at_s": 5, "type": "kill", "role": "controller", "count": 1, "for_s": 3},
+        {"at_s": 9, "type": "throttle", "role": "router", "count": 1, "cpu_share": 0.5, "for_s": 3},
+        {"at_s": 12, "type": "pause", "role": "replica", "count": 1, "for_s": 3},
+    ]
+    traffic = {
+        "conversations": str(SHORT_SCENARIOS.parent / "traces" / "conversations.csv"),
+        "flex_requests_per_s": [[0, 2]],
+    }
+    changes = {"duration_s": 45, "events": events, "traffic": traffic, "replica": {"cache_tokens": 100_000}}
+    scenario_file = write_scenario_file(tmp_path, changes)
     start_time = round(time.time() + 50)
 
     def start_host(name):
@@ -97,8 +106,9 @@ def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_pa
             process.kill()
 
     directories = [tmp_path / name for name in hosts]
-    run_and_read_report(directories[0], "check", *directories)
+    report, _ = run_and_read_report(directories[0], "check", *directories)
+    assert report["flex"]["requests"] > 0
     targets = {fault["names"][0] for path in directories for fault in read_json_lines(path / "faults.jsonl")}
-    assert len(targets) == 1
+    assert len(targets) == len(events)
     store_log = (tmp_path / "control-0" / "logs" / "store-1.log").read_text()
     assert store_log.count("voting as member") >= 2

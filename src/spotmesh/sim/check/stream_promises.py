@@ -121,7 +121,9 @@ class StreamPromises:
         self._add(history, is_timed & (reply_s > MAX_REFUSAL_S), "fast_refusal", "a refusal took over 200 ms")
 
         # Whatever the engine's own work on this request does not explain was spent waiting.
-        wait_s = reply_s - replica.first_token_s - attempts.prompt_tokens / replica.prefill_tokens_per_s
+        # The usage's cached_tokens can only lengthen that wait.
+        prefill_tokens = attempts.prompt_tokens - attempts.cached_tokens
+        wait_s = reply_s - replica.first_token_s - prefill_tokens / replica.prefill_tokens_per_s
         if not self._run.metadata.is_streaming:
             wait_s -= attempts.output_tokens / replica.tokens_per_s
         is_admitted = ~is_refusal & (attempts.status != 409) & ~history.has_outcome(Outcome.CONNECT_FAILED)
