@@ -90,3 +90,6 @@ Each pass visits every record, which keeps it free of incremental state. With ov
 
 The gain is in the tail, probably from fewer garbage collections. Most of the median delay of about 270 ms is the
 store's round trip and the wait for the batch in flight.
+
+With the second decision and the same release's larger policy, alternating with the previous release on a loaded host,
+the median pass took 18, 27 and 20 ms against 14, 19 and 13 ms. Notice to launch did not change at the median (250 ms).
