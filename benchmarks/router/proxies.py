@@ -148,12 +148,18 @@ class Deployment:
     def _start_spotmesh(self):
         case, replica_count = self._case, self._case.count_replicas()
         Path("service.json").write_bytes(msgspec.json.encode(self._build_service_config()))
-        environment = os.environ | {"PYTHONPATH": f"{self._tools.source_trees[case.proxy]}/src"}
+        source_tree = self._tools.source_trees[case.proxy]
+        environment = os.environ | {"PYTHONPATH": f"{source_tree}/src"}
         role_command = (sys.executable, "-m", "spotmesh")
         self.start_process(
             self.replica_cores, *role_command, "ledger", "--config", "service.json", env=environment
         )
-        replicas_command = (sys.executable, "-P", Path(__file__).with_name("replicas.py"), "service.json")
+        replicas_command = (
+            sys.executable,
+            "-P",
+            f"{source_tree}/benchmarks/router/replicas.py",
+            "service.json",
+        )
         self.start_process(
             self.replica_cores + self.generator_cores,
             *replicas_command,

@@ -4,6 +4,7 @@ Usage: replicas.py CONFIG_FILE FIRST_PORT REPLICA_COUNT
 """
 
 import asyncio
+import math
 import os
 import re
 import sys
@@ -12,6 +13,9 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from spotmesh.agent.answer.answer import Answer, Ending
+from spotmesh.agent.answer.deltas import CONTENT
+from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.service import serve_agent
 from spotmesh.config.loader import load_config
 from spotmesh.protocol.control import MachineIdentity
@@ -23,10 +27,11 @@ from spotmesh.store.factory import open_store
 STEP_US = 33_333
 FIRST_TOKEN_S = 0.1
 GOLDEN_RATIO = 0.6180339887
+TRAITS = EngineTraits(continues_messages=True)
 OFFERING = Offering("local", "a", "spot")
 
 _find_max_tokens = re.compile(rb'"max_tokens":(\d+)').search
-_CHECK_DIGITS = [b"%04x" % (value & 0xFFFF) for value in range(2 << 16)]
+_CHECK_DIGITS = [f"{value & 0xFFFF:04x}" for value in range(2 << 16)]
 
 
 def get_time_us():
@@ -34,7 +39,10 @@ def get_time_us():
 
 
 class PacedEngine:
-    streams_every_answer = True
+    can_resume = True
+    max_model_len = None
+    prefill_tokens_per_s = math.inf
+    last_error = None
 
     def __init__(self, phase_us):
         self._prefilling = {}
@@ -68,8 +76,11 @@ class PacedEngine:
         seed_offset = body.rindex(b"@@") + 2
         seed = int(body[seed_offset : seed_offset + 4], 16)
         token_count = int(_find_max_tokens(body)[1])
-        remaining_digits = _CHECK_DIGITS[seed + generation.request.prefix_token_count : seed + token_count]
-        self._decoding[generation] = stream = (generation.add_chunks, remaining_digits[::-1], token_count)
+        answer = Answer(generation, TRAITS)
+        answer.plan_from_text()
+        answer.record_prompt(len(body) // 4 + answer.prefix.token_count, None)
+        remaining_digits = _CHECK_DIGITS[seed + answer.prefix.token_count : seed + token_count]
+        self._decoding[generation] = stream = (answer, remaining_digits[::-1], len(remaining_digits))
         self._emit_tokens([(generation, stream)], get_time_us())
 
     def _run_step(self):
@@ -79,13 +90,13 @@ class PacedEngine:
         self._loop.call_later(max(0.001, (self._due_us - get_time_us()) / 1e6), self._run_step)
 
     def _emit_tokens(self, streams, due_us):
-        token_end = b"%08x\n" % (due_us & 0xFFFFFFFF)
-        for generation, (add_chunks, remaining_digits, token_count) in streams:
+        token_end = f"{due_us & 0xFFFFFFFF:08x}"
+        for generation, (answer, remaining_digits, token_count) in streams:
             if remaining_digits:
-                add_chunks(remaining_digits.pop() + token_end, 1)
+                answer.add_text(CONTENT, remaining_digits.pop() + token_end, 1)
             if not remaining_digits:
                 del self._decoding[generation]
-                generation.finish("length", generation.request.prompt_token_count, token_count)
+                answer.finish(Ending("length", token_count))
 
 
 @dataclass

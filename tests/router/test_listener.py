@@ -1,14 +1,22 @@
+"""Listeners of one or two workers, with a recording application in place of the API."""
+
 import asyncio
 import contextlib
 import socket
 import ssl
+import threading
 import time
 
 import pytest
 
 from spotmesh.config.base import split_address
 from spotmesh.config.router import LimitsConfig
-from spotmesh.router.listener import ACCEPT_BATCH_SIZE, MIN_ABANDONED_AGE_MS, TLS_ACCEPT_BATCH_SIZE, Listener
+from spotmesh.router.client_poller import ClientPoller
+from spotmesh.router.listener import MIN_ABANDONED_AGE_MS, Listener
+from spotmesh.router.memory_budget import WorkerMemory
+from spotmesh.router.siblings import LoadLevel, SiblingGroup
+from spotmesh.router.tls_handshake import create_client_tls_context
+from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import wait_until
 from tests.support.etcd import reserve_address
 
@@ -18,76 +26,204 @@ class RecordingApplication:
     is_draining = False
 
     def __init__(self):
+        self.memory = WorkerMemory(self.limits)
         self.connections = set()
+        self.add_connection, self.remove_connection = self.connections.add, self.connections.remove
         self.paths = []
 
-    def add_connection(self, connection):
-        self.connections.add(connection)
-
-    def check_head(self, request):
+    def check_head(self, connection, request):
         pass
 
     def handle_request(self, connection, request):
-        self.paths.append(request.path)
-        connection.respond(200, b"{}", b"")
+        self.paths.append(request.target)
+        connection.respond(200, b"{}")
+
+
+class Router:
+    def __init__(self, stack, worker_count, tls_context):
+        self.address = split_address(address := reserve_address())
+        self.group = stack.enter_context(contextlib.closing(SiblingGroup(address, worker_count)))
+        self.applications = [RecordingApplication() for _ in range(worker_count)]
+        self.pollers = [ClientPoller() for _ in range(worker_count)]
+        self.listeners = [
+            Listener(self.group, index, self.pollers[index], tls_context, application)
+            for index, application in enumerate(self.applications)
+        ]
+        self._stack = stack
+
+    def set_levels(self, *levels):
+        """The second pass lets each worker see the others' levels."""
+        for _ in range(2):
+            for listener, level in zip(self.listeners, levels, strict=True):
+                listener.run_tick(level, 1.0)
+
+    def connect(self, path=None):
+        client = self._stack.enter_context(socket.create_connection(self.address, timeout=30))
+        if path:
+            client.sendall(format_get(path))
+        return client
+
+    def count_requests(self, path):
+        return [application.paths.count(path) for application in self.applications]
+
+    async def wait_for_requests(self, path, count):
+        await wait_until(lambda: sum(self.count_requests(path)) == count)
+        return self.count_requests(path)
+
+
+def format_get(path):
+    return b"GET %b HTTP/1.1\r\nHost: test\r\n\r\n" % path
+
+
+@contextlib.contextmanager
+def start_router(worker_count=1, tls_context=None):
+    with contextlib.ExitStack() as stack:
+        router, loop = Router(stack, worker_count, tls_context), asyncio.get_running_loop()
+        yield router
+        for sibling in router.group.siblings:
+            loop.remove_reader(sibling.listening_socket.fileno())
+            loop.remove_reader(sibling.handoff_reader.fileno())
+        for application in router.applications:
+            for connection in list(application.connections):
+                connection.close()
+
+
+@pytest.fixture
+def tls_contexts(tmp_path):
+    authority = create_authority(tmp_path / "certificates")
+    server_context = create_client_tls_context(authority.issue_server_certificate("router", ["127.0.0.1"]))
+    return server_context, ssl.create_default_context(cafile=authority.ca_file)
+
+
+async def exchange_over_tls(router, client_context, path):
+    reader, writer = await asyncio.open_connection(*router.address, ssl=client_context)
+    writer.write(format_get(path))
+    await asyncio.wait_for(reader.readuntil(b"{}"), 30)
+    writer.transport.abort()
 
 
 async def test_only_connections_that_were_closed_long_before_their_accept_are_discarded():
-    address, application = reserve_address(), RecordingApplication()
-
-    with contextlib.closing(Listener(address, None, application)), contextlib.ExitStack() as clients:
-
-        def send_request(path):
-            client = clients.enter_context(socket.create_connection(split_address(address), timeout=5))
-            client.sendall(b"GET %b HTTP/1.1\r\nHost: test\r\n\r\n" % path)
-            return client
-
-        for _ in range(ACCEPT_BATCH_SIZE + 1):
-            send_request(b"/abandoned").shutdown(socket.SHUT_WR)
-        send_request(b"/waiting")
+    with start_router() as router:
+        for _ in range(300):
+            router.connect(b"/abandoned").shutdown(socket.SHUT_WR)
+        router.connect(b"/waiting")
         time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)  # Blocks the event loop, as a pause does.
-        send_request(b"/half-closed").shutdown(socket.SHUT_WR)
-        await wait_until(lambda: b"/half-closed" in application.paths)
-        clients.close()
-        await wait_until(lambda: not application.connections)
-    assert sorted(application.paths) == [b"/half-closed", b"/waiting"]
-
-
-@pytest.mark.parametrize(("has_tls", "expected_count"), [(False, 40), (True, TLS_ACCEPT_BATCH_SIZE)])
-async def test_a_burst_of_tls_connections_is_accepted_over_several_iterations(has_tls, expected_count):
-    address, application = reserve_address(), RecordingApplication()
-    listener = Listener(address, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER) if has_tls else None, application)
-    with contextlib.closing(listener), contextlib.ExitStack() as clients:
-        for _ in range(40):
-            clients.enter_context(socket.create_connection(split_address(address), timeout=5))
-        listener.accept_batch()
-        assert len(application.connections) == expected_count
-        await wait_until(lambda: len(application.connections) == 40)
-        clients.close()
-        await wait_until(lambda: not application.connections)
-
-
-async def test_a_request_that_waited_in_the_accept_queue_is_served_in_the_iteration_that_accepts_it():
-    address, application = reserve_address(), RecordingApplication()
-    with (
-        contextlib.closing(Listener(address, None, application)),
-        socket.create_connection(split_address(address), timeout=5) as client,
-    ):
-        client.sendall(b"GET /waiting HTTP/1.1\r\nHost: test\r\n\r\n")
-        async with asyncio.timeout(30):
-            while not application.connections:
-                await asyncio.sleep(0)
-        assert application.paths == [b"/waiting"]
-    await wait_until(lambda: not application.connections)
+        router.connect(b"/half-closed").shutdown(socket.SHUT_WR)
+        await router.wait_for_requests(b"/half-closed", 1)
+        assert sorted(router.applications[0].paths) == [b"/half-closed", b"/waiting"]
 
 
 async def test_listener_starts_on_a_python_without_the_name_tcp_notsent_lowat(monkeypatch):
     monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
-    address, application = reserve_address(), RecordingApplication()
-    with (
-        contextlib.closing(Listener(address, None, application)),
-        socket.create_connection(split_address(address), timeout=5) as client,
-    ):
-        client.sendall(b"GET /path HTTP/1.1\r\nHost: test\r\n\r\n")
-        await wait_until(lambda: application.paths)
-    await wait_until(lambda: not application.connections)
+    with start_router() as router:
+        router.connect(b"/path")
+        await router.wait_for_requests(b"/path", 1)
+
+
+@pytest.mark.parametrize(
+    ("levels", "is_moved"),
+    [
+        ((LoadLevel.BUSY, LoadLevel.HAS_ROOM), True),
+        ((LoadLevel.REFUSING, LoadLevel.BUSY), True),
+        ((LoadLevel.BUSY, LoadLevel.BUSY), False),
+    ],
+)
+async def test_next_request_of_a_connection_goes_to_a_sibling_with_more_room(levels, is_moved):
+    with start_router(2) as router:
+        clients = [router.connect(b"/first") for _ in range(40)]
+        first_counts = await router.wait_for_requests(b"/first", 40)
+        assert all(first_counts)
+        router.set_levels(*levels)
+        for client in clients:
+            assert client.recv(4096).endswith(b"{}")
+            client.sendall(format_get(b"/second"))
+        assert await router.wait_for_requests(b"/second", 40) == ([0, 40] if is_moved else first_counts)
+        assert all(client.recv(4096).endswith(b"{}") for client in clients)
+
+
+async def test_partly_read_request_stays_with_its_worker():
+    with start_router(2) as router:
+        clients = [router.connect() for _ in range(40)]
+        for client in clients:
+            client.sendall(format_get(b"/split")[:10])
+        connections = router.applications[0].connections, router.applications[1].connections
+        await wait_until(lambda: sum(not each.get_idle_s() for own in connections for each in own) == 40)
+        expected_counts = [len(own) for own in connections]
+        router.set_levels(LoadLevel.BUSY, LoadLevel.HAS_ROOM)
+        for client in clients:
+            client.sendall(format_get(b"/split")[10:])
+        assert await router.wait_for_requests(b"/split", 40) == expected_counts
+
+
+async def test_sibling_serves_what_waits_for_a_stopped_worker():
+    with start_router(2) as router:
+        router.set_levels(LoadLevel.HAS_ROOM, LoadLevel.BUSY)
+        stopped, loop = router.group.siblings[0], asyncio.get_running_loop()
+        loop.remove_reader(stopped.listening_socket.fileno())
+        loop.remove_reader(stopped.handoff_reader.fileno())
+        for _ in range(40):
+            router.connect(b"/path")
+        async with asyncio.timeout(30):
+            while router.count_requests(b"/path") != [0, 40]:
+                await asyncio.sleep(0.05)
+                router.listeners[1].run_tick(LoadLevel.BUSY, 1.0)
+        assert router.group.get_weight() == 0.5
+
+
+async def test_flood_of_requests_leaves_time_for_other_work():
+    with start_router() as router:
+        application, poller = router.applications[0], router.pollers[0]
+        clients = [router.connect() for _ in range(200)]
+        await wait_until(lambda: len(application.connections) == 200)
+        handle_request = application.handle_request
+
+        def handle_slowly(connection, request):
+            deadline = time.thread_time() + 0.001
+            while time.thread_time() < deadline:
+                pass
+            handle_request(connection, request)
+
+        application.handle_request = handle_slowly
+        for client in clients:
+            client.sendall(format_get(b"/path"))
+        while not application.paths:
+            await asyncio.sleep(0)
+        assert len(application.paths) < 100 and poller.backlogged_since < time.monotonic()
+        await router.wait_for_requests(b"/path", 200)
+        assert poller.backlogged_since > time.monotonic()
+
+
+async def test_new_tls_connection_goes_to_a_sibling_with_room(tls_contexts):
+    with start_router(2, tls_contexts[0]) as router:
+        router.set_levels(LoadLevel.BUSY, LoadLevel.HAS_ROOM)
+        await asyncio.gather(*(exchange_over_tls(router, tls_contexts[1], b"/path") for _ in range(20)))
+        assert router.count_requests(b"/path") == [0, 20]
+
+
+async def test_event_loop_runs_during_a_handshake_and_may_close_its_connection(tls_contexts):
+    server_context, client_context = tls_contexts
+    is_in_handshake, may_continue = threading.Event(), threading.Event()
+    server_context.sni_callback = lambda *_: is_in_handshake.set() or (None if may_continue.wait(30) else 80)
+    with start_router(1, server_context) as router:
+        first = asyncio.create_task(exchange_over_tls(router, client_context, b"/closed"))
+        await wait_until(is_in_handshake.is_set)
+        (connection,) = router.applications[0].connections
+        connection.close()
+        second = asyncio.create_task(exchange_over_tls(router, client_context, b"/served"))
+        await wait_until(lambda: router.applications[0].connections)
+        may_continue.set()
+        await second
+        with pytest.raises((OSError, asyncio.IncompleteReadError)):
+            await first
+        assert router.applications[0].paths == [b"/served"]
+
+
+async def test_handshake_is_refused_an_expensive_curve(tls_contexts):
+    server_context, client_context = tls_contexts
+    with start_router(1, server_context) as router:
+        client_context.set_ecdh_curve("prime256v1")
+        await exchange_over_tls(router, client_context, b"/path")
+        client_context.set_ecdh_curve("secp384r1")
+        with pytest.raises(OSError):  # noqa: PT011
+            await exchange_over_tls(router, client_context, b"/path")
+        await wait_until(lambda: not router.applications[0].connections)

@@ -1,13 +1,10 @@
 import asyncio
-import random
 import socket
-from collections import Counter
 
 import openai
 
 from spotmesh.config.base import split_address
 from spotmesh.protocol.frames import encode_chunk
-from spotmesh.router.shedding import LoadShedder
 from tests.support.data_plane import (
     format_request,
     get_expected_text,
@@ -67,27 +64,3 @@ async def test_client_that_never_reads_is_ended_at_the_buffer_limit(tmp_path):
             reply = await reader.read()
             writer.close()
     assert b'"client_too_slow"' in reply[-200:]
-
-
-def test_shedding_caps_the_heaviest_tenant_and_spares_the_rest():
-    """One tenant alone offers twice the capacity; 500 others together offer 70% of it."""
-    rng, shedder, capacity = random.Random(1), LoadShedder(), 1000
-    endings, offered, refused, open_count, utilizations = {}, Counter(), Counter(), 0, []
-    for step in range(600):
-        for tenant in endings.pop(step, []):
-            shedder.remove_stream(tenant)
-            open_count -= 1
-        shedder.update_pressure(open_count / capacity, 0, 0)
-        tenants = [0] * 25 + [rng.randrange(1, 500) for _ in range(9)]
-        for tenant in rng.sample(tenants, len(tenants)):
-            is_refused = shedder.is_over_fair_share(tenant) or open_count >= 1.06 * capacity
-            offered[tenant == 0] += 1
-            refused[tenant == 0] += is_refused
-            if not is_refused:
-                shedder.add_stream(tenant)
-                open_count += 1
-                endings.setdefault(step + rng.randrange(40, 120), []).append(tenant)
-        utilizations.append(open_count / capacity)
-    assert refused[True] / offered[True] > 0.7
-    assert refused[False] / offered[False] < 0.05
-    assert min(utilizations[100:]) > 0.97

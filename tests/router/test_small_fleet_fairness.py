@@ -5,9 +5,13 @@ from collections import Counter, defaultdict
 
 import pytest
 
+from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.openai import ApiError, CompletionRequest
-from spotmesh.router.dispatcher import Dispatcher
-from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.router.admission import Admission
+from spotmesh.router.balancer import Balancer
+from spotmesh.router.replica_load import ReplicaLoad
+from spotmesh.router.send_queue import SendQueue
+from spotmesh.router.shedding import Tenant
 from tests.support.data_plane import create_config
 
 STEP_S = 0.01
@@ -18,24 +22,41 @@ MEAN_STREAM_STEPS = 150
 ATTEMPTS_PER_REQUEST = 4
 WORKER_COUNT = 6
 RATED_STREAMS = 10
-HEAVY_TENANT = 0
-LIGHT_TENANTS = range(1, 51)
-REQUEST = CompletionRequest("completions", b"{}", "", 1, 1, True, False, True)
+HEAVY_TENANT = Tenant(0, "heavy")
+LIGHT_TENANTS = [Tenant(0, f"light-{index}") for index in range(50)]
+REQUEST = CompletionRequest("completions", b"{}", "", 1, 1, True)
+
+
+class SimulatedLink:
+    is_ready = True
+    round_trip_s = 0.0
+
+    def __init__(self, bounds):
+        self.load = ReplicaLoad(bounds, 0.0)
+        self.load.stream_credit = self.load.prompt_credit = 1
+
+
+class SimulatedWorker(Admission):
+    def __init__(self, config, replica_count):
+        bounds = derive_replica_bounds(config)
+        super().__init__(config, bounds, balancer := Balancer(config, bounds), SendQueue(1.0))
+        self.links = [SimulatedLink(bounds) for _ in range(replica_count)]
+        balancer.set_links(self.links)
+        # The simulation itself uses a whole core.
+        self.capacity.update = lambda _: None
 
 
 class SimulatedFleet:
     def __init__(self, directory, replica_count):
         config = create_config(directory, replica={"rated_streams": RATED_STREAMS})
-        self.workers = [Dispatcher(config, ledger=None) for _ in range(WORKER_COUNT)]
+        self.workers = [SimulatedWorker(config, replica_count) for _ in range(WORKER_COUNT)]
         self.attempt_counts, self.refusal_counts = Counter(), Counter()
         self.stream_counts = [0] * replica_count
         self._replica_indexes = {}
         self._endings = defaultdict(list)
         self._step = 0
         for worker in self.workers:
-            worker.links = [ReplicaLink(worker, None, 0.0) for _ in range(replica_count)]
             for index, link in enumerate(worker.links):
-                link.is_ready, link.stream_credit, link.prompt_credit = True, 1, 1
                 self._replica_indexes[link] = index
 
     def run_step(self):
@@ -46,10 +67,9 @@ class SimulatedFleet:
         for phase, worker in enumerate(self.workers):
             for index, link in enumerate(worker.links):
                 if (self._step + phase + index) % STEPS_PER_REPORT == 0:
-                    link.stream_count = link.cost = self.stream_counts[index]
-                    link.silent_s = 0.0
+                    link.load.stream_count = link.load.cost = self.stream_counts[index]
             if (self._step + 3 * phase) % STEPS_PER_TICK == 0:
-                worker.run_tick(STEPS_PER_TICK * STEP_S, loop_lag_s=0.0)
+                worker.run_tick(worker.shedder.open_count, loop_lag_s=0.0)
 
     def send_request(self, tenant):
         """Retry at once, each time at a random worker."""
@@ -61,7 +81,7 @@ class SimulatedFleet:
                 continue
             index = self._replica_indexes[link]
             worker.shedder.add_stream(tenant)
-            link.stream_count = link.cost = link.stream_count + 1
+            link.load.stream_count = link.load.cost = link.load.stream_count + 1
             self.stream_counts[index] += 1
             end_step = self._step + random.randrange(1, 2 * MEAN_STREAM_STEPS)
             self._endings[end_step].append((worker, tenant, index))

@@ -1,0 +1,97 @@
+"""The order in which a worker refuses requests. The balancer is a stand-in that always has a replica."""
+
+import time
+import uuid
+from types import SimpleNamespace
+
+import pytest
+
+from spotmesh.protocol.ledger import make_request_key
+from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.router import errors
+from spotmesh.router.admission import Admission
+from spotmesh.router.send_queue import SendQueue
+from spotmesh.router.shedding import Tenant
+from tests.support.data_plane import create_config
+
+HEAVY_TENANT, LIGHT_TENANT = Tenant(0, "heavy"), Tenant(0, "1")
+LINK = object()
+
+
+@pytest.fixture
+async def admission(tmp_path):
+    """It has 400 open streams, of which 15 are the heavy tenant's. The test sets its capacity."""
+    balancer = SimpleNamespace(
+        links=[LINK],
+        choose_for_request=lambda _: LINK,
+        get_utilization=lambda: (0.5, 0.0),
+        count_free_and_total_streams=lambda: (400, 800),
+    )
+    admission = Admission(create_config(tmp_path), None, balancer, SendQueue(0.01))
+    admission.capacity.update = lambda _: None
+    for tenant in [HEAVY_TENANT] * 15 + [Tenant(0, str(index)) for index in range(385)]:
+        admission.shedder.add_stream(tenant)
+    admission.run_tick(400, 0.0)
+    return admission
+
+
+def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
+    time_ms = int((time.time() - age_s) * 1000)
+    key = make_request_key(b"key", str(uuid.UUID(int=time_ms << 80 | 7 << 76 | 2 << 62)).encode())
+    request = CompletionRequest("completions", b"{}", "", 1, 1, True, is_flex=is_flex)
+    return admission.choose_link(request, tenant, key)
+
+
+@pytest.mark.parametrize(
+    ("pressure", "tenant", "age_s", "is_shed"),
+    [
+        (0.5, HEAVY_TENANT, 5, True),
+        (0.5, HEAVY_TENANT, -5, False),
+        (0.5, HEAVY_TENANT, 0, False),
+        (0.5, LIGHT_TENANT, 5, False),
+        (0.0, HEAVY_TENANT, 5, False),
+    ],
+)
+async def test_only_an_old_request_of_a_tenant_near_its_cap_is_shed(
+    admission, pressure, tenant, age_s, is_shed
+):
+    admission.shedder.get_pressure = lambda: pressure
+    assert (choose_link(admission, tenant, age_s) is errors.OVER_FAIR_SHARE) == is_shed
+
+
+async def test_flex_is_refused_before_any_standard_request_when_the_fleet_fills(admission):
+    assert choose_link(admission, is_flex=True) is LINK
+    admission.shedder.get_pressure = lambda: 0.01
+    assert choose_link(admission, is_flex=True) is errors.OVER_CAPACITY
+    assert choose_link(admission, HEAVY_TENANT) is LINK
+
+
+async def test_slow_worker_refuses_only_flex_and_lowers_its_weight(admission):
+    assert admission.get_weight() == 1
+    admission.capacity.load = 2.0
+    admission.run_tick(400, 0.0)
+    assert choose_link(admission, is_flex=True) is errors.ROUTER_OVERLOADED
+    assert choose_link(admission, HEAVY_TENANT) is LINK
+    assert 0 < admission.get_weight() < 0.5
+
+
+async def test_worker_at_its_rate_refuses_the_heaviest_tenant_first(admission):
+    admission.capacity.max_admission_rate = 100
+    admission.run_tick(400, 0.0)
+    while (refusal := choose_link(admission, HEAVY_TENANT)) is LINK:
+        pass
+    assert refusal is errors.OVER_FAIR_SHARE
+    assert choose_link(admission) is LINK
+    while choose_link(admission) is LINK:
+        pass
+    admission.capacity.max_admission_rate = 0
+    admission.run_tick(400, 0.0)
+    assert admission.is_overloaded()
+
+
+async def test_single_stall_refuses_nothing_but_a_lasting_backlog_of_requests_does(admission):
+    admission.run_tick(400, loop_lag_s=3.0)
+    admission.poller.backlogged_since = time.monotonic() + 60
+    assert choose_link(admission) is LINK
+    admission.poller.backlogged_since = time.monotonic() - 1.5
+    assert admission.is_overloaded() and choose_link(admission) is errors.ROUTER_OVERLOADED
