@@ -224,6 +224,6 @@ async def test_handshake_is_refused_an_expensive_curve(tls_contexts):
         client_context.set_ecdh_curve("prime256v1")
         await exchange_over_tls(router, client_context, b"/path")
         client_context.set_ecdh_curve("secp384r1")
-        with pytest.raises(OSError):  # noqa: PT011
+        with pytest.raises(OSError):
             await exchange_over_tls(router, client_context, b"/path")
         await wait_until(lambda: not router.applications[0].connections)

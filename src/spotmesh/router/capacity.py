@@ -7,10 +7,10 @@ At a flush interval F, a worker is busy for this share of the time:
 Its load is the utilization at the longest interval that keeps streams smooth, over MAX_UTILIZATION. It admits
 requests at the rate that takes the CPU time which the sends leave, so the rate falls as streams accumulate.
 
-A load above 1 has two causes, which call for opposite reactions. If demand has risen, refusing the excess keeps
-the open streams smooth. If the machine has become slower, their gaps are long whatever is refused, and every
-request can still meet its deadlines. So the rate leaves out the slowdown, and never falls below a demand that
-the worker had room for. journal/overload-control.md has the alternatives.
+A load above 1 has two causes, which call for opposite reactions. If demand has risen, refusing the excess
+keeps the open streams smooth. If the machine has become slower, their gaps are long whatever is refused, and
+every request can still meet its deadlines. So the rate leaves out the slowdown, and never falls below a
+demand that the worker had room for. journal/overload-control.md has the alternatives.
 """
 
 import math
@@ -55,7 +55,7 @@ class CapacityModel:
         return (costs.admission_rate + 1 / costs.duration_s) * spare_cpu_share / costs.request_cpu_share
 
     def _get_baseline_rate(self, costs: Costs) -> float:
-        """Demand may use half of the room that the baseline left. In a surge, refusals need the other half."""
+        """Demand may use half of the room that the baseline left. A surge's refusals need the rest."""
         growth = (1 + 1 / BUSY_LOAD) / 2
         is_baseline_demand = costs.stream_count < growth * self._baseline.stream_count
         return growth * self._baseline.admission_rate if is_baseline_demand else 0.0

@@ -1,14 +1,14 @@
 """Decides whose requests are refused while capacity is short: those of the API keys with the most open
 streams, and within such a key, of the tenants with the most.
 
-Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold key_streams ** (1 - pressure) streams, so
-load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no estimate of any
-tenant's rate, which retries would distort. A client chooses its tenants' names, so while keys compete, the cap
-continues below one stream, as the probability of admitting a tenant that has none.
+Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold key_streams ** (1 - pressure) streams,
+so load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no estimate of
+any tenant's rate, which retries would distort. A client chooses its tenants' names, so while keys compete,
+the cap continues below one stream, as the probability of admitting a tenant that has none.
 
-On a small fleet the range of rising pressure is narrower than one stream. So after a light tenant has found no
-free stream, pressure also applies to the last few, which reserves them for light tenants (trunk reservation).
-See journal/admission.md.
+On a small fleet the range of rising pressure is narrower than one stream. So after a light tenant has found
+no free stream, pressure also applies to the last few, which reserves them for light tenants (trunk
+reservation). See journal/admission.md.
 """
 
 import random

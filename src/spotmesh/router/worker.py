@@ -1,4 +1,4 @@
-"""One worker process: serves clients on one core, and shares only the port and connections with its siblings."""
+"""One worker process: serves clients on one core, and passes them to siblings when it is busy."""
 
 import asyncio
 import gc
