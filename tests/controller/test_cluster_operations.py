@@ -66,6 +66,34 @@ def test_commands_steer_the_service_and_status_outlives_the_controllers(tmp_path
 
 
 @pytest.mark.scenario
+def test_status_names_an_outage_of_the_ledger_or_the_routers_with_and_without_a_controller(tmp_path):
+    def signal_role(role, signal_number):
+        for process in cluster.list_processes(role):
+            os.killpg(process["pid"], signal_number)
+
+    def wait_for_status(sources, health, reason=""):
+        def matches_status():
+            status = fetch_status(cluster)
+            has_reason = reason in " ".join(status["reasons"])
+            return status["source"] in sources and status["health"] == health and has_reason
+
+        wait_until(matches_status, f"{health} from {sources} with the reason {reason!r}")
+
+    with start_cluster(tmp_path) as cluster:
+        controllers = ("leader", "standby")
+        signal_role("router", signal.SIGSTOP)
+        wait_for_status(controllers, "degraded", "no router can serve")
+        signal_role("router", signal.SIGCONT)
+        wait_for_status(controllers, "healthy")
+        signal_role("ledger", signal.SIGSTOP)
+        wait_for_status(controllers, "degraded", "ledger")
+        signal_role("controller", signal.SIGSTOP)
+        wait_for_status(("routers",), "degraded", "ledger")
+        signal_role("ledger", signal.SIGCONT)
+        wait_for_status(("routers",), "healthy")
+
+
+@pytest.mark.scenario
 def test_rollout_under_load_makes_no_request_bad(tmp_path):
     with start_cluster(tmp_path, THREE_REGIONS, command="run") as cluster:
         old_ids = {machine["machine_id"] for machine in cluster.list_running_machines()}

@@ -216,11 +216,12 @@ def test_long_partition_terminates_no_replica_that_was_cut_off(start_world):
     assert all(machine.is_running for machine in cut_off_machines[1:])
 
 
-def test_machine_with_a_dead_agent_is_terminated(start_world):
-    world = start_world(build_config())
+@pytest.mark.parametrize("timeout_s", [300, 900])
+def test_machine_with_a_dead_agent_is_terminated(start_world, timeout_s):
+    world = start_world(build_config(silent_replica_timeout_s=timeout_s))
     machine = world.list_machines()[0]
     machine.is_silent = True
-    world.run_for(290)
+    world.run_for(timeout_s - 10)
     assert machine.is_running
     world.run_until(lambda: not machine.is_running and world.is_converged(), 30)
 

@@ -33,7 +33,7 @@ def test_hung_replicas_leave_the_ready_count(start_world):
         ({"router": {"unready_reason": "workers are starting"}}, "not ready: workers are starting"),
         (
             {"router": {"ledger_error": "the disk is full"}},
-            "cannot complete on router router: the disk is full",
+            "cannot complete on router router; the ledger: the disk is full",
         ),
         ({"router": {"failure_counts": {"commit_timeout": 50}}}, "commit_timeout"),
         (

@@ -27,7 +27,7 @@ def list_reasons(status: ServiceStatus) -> list[str]:
         reasons.append("; ".join(["no router can serve", *_describe_unready_routers(status.routers)]))
     ledger_errors = {name: router.ledger_error for name, router in status.routers.items()}
     for error, names in _group_names(ledger_errors).items():
-        reasons.append(f"requests with an ID cannot complete on {_name_routers(names)}: {error}")
+        reasons.append(f"requests with an ID cannot complete on {_name_routers(names)}; the ledger: {error}")
     return reasons + list(_describe_errors(status, is_service_wide=True))
 
 

@@ -28,7 +28,6 @@ HANG_RECOVERY_S = 15.0
 """A replica that got a successor after a hang counts again once it has generated for this long."""
 MIN_REPORTING_SHARE = 0.25
 """With fewer agents reporting, silence more likely shows a fault of this controller."""
-SILENCE_TIMEOUT_S = 300.0
 ISOLATED_SILENCE_TIMEOUT_S = 3600.0
 """Applies when no agent of the region reports, so that this controller may be the one that is cut off."""
 MIN_UNLISTED_AGE_S = 300.0
@@ -205,7 +204,7 @@ class HealthMonitor:
             return "its preemption notice expired"
         if is_unlisted and silence_s >= MAX_LISTING_DELAY_S:
             return "its agent is silent, and the market no longer lists it"
-        region, timeout_s = record.offering.region, SILENCE_TIMEOUT_S
+        region, timeout_s = record.offering.region, self._observer.config.silent_replica_timeout_s
         # When a partition ends, one agent reconnects first. That is no evidence against the others.
         if region in self._reporting_since:
             is_expired = min(silence_s, now - self._reporting_since[region]) > timeout_s
