@@ -1,94 +1,260 @@
-"""A Start that may be rejected goes only where the request can still be refused, or served, in time."""
+"""Where a request goes, with real load views and no sockets."""
 
+import random
 import time
+from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from spotmesh.protocol.bounds import derive_replica_bounds
-from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.protocol.load import Load, Status
+from spotmesh.protocol.openai import ApiKey, parse_request
 from spotmesh.router.balancer import Balancer
-from tests.support.data_plane import create_config
+from spotmesh.router.directory import ReplicaEntry
+from spotmesh.router.replica_load import ReplicaLoad
+from tests.support.data_plane import MODEL, create_config
 
 LONGEST_ROUND_TRIP_S = 0.23
+SYSTEM_PROMPT = "You are a careful assistant. " * 20
+
+
+class FakeLink:
+    is_ready, revision = True, "1"
+
+    def __init__(self, bounds, name, round_trip_s):
+        self.entry, self.round_trip_s = ReplicaEntry(name, "r", ""), round_trip_s
+        self.load = ReplicaLoad(bounds, round_trip_s)
+        self.messages = []
+        self.send = self.messages.append
+
+    def report(self, *, credit=0, streams=0, flex_streams=0, wait_s=0.0, speed=1.0, remaining_s=None):
+        load = Load(streams, flex_streams, wait_s, 1000, 1, 0, 0, credit, credit)
+        self.load.apply_status(Status(self.entry.slot_id, "1", "ready", speed, remaining_s, load))
+        return self
+
+
+class Fleet:
+    """Replicas of 100 streams, 100 tokens a second and 1,000 prompt tokens a second."""
+
+    def __init__(self, directory):
+        replica = {"rated_streams": 100, "prefill_tokens_per_s": 1000, "first_token_s": 0.2}
+        round_trips_ms = {"g": {"far": LONGEST_ROUND_TRIP_S * 1000}}
+        self.config = create_config(directory, replica=replica, round_trip_ms=round_trips_ms)
+        self.bounds = derive_replica_bounds(self.config)
+        self.balancer = Balancer(self.config, self.bounds)
+        self.links = []
+
+    def add_link(self, round_trip_s=0.002, **load):
+        self.links.append(FakeLink(self.bounds, f"slot-{len(self.links)}", round_trip_s).report(**load))
+        self.run_tick()
+        return self.links[-1]
+
+    def add_links(self, count, **load):
+        return [self.add_link(**{"credit": 10_000} | load) for _ in range(count)]
+
+    def run_tick(self):
+        self.balancer.set_cell({link.entry.slot_id: 1.0 for link in self.links}, 1)
+        self.balancer.set_links(list(self.links))
+
+    def choose(self, request):
+        return self.balancer.choose_for_request(request)
+
+    def admit(self, request):
+        link = self.choose(request)
+        stream = create_stream(request)
+        self.balancer.handle_admission(stream)
+        self.balancer.handle_start(stream, link)
+        return link
 
 
 @pytest.fixture
-def config(tmp_path):
-    replica = {"rated_streams": 100, "prefill_tokens_per_s": 1000, "first_token_s": 0.2}
-    return create_config(tmp_path, replica=replica, round_trip_ms={"g": {"far": LONGEST_ROUND_TRIP_S * 1000}})
+def fleet(tmp_path):
+    random.seed(1)
+    return Fleet(tmp_path)
 
 
-def create_balancer(config, *links):
-    balancer = Balancer(config, derive_replica_bounds(config))
-    balancer.set_links(list(links))
-    return balancer
+def create_request(token_count=10, **fields):
+    """Return a request without a conversation key, since its prompt is too short or its reuse unproven."""
+    body = msgspec.json.encode({"model": MODEL, "prompt": "x", "max_tokens": 10, **fields})
+    request = parse_request("completions", body, MODEL, 100_000)
+    request.prompt_token_count = token_count
+    return request
 
 
-def create_link(round_trip_s, *, credit=0, stream_count=0, prefill_wait_s=0.0):
+def create_turn(topic, turn_count=1, api_key_id=1, opening=None, **fields):
+    messages = [{"role": "system", "content": SYSTEM_PROMPT}, {"role": "user", "content": opening or topic}]
+    for index in range(turn_count - 1):
+        messages += [{"role": role, "content": f"{topic} {index}"} for role in ("assistant", "user")]
+    body = msgspec.json.encode({"model": MODEL, "messages": messages, "max_tokens": 10, **fields})
+    return parse_request("chat", body, MODEL, 100_000, ApiKey(api_key_id))
+
+
+def create_stream(request, elapsed_s=0.0, failed_link=None, is_resume=False):
     return SimpleNamespace(
-        round_trip_s=round_trip_s,
-        cost=round_trip_s,
-        stream_credit=credit,
-        prompt_credit=credit,
-        stream_count=stream_count,
-        prefill_wait_s=prefill_wait_s,
-        remaining_s=float("inf"),
-        is_ready=True,
+        request=request,
+        admitted_at=time.monotonic() - elapsed_s,
+        token_count=0,
         revision="1",
+        failed_link=failed_link,
+        is_resume=is_resume,
     )
 
 
-def create_request(prompt_token_count=10):
-    return CompletionRequest("completions", b"{}", "", prompt_token_count, 10, True, False, True)
+def test_far_replica_with_credit_goes_before_near_replica_without(fleet):
+    fleet.add_link()
+    far_link = fleet.add_link(0.23, credit=10)
+    assert fleet.choose(create_request()) is far_link
 
 
-def create_rejected_stream(elapsed_s):
-    admitted_at = time.monotonic() - elapsed_s
-    return SimpleNamespace(
-        request=create_request(), admitted_at=admitted_at, text=b"", revision="1", failed_link=None
-    )
+def test_credit_is_not_used_above_the_target(fleet):
+    fleet.add_link(credit=10, streams=106)
+    assert fleet.choose(create_request()) is None
 
 
-def test_far_replica_with_credit_goes_before_near_replica_without(config):
-    far_link = create_link(0.23, credit=10)
-    balancer = create_balancer(config, create_link(0.002), far_link)
-    assert balancer.choose_for_request(create_request()) is far_link
-
-
-def test_credit_is_not_used_above_the_target(config):
-    balancer = create_balancer(config, create_link(0.002, credit=10, stream_count=106))
-    assert balancer.choose_for_request(create_request()) is None
-
-
-def test_start_without_credit_needs_time_for_a_rejection_while_most_replicas_are_full(config):
-    link = create_link(0.08)
-    balancer = create_balancer(config, link, create_link(0.002, stream_count=106))
-    assert balancer.choose_for_request(create_request()) is link
-    assert balancer.choose_for_request(create_request(), elapsed_s=0.08) is None
+def test_start_without_credit_needs_time_for_a_rejection_while_most_replicas_are_full(fleet):
+    link = fleet.add_link(0.08)
+    fleet.add_link(streams=106)
+    assert fleet.choose(create_request()) is link
+    assert fleet.balancer.choose_after_rejection(create_stream(create_request(), 0.08, link)) is None
 
 
 @pytest.mark.parametrize(("busy_link_count", "is_admitted"), [(0, True), (1, True), (2, False)])
-def test_large_prompt_goes_to_a_far_replica_only_while_most_have_room(config, busy_link_count, is_admitted):
-    links = [
-        create_link(0.23, credit=1, prefill_wait_s=0.3 * (index < busy_link_count)) for index in range(10)
-    ]
-    link = create_balancer(config, *links).choose_for_request(create_request(2000))
-    assert (link is not None) == is_admitted
+def test_large_prompt_goes_to_a_far_replica_only_while_most_have_room(fleet, busy_link_count, is_admitted):
+    for index in range(10):
+        fleet.add_link(0.23, credit=1, wait_s=0.3 * (index < busy_link_count))
+    assert (fleet.choose(create_request(2000)) is not None) == is_admitted
 
 
-def test_rejected_request_uses_the_slack_only_once_a_refusal_would_be_late(config):
-    link = create_link(0.002, stream_count=120)
-    balancer = create_balancer(config, link)
-    assert balancer.choose_after_rejection(create_rejected_stream(elapsed_s=0)) is None
-    assert balancer.choose_after_rejection(create_rejected_stream(elapsed_s=0.23)) is link
+def test_rejected_request_uses_the_slack_only_once_a_refusal_would_be_late(fleet):
+    link = fleet.add_link(streams=120)
+    assert fleet.balancer.choose_after_rejection(create_stream(create_request(), 0, link)) is None
+    stream = create_stream(create_request(), 0.23, link)
+    assert fleet.balancer.choose_after_rejection(stream) is link
+    assert link.load.record_start(stream).kind == "committed"
 
 
-def test_longest_prefill_wait_leaves_time_for_one_far_rejection(config):
-    wait_s = derive_replica_bounds(config).max_prefill_wait_s
-    assert wait_s + 2 * LONGEST_ROUND_TRIP_S < config.ttft_target_s
+def test_longest_prefill_wait_leaves_time_for_one_far_rejection(fleet):
+    assert fleet.bounds.max_prefill_wait_s + 2 * LONGEST_ROUND_TRIP_S < fleet.config.ttft_target_s
 
 
-def test_far_replica_that_looks_free_gets_no_stream_without_credit(config):
-    balancer = create_balancer(config, create_link(0.14))
-    assert balancer.choose_for_request(create_request()) is None
+def test_far_replica_that_looks_free_gets_no_stream_without_credit(fleet):
+    fleet.add_link(0.14)
+    assert fleet.choose(create_request()) is None
+
+
+@pytest.mark.parametrize("free_count", [1, 3])
+def test_one_long_queue_is_no_shortage(fleet, free_count):
+    busy_link = fleet.add_link(wait_s=60)
+    fleet.add_links(free_count)
+    assert fleet.balancer.get_utilization() == (0, 0)
+    assert {fleet.choose(create_turn(str(index))) for index in range(50)} <= set(fleet.links) - {busy_link}
+
+
+def test_choices_count_as_streams(fleet):
+    link = fleet.add_link(credit=100, streams=95)
+    assert fleet.choose(create_request(n=16)) is None
+    link.load.record_start(create_stream(create_request(n=8)))
+    assert link.load.stream_count == 103
+
+
+def test_answer_that_cannot_resume_avoids_a_notice_that_it_would_outlast(fleet):
+    link = fleet.add_link(credit=100, remaining_s=9)
+    assert fleet.choose(create_request(max_tokens=8000, stream=True)) is link
+    assert fleet.choose(create_request(max_tokens=8000, stream=True, logprobs=1)) is None
+
+
+def test_turns_of_a_conversation_reach_one_replica_from_any_worker(fleet, tmp_path):
+    other_fleet = Fleet(tmp_path)
+    fleet.add_links(20)
+    other_fleet.add_links(20)
+    other_fleet.balancer.set_links(other_fleet.links[::-1])
+    counts = Counter()
+    for topic in map(str, range(2000)):
+        first_link = fleet.choose(create_turn(topic))
+        assert other_fleet.choose(create_turn(topic, 5)).entry == first_link.entry
+        assert fleet.choose(create_turn(topic, 2)) is first_link
+        counts[first_link] += 1
+    assert 65 < min(counts.values()) < max(counts.values()) < 135
+
+
+def test_prompt_cache_key_joins_different_openings(fleet):
+    fleet.add_links(20)
+    assert len({fleet.choose(create_turn(str(index), prompt_cache_key="a")) for index in range(20)}) == 1
+
+
+@pytest.mark.parametrize("fields", [{}, {"prompt_cache_key": "a"}])
+def test_api_keys_are_placed_independently(fleet, fields):
+    fleet.add_links(20)
+    links = {fleet.choose(create_turn("same", 2, api_key_id, **fields)) for api_key_id in range(100)}
+    assert len(links) > 15
+
+
+@pytest.mark.parametrize("fields", [{"opening": "Hello"}, {"prompt_cache_key": "one key for all"}])
+def test_conversations_with_one_key_are_spread_and_still_keep_their_replicas(fleet, fields):
+    fleet.add_links(20)
+    links = [fleet.admit(create_turn(str(index), 2, **fields)) for index in range(1000)]
+    assert max(Counter(links).values()) < fleet.bounds.rated_streams
+    assert [fleet.choose(create_turn(str(index), 3, **fields)) for index in range(100, 1000)] == links[100:]
+
+
+def test_identical_requests_are_spread_by_load(fleet):
+    fleet.add_links(20)
+    for _ in range(1000):
+        request = create_turn("same", 2)
+        fleet.admit(request).load.record_start(create_stream(request))
+        for link in fleet.links:
+            link.load.prefill_wait_s = 0
+    assert max(link.load.stream_count for link in fleet.links) < 70
+
+
+def test_traffic_without_reuse_is_placed_by_load_until_reuse_returns(fleet):
+    fleet.add_links(4)
+    for turn_count, is_hashed in ((1, False), (2, True)):
+        for index in range(1000):
+            fleet.choose(create_turn(str(index), turn_count))
+        request = create_turn("new")
+        fleet.choose(request)
+        assert bool(request.affinity_key) == is_hashed
+
+
+def test_second_choice_is_stable_and_is_the_warmed_successor(fleet):
+    fleet.add_links(20)
+    request = create_turn("topic", 2)
+    first_link = fleet.choose(request)
+    second_link = fleet.balancer.choose_after_rejection(create_stream(request, 0, first_link))
+    assert second_link is not first_link
+    first_link.report(credit=100, streams=1000)
+    assert fleet.choose(create_turn("topic", 3)) is second_link
+
+    assert fleet.admit(create_turn("topic", 3)) is second_link
+    assert not any(link.messages for link in fleet.links)
+    first_link.report(credit=100, remaining_s=30)
+    request = create_turn("topic", 4)
+    assert fleet.admit(request) is first_link
+    assert [(link, warm.body) for link in fleet.links for warm in link.messages] == [(second_link, request.body)]
+    first_link.report(credit=100, remaining_s=0)
+    assert fleet.balancer.choose_for_resume(create_stream(request, 5, first_link, True)) is second_link
+
+
+def test_flex_uses_only_spare_streams_and_hides_none_from_standard_requests(fleet):
+    link = fleet.add_link(credit=100, streams=50, flex_streams=40)
+    assert fleet.choose(create_request(service_tier="flex")) is link
+    link.report(credit=100, streams=50, flex_streams=50)
+    assert fleet.choose(create_request(service_tier="flex")) is None
+    assert fleet.balancer.choose_for_resume(create_stream(create_request(service_tier="flex"))) is None
+    fleet.add_link(0.065, credit=100, streams=50)
+    assert fleet.choose(create_request()) is link
+    assert fleet.balancer.get_utilization()[0] == 0.5
+
+
+def test_slow_replica_gets_short_answers_first_and_long_ones_as_a_last_resort(fleet):
+    fast_link, slow_link = fleet.add_link(credit=100, streams=10), fleet.add_link(credit=100, speed=0.5)
+    slow_link.report(credit=100, speed=0.5)
+    assert fleet.choose(create_request(max_tokens=10)) is fast_link
+    fast_link.report(credit=100, streams=100)
+    assert fleet.choose(create_request(max_tokens=10)) is slow_link
+    assert fleet.choose(create_request(max_tokens=500)) is fast_link
+    fast_link.report(credit=100, streams=106)
+    assert fleet.choose(create_request(max_tokens=500)) is slow_link
