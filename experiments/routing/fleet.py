@@ -95,20 +95,25 @@ class Replica:
         self._position += REPORT_INTERVAL_S * self._spec.tokens_per_s * share
         while self._ends and self._ends[0][0] <= self._position:
             _, _, stream, cached_count = heapq.heappop(self._ends)
-            self.capacity.record_usage(stream, stream.request.prompt_token_count, cached_count)
-            self._release_stream(stream)
-            stream.worker.finish_stream(stream)
+            if stream in self.streams:
+                self.capacity.record_usage(stream, stream.request.prompt_token_count, cached_count)
+                self._release_stream(stream)
+                stream.worker.finish_stream(stream)
         for link in self.links:
             self._clock.call_later(link.round_trip_s / 2, link.load.apply_status, self.build_status(link))
 
     def hand_over_streams(self):
-        for stream, end_position in self.streams.items():
+        for stream in list(self.streams):
             if stream.worker is not None:
-                if end_position is not None:
-                    stream.token_count = int(stream.request.max_tokens - (end_position - self._position))
-                stream.is_resume, stream.failed_link = True, stream.link
-                self._clock.call_later(stream.link.round_trip_s / 2, stream.worker.resume_stream, stream)
-        self.streams = {}
+                self.hand_over_stream(stream)
+
+    def hand_over_stream(self, stream):
+        if (end_position := self.streams[stream]) is not None:
+            stream.token_count = int(stream.request.max_tokens - (end_position - self._position))
+        self._release_stream(stream)
+        self._fleet.totals["handovers"] += 1
+        stream.is_resume, stream.failed_link = True, stream.link
+        stream.worker.resume_stream(stream)
 
     def _emit_first_token(self, link, stream, workload, cached_count):
         if stream not in self.streams:
@@ -139,6 +144,10 @@ class Link:
         self.account = replica.capacity.open_account()
         self.load = ReplicaLoad(replica.capacity.bounds, round_trip_s)
         replica.links.append(self)
+
+    @property
+    def streams(self):
+        return {id(stream): stream for stream in self.replica.streams if stream.worker and stream.link is self}
 
     def close(self):
         self.replica.links.remove(self)
@@ -187,21 +196,19 @@ class Worker:
         self.geography = fleet.config.regions[fleet.config.routers[router_name].region].geography
         self.balancer = Balancer(fleet.config, derive_replica_bounds(fleet.config))
         self._cell = Cell(fleet.config, router_name)
-        self._weights, self._links = {}, {}
+        self._links = {}
         self._salt = random.random()
 
     def update_links(self, demand):
         """Link to the cell's replicas, and to a random 16 others."""
         fleet, config = self.fleet, self.fleet.config
-        self._weights = self._cell.compute_weights(
-            [each.entry for each in fleet.replicas], demand, self._weights
+        plan = self._cell.update_plan([each.entry for each in fleet.replicas], demand, self.clock.now)
+        self.balancer.set_cell(plan)
+        replicas = sorted(
+            fleet.replicas, key=lambda each: (each.entry.slot_id not in plan.weights, hash((self._salt, each)))
         )
-        self.balancer.set_cell(self._weights, self._cell.worker_count)
-        ranking = sorted(
-            fleet.replicas,
-            key=lambda each: (each.entry.slot_id not in self._weights, hash((self._salt, each))),
-        )
-        replicas = ranking[: len(self._weights) + 16]
+        if not plan.spans_fleet:
+            del replicas[len(plan.weights) + 16 :]
         for replica in self._links.keys() - set(replicas):
             self._links.pop(replica).close()
         for replica in set(replicas) - self._links.keys():
@@ -211,6 +218,8 @@ class Worker:
 
     def run_tick(self):
         self.balancer.set_links(list(self._links.values()))
+        for stream in self.balancer.list_early_handovers(REPORT_INTERVAL_S):
+            stream.link.replica.hand_over_stream(stream)
 
     def handle_request(self, request):
         stream = Stream(self, request, self.clock.now)

@@ -4,14 +4,14 @@ from unittest.mock import patch
 
 from spotmesh.router.cells import Cell
 
-_compute_weights = Cell.compute_weights
+_compute_weights = Cell._compute_weights
 _BALANCER = "spotmesh.router.balancer"
 _NO_WARMING = patch(f"{_BALANCER}.Balancer.handle_start", lambda *_: None)
 _NO_INDEX = patch("spotmesh.agent.prefix_index.PrefixIndex.record_usage", lambda *_: None)
 
 
-def _compute_local_weights(cell, entries, demand, previous_weights):
-    return _compute_weights(cell, entries, {}, previous_weights)
+def _compute_local_weights(cell, entries, demand):
+    return _compute_weights(cell, entries, {})
 
 
 VARIANTS = {
@@ -19,6 +19,8 @@ VARIANTS = {
     "least_loaded": [patch("spotmesh.router.affinity.ConversationKeys.choose_key", lambda *_: 0), _NO_INDEX],
     "no_warming": [_NO_WARMING],
     "no_second_choice": [patch(f"{_BALANCER}.HASHED_CHOICE_COUNT", 1)],
-    "no_borrowing": [patch.object(Cell, "compute_weights", _compute_local_weights)],
+    "no_borrowing": [patch.object(Cell, "_compute_weights", _compute_local_weights)],
+    "no_early_handover": [patch(f"{_BALANCER}.Balancer.list_early_handovers", lambda *_: ())],
+    "no_vacancies": [patch("spotmesh.router.cells.MAX_SPANNED_REPLICAS", 0)],
     "no_prefix_index": [_NO_INDEX],
 }

@@ -113,14 +113,14 @@ def test_repeated_prefix_is_free_only_if_the_engine_has_shown_a_cache(driver, ca
 
 
 def test_misses_teach_when_the_engine_evicts(driver):
-    for seed, (age_s, cached_token_count) in enumerate([(500, 2000)] + [(100, 0)] * 12):
+    for seed, (age_s, cached_token_count) in enumerate([(500, 2000)] + [(100, 0)]):
         driver.serve(create_prompt(seed), 0)
         driver.now += age_s
         driver.serve(create_prompt(seed), cached_token_count)
     driver.now += 10
-    assert driver.predict_prefill_s(create_prompt(12)) < 0.3
+    assert driver.predict_prefill_s(create_prompt(1)) < 0.3
     driver.now += 100
-    assert driver.predict_prefill_s(create_prompt(12)) > 1
+    assert driver.predict_prefill_s(create_prompt(1)) > 1
 
 
 def test_choices_count_as_streams_and_any_number_runs_alone(driver):

@@ -10,6 +10,7 @@ from spotmesh.agent.prefix_index import PrefixIndex, PrefixMatch
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.load import Load, Workload
+from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 UTILIZATION_SMOOTHING_S = 10.0
 
@@ -59,7 +60,7 @@ class Capacity:
         self, key: Hashable, workload: Workload, prompt: bytes, account: WorkerAccount, now: float
     ) -> bool:
         """Charge the account, and return whether the stream was admitted."""
-        match = self.index.match_prompt(prompt, now)
+        match = self.index.match_prompt(prompt, workload.prompt_token_count * BYTES_PER_TOKEN, now)
         token_count = math.ceil(workload.prompt_token_count * (1 - match.cached_share))
         has_room = self._has_stream_room(workload, account) and self._has_prefill_room(
             workload, token_count, account, now

@@ -9,10 +9,8 @@ BLOCK_GROWTH_DIVISOR = 16
 """A block is this fraction of the text before it, so a prompt of 1 MB has only about 100 blocks."""
 MAX_GENERATION_BLOCKS = 50_000
 """The index keeps two generations of blocks, about 8 MB."""
-RETENTION_GROWTH = 1.5
-"""A hit lets the agent expect hits of prefixes that are this many times as old."""
-RETENTION_STEP = 0.25
-"""The share of the error by which a predicted hit that missed lowers the retention."""
+RETENTION_AFTER_MISS = 0.8
+"""Of the missed prefix's age. A wrongly predicted hit delays every prompt behind it, so this errs low."""
 
 
 class PrefixMatch(NamedTuple):
@@ -25,9 +23,6 @@ class PrefixMatch(NamedTuple):
     """matched_share, or 0 if the engine has probably evicted it."""
 
 
-NO_MATCH = PrefixMatch([], 0.0, math.inf, 0.0)
-
-
 class PrefixIndex:
     def __init__(self) -> None:
         self._retention_s = 0.0
@@ -35,7 +30,8 @@ class PrefixIndex:
         self._used_at: dict[int, float] = {}
         self._previous_used_at: dict[int, float] = {}
 
-    def match_prompt(self, prompt: bytes, now: float) -> PrefixMatch:
+    def match_prompt(self, prompt: bytes, byte_count: int, now: float) -> PrefixMatch:
+        """byte_count also counts what follows the prompt: the answer so far, if the request is resumed."""
         view, ends, hashes = memoryview(prompt), [], []
         start, end, checksum = 0, MIN_BLOCK_BYTES, 0
         while end <= len(prompt):
@@ -46,7 +42,7 @@ class PrefixIndex:
         for checksum, end in zip(reversed(hashes), reversed(ends), strict=True):
             used_at = self._used_at.get(checksum) or self._previous_used_at.get(checksum)
             if used_at is not None:
-                share, age_s = end / len(prompt), now - used_at
+                share, age_s = end / max(len(prompt), byte_count), now - used_at
                 return PrefixMatch(hashes, share, age_s, share if age_s < self._retention_s else 0.0)
         return PrefixMatch(hashes, 0.0, math.inf, 0.0)
 
@@ -61,9 +57,9 @@ class PrefixIndex:
         if not match.matched_share:
             return
         if cached_share is None or cached_share > match.matched_share / 2:
-            self._retention_s = max(self._retention_s, RETENTION_GROWTH * match.age_s)
-        elif match.age_s < self._retention_s:
-            self._retention_s += RETENTION_STEP * (match.age_s / 2 - self._retention_s)
+            self._retention_s = max(self._retention_s, match.age_s)
+        else:
+            self._retention_s = min(self._retention_s, RETENTION_AFTER_MISS * match.age_s)
 
     def clear(self) -> None:
         """Call when the engine restarts."""

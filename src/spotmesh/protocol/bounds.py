@@ -4,6 +4,8 @@ import msgspec
 
 from spotmesh.config.service import FleetConfig
 
+TARGET_UTILIZATION = 1.06
+"""Streams share the engine, so 6% more of them make a 30 s answer 2 s late."""
 DELIVERY_MARGIN_S = 0.07
 """Scheduling and transmission delays of a first token, beyond the configured round trip."""
 
@@ -44,8 +46,7 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
     return ReplicaBounds(
         rated_streams=rated_streams,
         flex_streams=max(1, int(rated_streams * 0.97)),
-        # Streams share the engine, so 6% more of them make a 30 s answer 2 s late.
-        target_streams=int(rated_streams * 1.06),
+        target_streams=int(rated_streams * TARGET_UTILIZATION),
         credit_streams=int(rated_streams * 1.25),
         max_streams=max(int(rated_streams * 1.5), rated_streams + 1),
         prefill_tokens_per_s=config.replica.prefill_tokens_per_s,

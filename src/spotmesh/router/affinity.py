@@ -1,12 +1,8 @@
-"""Names a request's conversation with a key, and ranks replicas for a key by rendezvous hashing. No I/O."""
+"""Names a request's conversation with a key. No I/O."""
 
-import functools
-import hashlib
-from collections.abc import Iterator, Sequence
-from typing import Generic, TypeVar
+from collections.abc import Iterator
 
 import google_crc32c
-import numpy as np
 
 from spotmesh.protocol.openai import CompletionRequest
 
@@ -20,12 +16,6 @@ REUSE_WEIGHT = 1 / 256
 MAX_RECENT_PROMPTS = 4096
 _MASK = (1 << 64) - 1
 
-Member = TypeVar("Member")
-
-
-@functools.lru_cache(maxsize=16_384)
-def _hash_name(name: str) -> int:
-    return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=8).digest())
 
 
 def _list_prefix_parts(request: CompletionRequest) -> Iterator[bytes]:
@@ -97,20 +87,3 @@ class ConversationKeys:
         return previous_count != prompt_token_count
 
 
-class RendezvousSet(Generic[Member]):
-    """Adding or removing a member changes no key's order of the other members."""
-
-    def __init__(self, members: Sequence[tuple[str, float, Member]]) -> None:
-        """Each member has a name, and a weight in (0, 1]: the share of the keys that it is ranked for."""
-        self._members = [(weight * 0x10000, member) for _, weight, member in members]
-        self._multipliers = np.array([_hash_name(name) | 1 for name, _, _ in members], np.uint64)
-
-    def rank_members(self, key: int) -> Iterator[Member]:
-        scores = self._multipliers * key
-        for _ in self._members:
-            index = scores.argmax()
-            threshold, member = self._members[index]
-            # The high bits of a score give the rank, and its middle bits are independent of them.
-            if threshold >= 0x10000 or int(scores[index]) >> 24 & 0xFFFF < threshold:
-                yield member
-            scores[index] = 0

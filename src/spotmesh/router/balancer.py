@@ -3,14 +3,16 @@
 import itertools
 import random
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from operator import attrgetter
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
-from spotmesh.router.affinity import ConversationKeys, RendezvousSet
+from spotmesh.router.affinity import ConversationKeys
+from spotmesh.router.cells import CellPlan
+from spotmesh.router.ranking import LinkRanking
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import NO_NOTICE, REFUSAL_DEADLINE_S
 from spotmesh.router.stream import Stream, StreamLink
@@ -31,6 +33,9 @@ SLOW_RELATIVE_SPEED = 0.8
 MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, and others only as a last resort."""
 
+EARLY_HANDOVER_PACE = 4
+"""How often a stream is considered for an early handover in the rest of a notice."""
+
 _get_cost = attrgetter("load.cost")
 
 
@@ -42,19 +47,17 @@ class Balancer:
         self._bounds = bounds
         self._tokens_per_s = config.replica.tokens_per_s
         self._max_tokens = config.limits.max_tokens
-        self._weights: Mapping[str, float] = {}
-        self._hashed_sets: list[RendezvousSet[ReplicaLink]] = []
-        """The cell's replicas, then the others. Empty until a request needs them."""
+        self._ranking = LinkRanking(CellPlan({}, 1, True), [])
         self._prefill_utilization = 0.0
 
-    def set_cell(self, weights: Mapping[str, float], worker_count: int) -> None:
-        self._weights, self._hashed_sets = weights, []
-        self.keys.cell_worker_count = worker_count
+    def set_cell(self, plan: CellPlan) -> None:
+        self.keys.cell_worker_count = plan.worker_count
+        self._ranking = LinkRanking(plan, self.links)
 
     def set_links(self, links: list[ReplicaLink]) -> None:
         """Call on every tick, and when a link opens or closes."""
         if links != self.links:
-            self.links, self._hashed_sets = links, []
+            self.links, self._ranking = links, LinkRanking(self._ranking.plan, links)
         loads = [link.load for link in links]
         if not loads:
             self._prefill_utilization = 0.0
@@ -64,7 +67,9 @@ class Balancer:
             is_slow = load.speed < SLOW_RELATIVE_SPEED * fast_speed
             load.relative_speed = max(0.01, load.speed / fast_speed) if is_slow else 1.0
         wait_s = sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
-        self._prefill_utilization = wait_s / self._bounds.target_prefill_wait_s
+        # Conversations stay with their caches in long queues, which least-loaded placement would never build.
+        min_wait_s = self._bounds.target_prefill_wait_s if self.keys.has_reuse else 0.0
+        self._prefill_utilization = max(0.0, wait_s - min_wait_s) / self._bounds.target_prefill_wait_s
 
     def get_utilization(self) -> tuple[float, float]:
         """Return standard streams over usable streams, and the prefill wait over its target.
@@ -126,11 +131,29 @@ class Balancer:
         """Send the prompt also to the conversation's next replica, if this one is about to be reclaimed."""
         request = stream.request
         if request.affinity_key and link.load.remaining_s != NO_NOTICE and not request.is_flex:
-            for successor in self._rank_links(request.affinity_key):
-                if successor.load.remaining_s == NO_NOTICE:
-                    if successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s:
-                        successor.send(Warm(request.endpoint, request.body, request.prompt_token_count))
-                    return
+            successor = self._ranking.find_successor(request.affinity_key)
+            if successor and successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s:
+                successor.send(Warm(request.endpoint, request.body, request.prompt_token_count))
+
+    def list_early_handovers(self, interval_s: float) -> Iterator[Stream]:
+        """Yield streams that should leave a replica under notice now. Call once per interval_s.
+
+        Each costs its successor a prefill. At the end of a notice, all of them together would fill every queue.
+        """
+        now = time.monotonic()
+        for link in self.links:
+            if (remaining_s := link.load.remaining_s) == NO_NOTICE:
+                continue
+            streams = list(link.streams.values())
+            count = int(len(streams) * min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s)) + random.random())
+            for stream in random.sample(streams, count):
+                request, age_s = stream.request, now - stream.admitted_at
+                longest_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s - age_s
+                # max_tokens is only a bound, so the stream must also have shown that it is long.
+                if request.affinity_key and remaining_s < min(longest_s, 2 * age_s):
+                    successor = self._ranking.find_successor(request.affinity_key)
+                    if successor and successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s and successor.load.has_stream_room(1, self._bounds.target_streams) and successor.revision == link.revision:
+                        yield stream
 
     def _choose_for_admission(
         self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
@@ -163,7 +186,8 @@ class Balancer:
             # Flex is refused most of the time, and a search of all links for each refusal would be costly.
             return None
         bounds = self._bounds
-        open_links = [link for link in self.links if link.load.prefill_wait_s < bounds.target_prefill_wait_s]
+        max_wait_s = bounds.max_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
+        open_links = [link for link in self.links if link.load.prefill_wait_s < max_wait_s]
         links = [link for link in open_links if self._has_room(link, request, duration_s)]
         if not links and not request.is_flex:
             links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
@@ -185,27 +209,14 @@ class Balancer:
             )
 
         if request.affinity_key and stream.is_resume:
-            for link in self._list_hashed_links(request, duration_s, None):
-                is_usable = link is not stream.failed_link and self._has_room(link, request, duration_s)
-                if is_usable and is_candidate(link):
-                    return link
+            link = self._ranking.find_successor(request.affinity_key)
+            if link and link is not stream.failed_link and self._has_room(link, request, duration_s) and is_candidate(link):
+                return link
         return min(
             filter(is_candidate, self.links),
             key=lambda link: (link is stream.failed_link, link.load.cost),
             default=None,
         )
-
-    def _rank_links(self, key: int) -> Iterator[ReplicaLink]:
-        if not self._hashed_sets:
-            members = [
-                (link.entry.slot_id, self._weights.get(link.entry.slot_id, 0.0), link) for link in self.links
-            ]
-            self._hashed_sets = [
-                RendezvousSet([member for member in members if member[1]]),
-                RendezvousSet([(name, 1.0, link) for name, weight, link in members if weight < 1]),
-            ]
-        for hashed_set in self._hashed_sets:
-            yield from hashed_set.rank_members(key)
 
     def _list_hashed_links(
         self, request: CompletionRequest, duration_s: float, failed_link: StreamLink | None
@@ -213,7 +224,7 @@ class Balancer:
         """Yield the key's first choices that outlive the request; after a rejection, those behind that link."""
         links = (
             link
-            for link in self._rank_links(request.affinity_key)
+            for link in self._ranking.rank_links(request.affinity_key)
             if self._can_finish(link, request, duration_s)
         )
         for link in itertools.islice(links, HASHED_CHOICE_COUNT):
@@ -257,17 +268,15 @@ class Balancer:
     def _is_assured(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:
         """Return whether the link has a short queue, and credit for the request or no need of it."""
         load, token_count = link.load, request.prompt_token_count
-        if load.prefill_wait_s >= self._bounds.target_prefill_wait_s:
-            return False
         if request.affinity_key:
-            has_room = load.has_prefill_room(token_count, self._bounds.credit_prefill_wait_s)
+            has_room = load.has_prefill_room(token_count, self._bounds.max_prefill_wait_s - elapsed_s)
             return has_room and self._can_risk_rejection(link, elapsed_s)
-        return load.stream_credit >= request.choice_count and load.prompt_credit >= token_count
+        return load.prefill_wait_s < self._bounds.target_prefill_wait_s and load.stream_credit >= request.choice_count and load.prompt_credit >= token_count
 
     def _can_risk_rejection(self, link: ReplicaLink, elapsed_s: float) -> bool:
         """A rejection must leave time for a refusal, or else find another replica that serves the request."""
         return elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S or (
-            link.load.stream_credit > 0 and self._prefill_utilization < 1
+            link.load.stream_credit > 0 and self._prefill_utilization < 0.5
         )
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:

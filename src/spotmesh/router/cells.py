@@ -7,7 +7,8 @@ configuration and the control store, so all workers compute the same one without
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection
+from typing import NamedTuple
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.geography_demand import GeographyDemand
@@ -17,6 +18,18 @@ MAX_CELL_WORKERS = 32
 """Bounds a replica's links. A worker's links are then bounded by the replicas that this many workers fill."""
 MAX_LOCAL_UTILIZATION = 0.2
 """A geography borrows replicas only above this load, and never more than its share of the fleet."""
+MAX_SPANNED_REPLICAS = 256
+"""Up to this fleet size, a worker links to every replica. The conversations of a lost replica are then spread
+over all others, which keeps the cells balanced without moving any other conversation."""
+VACANCY_RANGE_S = (120, 720)
+"""In such a fleet, a lost replica stays in the division for this long, so that a wave is undone gradually."""
+
+
+class CellPlan(NamedTuple):
+    weights: dict[str, float]
+    """By slot ID, the part of each replica that belongs to the cell, where it is above 0."""
+    worker_count: int
+    spans_fleet: bool
 
 
 class Cell:
@@ -39,26 +52,45 @@ class Cell:
                 groups.append({})
             groups[-1][name] = count
         index = next(index for index, group in enumerate(groups) if router_name in group)
-        self.worker_count = sum(groups[index].values())
+        worker_count = sum(groups[index].values())
+        self.plan = CellPlan({}, worker_count, True)
+        self.expires_at = math.inf
+        self._members: dict[str, tuple[ReplicaEntry, float]] = {}
+        """Each with the time at which it is forgotten, which is infinite until it leaves the directory."""
         start_count = sum(sum(group.values()) for group in groups[:index])
-        self._share_range = (start_count / total_count, (start_count + self.worker_count) / total_count)
+        self._share_range = (start_count / total_count, (start_count + worker_count) / total_count)
 
-    def compute_weights(
-        self, entries: Iterable[ReplicaEntry], demand: GeographyDemand, previous_weights: Mapping[str, float]
-    ) -> dict[str, float]:
-        """Return the part of each replica that belongs to this cell, by slot ID, where it is above 0.
+    def update_plan(self, entries: Collection[ReplicaEntry], demand: GeographyDemand, now: float) -> CellPlan:
+        """Call when the replicas or the demand change, and after expires_at."""
+        for slot_id, (entry, expires_at) in list(self._members.items()):
+            if expires_at == math.inf:
+                shortest_s, longest_s = VACANCY_RANGE_S
+                expires_at = now + shortest_s + zlib.crc32(slot_id.encode()) % (longest_s - shortest_s)
+                self._members[slot_id] = (entry, expires_at)
+            elif expires_at <= now:
+                del self._members[slot_id]
+        self._members |= {entry.slot_id: (entry, math.inf) for entry in entries}
+        self.expires_at = min([expires_at for _, expires_at in self._members.values()], default=math.inf)
+        if spans_fleet := len(entries) <= MAX_SPANNED_REPLICAS:
+            weights = self._compute_weights([entry for entry, _ in self._members.values()], demand)
+        else:
+            # A replica under notice leaves the line at once, but keeps its weight for as long as it serves.
+            weights = self._compute_weights([entry for entry in entries if not entry.has_notice], demand)
+            for entry in entries:
+                if entry.has_notice and entry.slot_id in self.plan.weights:
+                    weights[entry.slot_id] = self.plan.weights[entry.slot_id]
+        self.plan = CellPlan(weights, self.plan.worker_count, spans_fleet)
+        return self.plan
 
-        Each geography's replicas lie on a line in hash order, and each user of them gets an interval. So a
-        change in demand or in the fleet changes only the weights at the ends of the intervals.
-        A replica under notice leaves the line at once, but keeps its weight for as long as it serves.
+    def _compute_weights(self, entries: list[ReplicaEntry], demand: GeographyDemand) -> dict[str, float]:
+        """Each geography's replicas lie on a line in hash order, and each user of them gets an interval.
+
+        So a change in demand or in the fleet changes only the weights at the ends of the intervals.
         """
         weights = {}
         lines: dict[str, list[str]] = defaultdict(list)
         for entry in entries:
-            if entry.has_notice:
-                if entry.slot_id in previous_weights:
-                    weights[entry.slot_id] = previous_weights[entry.slot_id]
-            elif region := self._config.regions.get(entry.region):
+            if region := self._config.regions.get(entry.region):
                 lines[region.geography].append(entry.slot_id)
         intervals = self._assign_intervals({name: len(line) for name, line in lines.items()}, demand)
         for name, (start, end) in intervals.items():

@@ -103,7 +103,6 @@ class LinkSubset:
         self._size = 0.0
         self._cell = Cell(config, router_name)
         self._demand: GeographyDemand = {}
-        self._weights: dict[str, float] = {}
         self._ranked_for_reuse: bool | None = None
         """None if the directory has changed since the ranking."""
         self._pinned_count = 0
@@ -134,7 +133,7 @@ class LinkSubset:
 
     def update_links(self) -> None:
         has_reuse = self._dispatcher.balancer.keys.has_reuse
-        if self._ranked_for_reuse is not has_reuse:
+        if self._ranked_for_reuse is not has_reuse or time.monotonic() > self._cell.expires_at:
             self._rank_candidates(has_reuse)
         # Its pinned replicas must not crowd out the random ones, which connect this worker to the others.
         size = max(self._update_size(), self._pinned_count + MIN_LINK_COUNT / 2)
@@ -188,11 +187,11 @@ class LinkSubset:
     def _rank_candidates(self, has_reuse: bool) -> None:
         candidates = self._candidates.values()
         entries = [each.entry for each in candidates if each.is_listed]
-        self._weights = self._cell.compute_weights(entries, self._demand, self._weights)
-        self._dispatcher.balancer.set_cell(self._weights, self._cell.worker_count)
+        plan = self._cell.update_plan(entries, self._demand, time.monotonic())
+        self._dispatcher.balancer.set_cell(plan)
         for candidate in candidates:
             candidate.is_pinned = candidate.is_home or (
-                has_reuse and candidate.entry.slot_id in self._weights
+                has_reuse and (plan.spans_fleet or candidate.entry.slot_id in plan.weights)
             )
         self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, each.rank))
         self._pinned_count = sum(candidate.is_pinned for candidate in candidates)
