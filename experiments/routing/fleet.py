@@ -1,4 +1,4 @@
-"""The product's balancers and agents' admission around modeled engines, in virtual time and without tokens."""
+"""The product's balancers and admission around modeled engines, in virtual time and without tokens."""
 
 import heapq
 import itertools
@@ -43,7 +43,7 @@ class Stream:
     def __init__(self, worker, request, now):
         self.worker, self.request, self.admitted_at = worker, request, now
         self.prompt = b"".join(request.segments)
-        self.is_resume = False
+        self.is_resume, self.is_resumable = False, True
         self.token_count = self.attempt_count = 0
         self.failed_link = self.link = self.first_token_at = None
         self.revision = "1"
@@ -147,7 +147,9 @@ class Link:
 
     @property
     def streams(self):
-        return {id(stream): stream for stream in self.replica.streams if stream.worker and stream.link is self}
+        return {
+            id(stream): stream for stream in self.replica.streams if stream.worker and stream.link is self
+        }
 
     def close(self):
         self.replica.links.remove(self)
@@ -205,7 +207,8 @@ class Worker:
         plan = self._cell.update_plan([each.entry for each in fleet.replicas], demand, self.clock.now)
         self.balancer.set_cell(plan)
         replicas = sorted(
-            fleet.replicas, key=lambda each: (each.entry.slot_id not in plan.weights, hash((self._salt, each)))
+            fleet.replicas,
+            key=lambda each: (each.entry.slot_id not in plan.weights, hash((self._salt, each))),
         )
         if not plan.spans_fleet:
             del replicas[len(plan.weights) + 16 :]

@@ -51,8 +51,6 @@ def iterate_requests(scenario, regions):
             prompt_token_count=arrival.prompt_tokens,
             max_tokens=arrival.output_tokens,
             is_streaming=True,
-            includes_usage=True,
-            is_plain_text=True,
             segments=segments,
             opening_count=min(2, len(segments)),
         )

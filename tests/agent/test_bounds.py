@@ -8,8 +8,11 @@ import pytest
 from spotmesh.agent.credit import CreditPool
 from spotmesh.agent.replica import Replica, WorkerSession
 from spotmesh.protocol.frames import Cut, Start
+from spotmesh.protocol.load import Workload
 from tests.support.data_plane import FakeMachine, create_config
 from tests.support.scripted_engine import ScriptedEngine
+
+BODY = b'{"model": "m", "prompt": "hello"}'
 
 
 def create_replica(tmp_path, **rated):
@@ -18,8 +21,9 @@ def create_replica(tmp_path, **rated):
     return replica
 
 
-def create_start(stream_id, prompt_token_count=1, is_resume=False):
-    return Start(stream_id, "id", "completions", b"{}", prompt_token_count, "cmpl", 0, is_resume)
+def create_start(stream_id, prompt_token_count=1, is_resume=False, kind="balanced", **options):
+    workload = Workload(prompt_token_count, "committed" if is_resume else kind, **options)
+    return Start(stream_id, "id", "completions", BODY, workload, "cmpl", 0, is_resume)
 
 
 @pytest.mark.parametrize("is_resume", [False, True])
@@ -35,11 +39,12 @@ async def test_flood_that_ignores_credit_cannot_overload_the_engine(tmp_path, is
     ]
 
 
-async def test_flood_of_prompts_cannot_queue_past_the_ttft_target(tmp_path):
+@pytest.mark.parametrize("kind", ["balanced", "hashed", "committed"])
+async def test_flood_of_prompts_cannot_queue_past_the_ttft_target(tmp_path, kind):
     replica = create_replica(tmp_path, rated_streams=400, prefill_tokens_per_s=1000)
     session = WorkerSession(replica, lambda frame: None)
     for stream_id in range(200):
-        session.start_stream(create_start(stream_id, prompt_token_count=100))
+        session.start_stream(create_start(stream_id, prompt_token_count=100, kind=kind))
     assert 10 <= len(replica.engine.generations) <= 16
 
 
@@ -48,11 +53,11 @@ async def test_prompt_beyond_every_bound_is_announced_to_all_workers_at_once(tmp
     session = WorkerSession(replica, lambda frame: None)
     WorkerSession(replica, frames.append)
     await asyncio.sleep(0)
-    assert frames[-1].status.prompt_token_limit > 0
+    assert frames[-1].status.load.token_limit > 0
     session.start_stream(create_start(1, prompt_token_count=100_000))
     await asyncio.sleep(0)
     assert len(replica.engine.generations) == 1
-    assert frames[-1].status.prompt_token_limit == 0
+    assert frames[-1].status.load.token_limit == 0
 
 
 async def test_closed_link_cancels_its_streams_only(tmp_path):
@@ -61,7 +66,7 @@ async def test_closed_link_cancels_its_streams_only(tmp_path):
     for session in sessions:
         session.start_stream(create_start(1))
     sessions[0].close()
-    assert replica.engine.generations == [sessions[1].generations[1]]
+    assert [each.generation for each in replica.engine.generations] == [sessions[1].generations[1]]
     assert replica.stream_count == 1
 
 

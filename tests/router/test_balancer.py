@@ -12,6 +12,7 @@ from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.load import Load, Status
 from spotmesh.protocol.openai import ApiKey, parse_request
 from spotmesh.router.balancer import Balancer
+from spotmesh.router.cells import CellPlan
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.replica_load import ReplicaLoad
 from tests.support.data_plane import MODEL, create_config
@@ -26,7 +27,7 @@ class FakeLink:
     def __init__(self, bounds, name, round_trip_s):
         self.entry, self.round_trip_s = ReplicaEntry(name, "r", ""), round_trip_s
         self.load = ReplicaLoad(bounds, round_trip_s)
-        self.messages = []
+        self.messages, self.streams = [], {}
         self.send = self.messages.append
 
     def report(self, *, credit=0, streams=0, flex_streams=0, wait_s=0.0, speed=1.0, remaining_s=None):
@@ -45,6 +46,7 @@ class Fleet:
         self.bounds = derive_replica_bounds(self.config)
         self.balancer = Balancer(self.config, self.bounds)
         self.links = []
+        self.spans_fleet = False
 
     def add_link(self, round_trip_s=0.002, **load):
         self.links.append(FakeLink(self.bounds, f"slot-{len(self.links)}", round_trip_s).report(**load))
@@ -55,7 +57,9 @@ class Fleet:
         return [self.add_link(**{"credit": 10_000} | load) for _ in range(count)]
 
     def run_tick(self):
-        self.balancer.set_cell({link.entry.slot_id: 1.0 for link in self.links}, 1)
+        self.balancer.set_cell(
+            CellPlan({link.entry.slot_id: 1.0 for link in self.links}, 1, self.spans_fleet)
+        )
         self.balancer.set_links(list(self.links))
 
     def choose(self, request):
@@ -99,6 +103,7 @@ def create_stream(request, elapsed_s=0.0, failed_link=None, is_resume=False):
         revision="1",
         failed_link=failed_link,
         is_resume=is_resume,
+        is_resumable=True,
     )
 
 
@@ -233,9 +238,43 @@ def test_second_choice_is_stable_and_is_the_warmed_successor(fleet):
     first_link.report(credit=100, remaining_s=30)
     request = create_turn("topic", 4)
     assert fleet.admit(request) is first_link
-    assert [(link, warm.body) for link in fleet.links for warm in link.messages] == [(second_link, request.body)]
+    assert [(link, warm.body) for link in fleet.links for warm in link.messages] == [
+        (second_link, request.body)
+    ]
     first_link.report(credit=100, remaining_s=0)
     assert fleet.balancer.choose_for_resume(create_stream(request, 5, first_link, True)) is second_link
+
+
+def test_only_a_lost_replicas_conversations_move_and_they_spread_over_the_fleet(fleet):
+    links = fleet.add_links(20)
+    fleet.balancer.set_cell(CellPlan({link.entry.slot_id: 1.0 for link in links[:5]}, 1, True))
+    before = [fleet.choose(create_turn(str(index), 2)) for index in range(2000)]
+    assert set(before) == set(links[:5])
+    links[0].report(credit=100, remaining_s=30)
+    for index in range(2000):
+        fleet.admit(create_turn(str(index), 2))
+    fleet.balancer.set_links(links[1:])
+    after = [fleet.choose(create_turn(str(index), 3)) for index in range(2000)]
+    moves = [(old, new) for old, new in zip(before, after, strict=True) if old is not new]
+    assert {old for old, _ in moves} == {links[0]}
+    assert Counter(new for _, new in moves) == {link: len(link.messages) for link in links[1:]}
+
+
+def test_streams_that_would_outlast_a_notice_leave_gradually(fleet):
+    link, _ = fleet.add_links(2)
+    for index in range(200):
+        request = create_turn(str(index), 2, max_tokens=100_000 if index % 2 else 2100)
+        fleet.choose(request)
+        link.streams[index] = create_stream(request, 20)
+        link.streams[index].stream_id = index
+    counts = []
+    for remaining_s in range(300, 20, -1):
+        link.report(remaining_s=remaining_s / 10)
+        streams = list(fleet.balancer.list_early_handovers(0.1))
+        counts.append(len([link.streams.pop(stream.stream_id) for stream in streams]))
+    assert sum(counts) > 95
+    assert max(counts) < 15
+    assert link.streams.keys() >= set(range(0, 200, 2))
 
 
 def test_flex_uses_only_spare_streams_and_hides_none_from_standard_requests(fleet):

@@ -40,6 +40,10 @@ def create_entries(count):
     return [ReplicaEntry(f"slot-{index}", GEOGRAPHIES[index % 4], "") for index in range(count)]
 
 
+def compute_weights(cell, entries, demand, now=0.0):
+    return cell.update_plan(entries, demand, now).weights
+
+
 def scale_shares(replica_count):
     return {name: share * replica_count for name, share in SHARES.items()}
 
@@ -51,33 +55,44 @@ def test_every_replica_is_divided_whole_and_in_proportion_to_demand(tmp_path, se
     demand = {name: rng.uniform(0.2, 1) * len(entries) for name in GEOGRAPHIES}
     totals = Counter()
     for name in GEOGRAPHIES:
-        weights = Cell(config, f"{name}-0").compute_weights(entries, demand, {})
+        weights = compute_weights(Cell(config, f"{name}-0"), entries, demand)
         totals.update(weights)
         expected_count = len(entries) * demand[name] / sum(demand.values())
         assert sum(weights.values()) == pytest.approx(expected_count, abs=0.01)
     assert [totals[entry.slot_id] for entry in entries] == pytest.approx([1] * len(entries), abs=0.01)
 
 
-@pytest.mark.parametrize("demand", [{}, scale_shares(20)])
+@pytest.mark.parametrize("demand", [{}, scale_shares(10)])
 def test_idle_fleet_serves_every_geography_locally(tmp_path, demand):
     entries = create_entries(100)
-    weights = Cell(create_global_config(tmp_path), "east-0").compute_weights(entries, demand, {})
+    weights = compute_weights(Cell(create_global_config(tmp_path), "east-0"), entries, demand)
     assert weights == {entry.slot_id: 1 for entry in entries if entry.region == "east"}
 
 
 def test_loss_of_one_replica_changes_few_weights(tmp_path):
     cell, entries = Cell(create_global_config(tmp_path), "east-0"), create_entries(400)
-    before = cell.compute_weights(entries, scale_shares(350), {})
+    before = compute_weights(cell, entries, scale_shares(350))
     for lost_index in range(20):
-        after = cell.compute_weights(entries[:lost_index] + entries[lost_index + 1 :], scale_shares(350), {})
+        after = compute_weights(cell, entries[:lost_index] + entries[lost_index + 1 :], scale_shares(350))
         assert sum(abs(before.get(name, 0) - after.get(name, 0)) for name in before | after) < 3
+
+
+def test_wave_leaves_a_small_fleets_division_unchanged_at_first(tmp_path):
+    config, entries, demand = create_global_config(tmp_path), create_entries(60), scale_shares(50)
+    cell, survivors = Cell(config, "east-0"), [entry for entry in entries if entry.region != "west"]
+    before = compute_weights(cell, entries, demand)
+    assert (
+        compute_weights(cell, survivors, demand, 10) == compute_weights(cell, survivors, demand, 70) == before
+    )
+    expected_weights = compute_weights(Cell(config, "east-0"), survivors, demand)
+    assert compute_weights(cell, survivors, demand, 3600) == expected_weights != before
 
 
 def test_links_are_bounded_at_2000_replicas(tmp_path):
     config, entries = create_global_config(tmp_path, routers_per_geography=8), create_entries(2000)
     link_counts = Counter()
     for name, router in config.routers.items():
-        weights = Cell(config, name).compute_weights(entries, scale_shares(1800), {})
+        weights = compute_weights(Cell(config, name), entries, scale_shares(1800))
         assert len(weights) < 360
         link_counts.update(dict.fromkeys(weights, router.worker_count))
     assert len(link_counts) == len(entries)

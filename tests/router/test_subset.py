@@ -31,8 +31,9 @@ class Fleet:
         link.revision, link.is_ready = "1", True
         self.links.append(link)
 
-    async def settle_subset(self, worker, stream_count):
+    async def settle_subset(self, worker, stream_count, has_reuse=False):
         dispatcher = Dispatcher(self.config, Mock())
+        dispatcher.balancer.keys.has_reuse = has_reuse
         dispatcher.streams = range(stream_count)
         link_subset = subset.LinkSubset(self.config, worker, None, dispatcher)
         link_subset.apply_update(DirectoryUpdate(ENTRIES, []))
@@ -81,11 +82,19 @@ async def test_every_replica_has_a_link_and_few_have_many(fleet):
     assert sum(link.round_trip_s < 0.01 for link in fleet.links) > len(fleet.links) / 2
 
 
+async def test_conversations_link_a_worker_to_its_whole_cell_and_few_others(fleet):
+    await fleet.settle_subset(("east", 1), 3000, has_reuse=True)
+    counts = Counter(link.entry.region == "east" for link in fleet.links)
+    assert counts[True] == len(ENTRIES) / 4
+    assert 0 < counts[False] <= subset.MIN_LINK_COUNT
+
+
+@pytest.mark.parametrize("has_reuse", [False, True])
 @pytest.mark.parametrize("ready_count", [500, 85, 75, 10])
-async def test_first_worker_tells_whether_the_floor_holds_from_stale_records(fleet, ready_count):
+async def test_first_worker_tells_whether_the_floor_holds_from_stale_records(fleet, ready_count, has_reuse):
     nearest_first = sorted(ENTRIES, key=lambda entry: entry.region != "east")
     fleet.dead_addresses = {entry.address for entry in nearest_first[ready_count:]}
-    link_subset = await fleet.settle_subset(("east", 0), 0)
+    link_subset = await fleet.settle_subset(("east", 0), 0, has_reuse)
     assert (link_subset.estimate_ready_replicas(len(fleet.links)) >= 80) == (ready_count >= 80)
 
 

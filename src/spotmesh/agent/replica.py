@@ -173,5 +173,6 @@ class WorkerSession:
             speed=replica.meter.speed,
             remaining_s=None if replica.handover_at is None else replica.handover_at - now,
             load=load,
+            can_resume=replica.engine.can_resume,
             max_model_len=replica.engine.max_model_len,
         )

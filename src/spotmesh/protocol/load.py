@@ -50,6 +50,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     remaining_s: float | None
     """Time until the agent hands its streams over, if it has a notice."""
     load: Load
+    can_resume: bool = True
+    """False if the engine cannot continue an answer, so that a handover would cut it."""
     max_model_len: int | None = None
 
 

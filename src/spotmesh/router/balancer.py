@@ -138,21 +138,29 @@ class Balancer:
     def list_early_handovers(self, interval_s: float) -> Iterator[Stream]:
         """Yield streams that should leave a replica under notice now. Call once per interval_s.
 
-        Each costs its successor a prefill. At the end of a notice, all of them together would fill every queue.
+        Each costs its successor a prefill. At the end of a notice, they would fill every queue at once.
         """
         now = time.monotonic()
         for link in self.links:
             if (remaining_s := link.load.remaining_s) == NO_NOTICE:
                 continue
             streams = list(link.streams.values())
-            count = int(len(streams) * min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s)) + random.random())
+            count = int(
+                len(streams) * min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s))
+                + random.random()
+            )
             for stream in random.sample(streams, count):
                 request, age_s = stream.request, now - stream.admitted_at
                 longest_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s - age_s
                 # max_tokens is only a bound, so the stream must also have shown that it is long.
-                if request.affinity_key and remaining_s < min(longest_s, 2 * age_s):
+                if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, 2 * age_s):
                     successor = self._ranking.find_successor(request.affinity_key)
-                    if successor and successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s and successor.load.has_stream_room(1, self._bounds.target_streams) and successor.revision == link.revision:
+                    if (
+                        successor
+                        and successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s
+                        and successor.load.has_stream_room(1, self._bounds.target_streams)
+                        and successor.revision == link.revision
+                    ):
                         yield stream
 
     def _choose_for_admission(
@@ -210,7 +218,12 @@ class Balancer:
 
         if request.affinity_key and stream.is_resume:
             link = self._ranking.find_successor(request.affinity_key)
-            if link and link is not stream.failed_link and self._has_room(link, request, duration_s) and is_candidate(link):
+            if (
+                link
+                and link is not stream.failed_link
+                and self._has_room(link, request, duration_s)
+                and is_candidate(link)
+            ):
                 return link
         return min(
             filter(is_candidate, self.links),
@@ -221,7 +234,7 @@ class Balancer:
     def _list_hashed_links(
         self, request: CompletionRequest, duration_s: float, failed_link: StreamLink | None
     ) -> Iterator[ReplicaLink]:
-        """Yield the key's first choices that outlive the request; after a rejection, those behind that link."""
+        """Yield the key's first choices that outlive the request, or those behind failed_link."""
         links = (
             link
             for link in self._ranking.rank_links(request.affinity_key)
@@ -246,6 +259,8 @@ class Balancer:
         return [link for link in links if link.load.stream_credit > 0]
 
     def _can_finish(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+        if not link.load.can_resume:
+            duration_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s + FINISH_MARGIN_S
         return link.is_ready and link.load.remaining_s > duration_s
 
     def _has_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
@@ -271,7 +286,11 @@ class Balancer:
         if request.affinity_key:
             has_room = load.has_prefill_room(token_count, self._bounds.max_prefill_wait_s - elapsed_s)
             return has_room and self._can_risk_rejection(link, elapsed_s)
-        return load.prefill_wait_s < self._bounds.target_prefill_wait_s and load.stream_credit >= request.choice_count and load.prompt_credit >= token_count
+        return (
+            load.prefill_wait_s < self._bounds.target_prefill_wait_s
+            and load.stream_credit >= request.choice_count
+            and load.prompt_credit >= token_count
+        )
 
     def _can_risk_rejection(self, link: ReplicaLink, elapsed_s: float) -> bool:
         """A rejection must leave time for a refusal, or else find another replica that serves the request."""

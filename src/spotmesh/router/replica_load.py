@@ -1,4 +1,4 @@
-"""A worker's view of one replica's load and credit: the last Status, plus the Starts that it had not counted."""
+"""A worker's view of one replica's load and credit: the last Status, plus the Starts not counted in it."""
 
 import time
 from typing import TYPE_CHECKING
@@ -23,6 +23,7 @@ class ReplicaLoad:
         self.relative_speed = 1.0
         """Set by the balancer: below 1 only if the replica is clearly slower than the fleet's fast ones."""
         self.remaining_s = NO_NOTICE
+        self.can_resume = True
         self.stream_count = 0
         self.flex_stream_count = 0
         self.prefill_wait_s = 0.0
@@ -39,7 +40,7 @@ class ReplicaLoad:
         self._link_count = 1
         self._unreported_count = 0
         self._unseen_count = 0.0
-        """The other workers see the same Status, so each unreported Start is assumed to be matched by them."""
+        """The other workers see the same Status, so they are assumed to match each unreported Start."""
 
     def record_start(self, stream: "Stream") -> Workload:
         request = stream.request
@@ -59,6 +60,7 @@ class ReplicaLoad:
         load = status.load
         self.speed = status.speed
         self.remaining_s = NO_NOTICE if status.remaining_s is None else status.remaining_s
+        self.can_resume = status.can_resume
         self._link_count = load.link_count
         self._prefill_tokens_per_s = load.prefill_tokens_per_s
         self._unreported_count = self._sent_stream_count - load.received_stream_count
