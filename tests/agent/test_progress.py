@@ -1,5 +1,6 @@
 import pytest
 
+from spotmesh.agent.prefill import PrefillQueue
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.config.service import ReplicaConfig
 
@@ -8,46 +9,103 @@ RATED = ReplicaConfig(
 )
 
 
-def measure_speed(stream_count, tokens_per_s, *, has_first_token=True):
-    meter = ProgressMeter(RATED, 0)
-    for key in range(stream_count):
-        meter.record_start(key, 1, True, 0)
-        if has_first_token:
-            meter.record_first_token(key, 0)
-    for tick in range(1, 9):
-        meter.token_count += int(stream_count * tokens_per_s / 8)
-        meter.update_speed(stream_count, tick / 8)
-    return meter.speed
+class Engine:
+    """Advances a meter in steps of an eighth of a second."""
+
+    def __init__(self, stream_count=0):
+        self.now = 0.0
+        self.prefill = PrefillQueue(RATED)
+        self.meter = ProgressMeter(RATED, self.prefill, self.now)
+        self.decoding = {}
+        for key in range(stream_count):
+            self.decoding[key] = self.meter.record_start(key, 1, self.now)
+            self.meter.record_first_token(key, self.now)
+
+    def add_prompt(self, key, token_count, predicted_count=None):
+        self.prefill.add_prompt(key, predicted_count or token_count, self.now)
+        return self.meter.record_start(key, token_count, self.now)
+
+    def run(self, duration_s, tokens_per_s=0):
+        """Return the lowest speed."""
+        speeds = []
+        for _ in range(int(duration_s * 8)):
+            self.now += 1 / 8
+            for progress in self.decoding.values():
+                progress.token_count += tokens_per_s // 8
+            self.meter.update_speed(len(self.decoding), self.now)
+            speeds.append(self.meter.speed)
+        return min(speeds)
+
+    def list_stalled_keys(self):
+        return [key for key, _ in self.meter.list_stalls(4, 600, self.now)]
 
 
-def test_speed_is_the_token_rate_over_the_rated_one():
-    assert measure_speed(5, 32) == pytest.approx(1)
-    assert measure_speed(5, 8) == pytest.approx(0.25)
-
-
-def test_busy_engine_that_shares_its_rate_is_healthy():
-    assert measure_speed(20, 16) == pytest.approx(1)
+@pytest.mark.parametrize(
+    ("stream_count", "tokens_per_s", "speed"), [(5, 32, 1), (5, 8, 0.25), (20, 16, 1), (5, 0, 0)]
+)
+def test_speed_is_the_token_rate_over_the_rated_one_at_that_load(stream_count, tokens_per_s, speed):
+    assert Engine(stream_count).run(1, tokens_per_s) == pytest.approx(speed)
 
 
 def test_engine_that_hangs_before_the_first_token_has_speed_zero():
-    assert measure_speed(1, 0, has_first_token=False) == 0
+    engine = Engine()
+    engine.add_prompt("short", 1)
+    assert engine.run(1) == 0
 
 
-def test_long_prefill_and_unmetered_answers_are_not_a_hang():
-    meter = ProgressMeter(RATED, 0)
-    meter.record_start("long prompt", 5000, True, 0)
-    meter.record_start("tool call", 1, False, 0)
-    for tick in range(1, 40):
-        meter.update_speed(2, tick / 8)
-    assert meter.speed == 1
+def test_short_prompts_that_keep_arriving_do_not_hide_a_hang():
+    engine = Engine(5)
+    engine.run(1, 32)
+    for key in "abcd":
+        engine.add_prompt(key, 50)
+        engine.run(1 / 8)
+    assert engine.meter.speed == 0
 
 
-def test_prefill_wait_follows_the_observed_backlog_when_the_engine_is_slower_than_rated():
-    meter = ProgressMeter(RATED, 0)
-    for key in range(5):
-        meter.record_start(key, 500, True, 0)
-    assert meter.get_prefill_wait_s(1) == pytest.approx(1.8)
-    assert meter.get_prefill_wait_s(60) == pytest.approx(1.8)
-    for key in range(5):
-        meter.record_first_token(key, 60)
-    assert meter.get_prefill_wait_s(60) == 0
+@pytest.mark.parametrize(("tokens_per_s", "predicted_count"), [(0, None), (8, None), (0, 1)])
+def test_long_prefill_may_block_or_slow_the_other_streams(tokens_per_s, predicted_count):
+    engine = Engine(5)
+    engine.run(1, 32)
+    engine.add_prompt("long", 30_000, predicted_count)
+    assert engine.run(30, tokens_per_s) == pytest.approx(1)
+    assert not engine.list_stalled_keys()
+
+
+def test_long_prefill_does_not_hide_a_hang_for_ever():
+    engine = Engine(5)
+    engine.add_prompt("long", 3000)
+    assert engine.run(12) == 0
+
+
+def test_probed_prefill_rate_overrides_a_rated_figure_that_is_too_high():
+    engine = Engine()
+    engine.meter.probed_prefill_tokens_per_s = 10
+    engine.add_prompt("short by the rated figure", 100)
+    assert engine.run(10) == 1
+
+
+def test_signs_of_work_are_not_a_hang_until_they_stop():
+    engine = Engine()
+    engine.add_prompt("short", 1)
+    for _ in range(30):
+        engine.meter.record_activity("short", engine.now)
+        assert engine.run(1) == 1
+    assert engine.run(3) == 0
+
+
+def test_answer_that_is_silent_by_design_is_not_a_hang():
+    engine = Engine()
+    engine.add_prompt("whole reply", 1)
+    engine.meter.expect_silence("whole reply")
+    assert engine.run(60) == 1
+    assert not engine.list_stalled_keys()
+
+
+@pytest.mark.parametrize("may_be_silent", [False, True])
+def test_stream_without_tokens_in_a_working_engine_is_a_stall_unless_it_may_be_silent(may_be_silent):
+    engine = Engine(2)
+    engine.run(1, 32)
+    engine.decoding.pop(0).may_be_silent = may_be_silent
+    engine.run(5, 32)
+    assert engine.meter.speed == pytest.approx(1)
+    assert engine.list_stalled_keys() == ([] if may_be_silent else [0])

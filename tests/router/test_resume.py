@@ -6,7 +6,7 @@ from unittest.mock import Mock, patch
 import openai
 import pytest
 
-from spotmesh.protocol.frames import AgentFrame, encode_chunk
+from spotmesh.protocol.frames import AgentFrame
 from spotmesh.router.counters import Counters
 from tests.support.data_plane import (
     MODEL,
@@ -36,10 +36,10 @@ async def test_stream_moves_to_another_replica_unseen(tmp_path, monkeypatch, fau
             max_tokens=150, request_id="id", stream_options={"include_usage": True}
         )
         events = [await anext(stream) for _ in range(5)]
-        victim = plane.get_busy_replica()
-        FAULTS[fault](victim)
+        target = plane.get_busy_replica()
+        FAULTS[fault](target)
         events += [event async for event in stream]
-        (survivor,) = [handle for handle in plane.replicas if handle is not victim]
+        (survivor,) = [handle for handle in plane.replicas if handle is not target]
         assert survivor.replica.start_counts["resumed"] == 1
         totals = plane.worker.dispatcher.counters.totals
         assert (totals["resumes"], totals["handovers"]) == ((0, 1) if fault == "under_notice" else (1, 0))
@@ -59,11 +59,11 @@ async def test_non_streaming_answer_survives_a_killed_replica(tmp_path):
 async def test_hung_replica_returns_to_rotation_when_it_recovers(tmp_path):
     async with start_data_plane(tmp_path, 2) as plane:
         stream = await plane.open_stream(max_tokens=100)
-        victim = plane.get_busy_replica()
-        victim.replica.engine.set_speed(0)
+        target = plane.get_busy_replica()
+        target.replica.engine.set_speed(0)
         await read_text(stream)
         assert len(plane.worker.dispatcher.balancer.links) == 1
-        victim.replica.engine.set_speed(1)
+        target.replica.engine.set_speed(1)
         await wait_until(lambda: len(plane.worker.dispatcher.balancer.links) == 2)
 
 
@@ -83,25 +83,30 @@ async def test_with_no_replica_left_the_stream_ends_with_an_error_event_and_no_l
     assert json.loads(reply.rpartition(b"data: ")[2])["error"]["code"] == "replica_failed"
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        {"n": 2},
-        {"response_format": {"type": "json_object"}},
-        {"tools": [{"type": "function", "function": {"name": "f"}}]},
-        {"extra_body": {"guided_regex": "a+"}},
-    ],
-)
-async def test_constrained_answer_is_never_spliced(tmp_path, options):
-    engines = [
-        ScriptedEngine(lambda generation: generation.add_chunks(encode_chunk("{"), 1)) for _ in range(2)
-    ]
+def write_live_call(generation):
+    generation.add_delta(
+        {"tool_calls": [{"index": 0, "id": "c", "function": {"name": "f", "arguments": "{"}}]}
+    )
+
+
+async def test_sealed_answer_is_never_spliced(tmp_path):
+    engines = [ScriptedEngine(write_live_call, withheld=()) for _ in range(2)]
     async with start_data_plane(tmp_path, engines=engines) as plane:
-        stream = await plane.open_stream(**options)
+        stream = await plane.open_stream(tools=[{"type": "function", "function": {"name": "f"}}])
+        await anext(stream)
         plane.get_busy_replica().kill()
         with pytest.raises(openai.APIError, match="could not be resumed"):
             await read_text(stream)
     assert sum(len(engine.requests) for engine in engines) == 1
+
+
+async def test_unseen_answer_starts_again_on_another_revision(tmp_path):
+    async with start_data_plane(tmp_path) as plane:
+        call = asyncio.create_task(plane.client.completions.create(model=MODEL, prompt="p", max_tokens=200))
+        await wait_until(lambda: plane.replicas[0].replica.meter.token_count > 70)
+        await plane.add_replica(revision="2")
+        plane.replicas[0].kill()
+        assert (await call).choices[0].text == get_expected_text("p", 200)
 
 
 async def test_answer_does_not_continue_on_another_revision(tmp_path):
@@ -116,34 +121,35 @@ async def test_answer_does_not_continue_on_another_revision(tmp_path):
 
 async def test_resume_carries_the_exact_text_and_token_count(tmp_path):
     def write_answer(generation):
-        if generation.request.prefix:
-            generation.add_chunks(encode_chunk("end"), 1)
-            generation.finish("stop", 1, 6)
+        if generation.prefix:
+            assert generation.prefix == 'def f():\n\t"é"\\'
+            generation.add_text("end")
+            generation.finish()
         else:
-            generation.add_chunks(encode_chunk('def f():\n\t"é"\\') + encode_chunk("  "), 5)
-            generation.add_token_surplus(3)
+            generation.add_text('def f():\n\t"é"\\', 5)
             generation.cut("engine_failure")
 
-    engine = ScriptedEngine(write_answer)
-    async with start_data_plane(tmp_path, engines=[engine]) as plane:
-        assert await read_text(await plane.open_stream()) == 'def f():\n\t"é"\\  end'
-    assert (engine.requests[1].prefix, engine.requests[1].prefix_token_count) == ('def f():\n\t"é"\\  ', 5)
-
-
-async def test_events_that_are_not_text_pass_through_in_order(tmp_path):
-    def write_answer(generation):
-        generation.add_chunks(encode_chunk("a"), 1)
-        generation.add_chunks(encode_chunk("b"), 1)
-        generation.add_event(b'{"tool":1}')
-        generation.finish("tool_calls", 1, 3, [b'{"finish":1}'])
-
     async with start_data_plane(tmp_path, engines=[ScriptedEngine(write_answer)]) as plane:
-        reply = await plane.exchange(
-            format_request({"prompt": "p", "stream": True}, headers="X-Request-Id: 1\r\n")
+        events = [event async for event in await plane.open_stream(stream_options={"include_usage": True})]
+    assert "".join(event.choices[0].delta.content or "" for event in events[:-1]) == 'def f():\n\t"é"\\end'
+    assert events[-1].usage.completion_tokens == 6
+
+
+async def test_rejections_do_not_use_up_resumes(tmp_path):
+    causes = ["rejected"] * 3 + ["handover"] + ["rejected"] * 5 + ["engine_failure"]
+
+    def write_answer(generation):
+        if causes:
+            generation.cut(causes.pop(0))
+        else:
+            generation.add_text("whole")
+            generation.finish()
+
+    async with start_data_plane(tmp_path, engines=[ScriptedEngine(write_answer) for _ in range(2)]) as plane:
+        reply = await plane.client.chat.completions.create(
+            model=MODEL, messages=[{"role": "user", "content": "p"}]
         )
-    payloads = [line[6:] for line in reply.splitlines() if line.startswith(b"data: ")]
-    assert [json.loads(payload)["choices"][0]["text"] for payload in payloads[:2]] == ["a", "b"]
-    assert payloads[2:] == [b'{"tool":1}', b'{"finish":1}', b"[DONE]"]
+    assert reply.choices[0].message.content == "whole"
 
 
 async def test_replica_that_fails_instantly_gets_only_probe_traffic(tmp_path):
@@ -156,12 +162,19 @@ async def test_replica_that_fails_instantly_gets_only_probe_traffic(tmp_path):
     assert len(broken.requests) < 15
 
 
-async def test_request_that_fails_every_engine_stops_after_a_few_attempts(tmp_path):
-    engines = [ScriptedEngine(lambda generation: generation.cut("engine_failure")) for _ in range(6)]
+@pytest.mark.parametrize("text", ["", "some"])
+async def test_request_that_crashes_engines_reaches_only_two_and_reports_their_reason(tmp_path, text):
+    def crash(generation):
+        if text:
+            generation.add_text(text)
+        generation.cut("engine_failure", "CUDA error")
+
+    engines = [ScriptedEngine(crash) for _ in range(6)]
     async with start_data_plane(tmp_path, engines=engines) as plane:
-        with pytest.raises(openai.InternalServerError, match="could not be resumed"):
-            await plane.open_stream()
-    assert sum(len(engine.requests) for engine in engines) == 4
+        plane.client.max_retries = 2
+        with pytest.raises(openai.APIError, match="CUDA error"):
+            await read_text(await plane.open_stream())
+    assert sum(len(engine.requests) for engine in engines) == 2
 
 
 async def test_all_counters_return_to_zero_after_mixed_endings(tmp_path):
@@ -174,7 +187,7 @@ async def test_all_counters_return_to_zero_after_mixed_endings(tmp_path):
             await stream.close()
         assert set(await asyncio.gather(*map(read_text, streams[8:]))) == {get_expected_text("hello", 100)}
         dispatcher = plane.worker.dispatcher
-        await wait_until(lambda: [link.stream_count for link in dispatcher.links] == [0, 0])
+        await wait_until(lambda: [link.load.stream_count for link in dispatcher.links] == [0, 0])
         assert not dispatcher.streams and not any(link.streams for link in dispatcher.links)
         assert [handle.replica.stream_count for handle in plane.replicas] == [0, 0, 0]
 
@@ -186,8 +199,8 @@ async def test_stream_survives_when_all_but_one_replica_die_together(tmp_path):
         survivor = next(handle for handle in plane.replicas if handle is not busy)
         links = {link.entry.slot_id: link for link in plane.worker.dispatcher.links}
         survivor_link = links.pop(survivor.machine.identity.slot_id)
-        survivor_link.cost = 100
-        for _ in range(7):
+        for index in range(7):
+            survivor_link.is_ready = index == 6
             (link,) = [link for link in links.values() if link.streams]
             link.close()
         assert survivor_link.streams
@@ -206,7 +219,7 @@ async def test_worker_that_wakes_from_a_long_pause_resumes_only_on_new_links(tmp
             if first_event == "tick":
                 dispatcher.run_tick(0.1, loop_lag_s=20)
             else:
-                next(iter(dispatcher.links)).handle_message(AgentFrame([], [], [], None))
+                next(iter(dispatcher.links)).handle_message(AgentFrame([], [], b"", [], None))
         dispatcher.on_pause.assert_called_once()
         assert not dispatcher.links
         assert await read_text(stream) == get_expected_text("hello", 100)

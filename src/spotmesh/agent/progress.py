@@ -1,4 +1,4 @@
-"""Measures an engine by its tokens, because health probes slow down under load and pass during a hang. No I/O.
+"""Measures an engine by its tokens, because health checks slow down under load and pass during a hang.
 
 The speed is the tokens generated over the tokens that the rated figures predict. Time in which the engine has
 a reason to generate less does not count: a long prefill, which may block or slow the other streams, or signs

@@ -98,8 +98,6 @@ class Agent:
             stream_count=replica.stream_count,
             speed=replica.meter.speed,
             notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
-            flex_stream_count=replica.capacity.flex_stream_count,
-            prefill_utilization=replica.capacity.get_prefill_utilization(time.monotonic()),
             engine_error=replica.engine.last_error,
             is_reclaim_likely=isinstance(self._machine, ReclaimForecast) and self._machine.is_reclaim_likely,
         )

@@ -32,10 +32,6 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     speed: float
     """Token progress over the rated figure: about 1 when healthy, whatever the load, and 0 when hung."""
     notice_remaining_s: float | None
-    flex_stream_count: int = 0
-    """The flex streams among stream_count."""
-    prefill_utilization: float = 0.0
-    """Uncached prompt tokens per second of standard requests, over prefill_tokens_per_s."""
     engine_error: str | None = None
     """Why the engine last exited or failed. None until then, and once it is ready again."""
     is_reclaim_likely: bool = False

@@ -24,7 +24,7 @@ class FailureHistory:
         self.weight += 1 if was_served else UNSERVED_WEIGHT
 
     def add_engine_failure(self, attempt_duration_s: float) -> None:
-        """A request that crashes engines does it again about as soon. A bystander's second failure is random."""
+        """A request that crashes engines does so again about as soon. For others, the time is random."""
         self.add_failure()
         previous_s, self._engine_failed_after_s = self._engine_failed_after_s, attempt_duration_s
         self.is_cause_of_failures = previous_s is not None and attempt_duration_s <= 2 * previous_s + 1

@@ -193,7 +193,7 @@ class ReplicaLink(Link[AgentFrame]):
             self._owner.handle_stall(stream, self, message.duration_s)
 
     def _detach_stream(self, stream: Stream, *, needs_transcript: bool = True) -> None:
-        """Afterwards a stream that goes on has been given exactly the output that its transcript describes."""
+        """A stream that goes on has then been given exactly the output that its transcript describes."""
         stream_id = stream.stream_id
         data = self._queued_outputs.pop(stream_id, None)
         if stream.state is not State.ENDED:

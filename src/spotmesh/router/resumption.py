@@ -1,4 +1,4 @@
-"""Finds another replica for a stream that has lost its own, within a limit per stream and a budget per worker."""
+"""Continues a stream on another replica, within a limit per stream and a budget per worker."""
 
 import time
 
@@ -84,7 +84,7 @@ class Resumer:
         """Move the streams of a replica that is stalled or slow."""
         health = link.health
         for stream in list(link.streams.values()):
-            # Moving a stream that has no token yet loses no work, and its TTFT target leaves no time to wait.
+            # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
             if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
                 self.handle_stall(stream, link, health.stalled_s)
             elif (
