@@ -60,10 +60,6 @@ def _encode_content(content: str | list[_Part] | _Part | None) -> bytes:
     return _encode_content(nested) if nested or has_text else _MEDIA_PLACEHOLDER
 
 
-class StreamOptions(msgspec.Struct, gc=False):
-    include_usage: bool | None = None
-
-
 class Body(msgspec.Struct, gc=False):
     prompt_field: ClassVar[str]
     token_limit_fields: ClassVar[tuple[str, ...]]
@@ -73,7 +69,6 @@ class Body(msgspec.Struct, gc=False):
 
     model: str
     stream: bool | None = None
-    stream_options: StreamOptions | None = None
     user: str | None = None
     safety_identifier: str | None = None
     service_tier: str | None = None
@@ -183,6 +178,10 @@ class ResponsesBody(Body, gc=False):
     conversation: Any = None
     background: Any = None
 
+    def can_continue(self) -> bool:
+        """Only some engines continue this API's streams."""
+        return False
+
     def get_segments(self) -> tuple[list[bytes], int]:
         items = [_Part("user", self.input)] if isinstance(self.input, str) else self.input
         return self._get_conversation_segments(self.instructions, items or [])
@@ -200,6 +199,10 @@ class MessagesBody(Body, gc=False):
     system: str | _Parts | None = None
     max_tokens: int | None = None
     metadata: _Metadata | None = None
+
+    def can_continue(self) -> bool:
+        """Only some engines continue this API's streams."""
+        return False
 
     def get_user(self) -> str:
         return (self.metadata and self.metadata.user_id) or ""

@@ -17,7 +17,8 @@ CONNECTION_CLOSE = b"Connection: close\r\n"
 EMPTY_COMMENT_CHUNK = b"3\r\n:\n\n\r\n"
 CORS_HEADERS = (
     b"Access-Control-Allow-Origin: *\r\n"
-    b"Access-Control-Expose-Headers: x-request-id, request-id, retry-after, retry-after-ms, x-should-retry\r\n"
+    b"Access-Control-Expose-Headers: "
+    b"x-request-id, request-id, retry-after, retry-after-ms, x-should-retry\r\n"
 )
 """Any origin is safe, because a browser attaches no key by itself."""
 RETRY_DELAY_RANGE_MS = (1000, 3000)

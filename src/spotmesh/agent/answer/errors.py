@@ -4,6 +4,7 @@ import msgspec
 
 from spotmesh.agent.engine import Generation
 from spotmesh.protocol.frames import CutCause
+from spotmesh.protocol.openai import ApiError
 
 
 class EngineError(Exception):
@@ -37,7 +38,10 @@ class RequestRejectedError(Exception):
 
 def end_with_error(generation: Generation, error: Exception) -> None:
     if isinstance(error, RequestRejectedError):
-        generation.respond(error.status, error.body)
+        body = error.body
+        if generation.request.endpoint == "messages":
+            body = ApiError(error.status, "engine_rejected", error.engine_message).encode("messages")
+        generation.respond(error.status, body)
     elif isinstance(error, NotResumableError):
         generation.cut("not_resumable", str(error))
     elif isinstance(error, EngineError):

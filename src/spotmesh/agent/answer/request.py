@@ -58,6 +58,8 @@ class AnswerRequest:
 
 
 def parse_answer_request(start: Start, traits: EngineTraits) -> AnswerRequest:
+    if start.endpoint not in ("chat", "completions"):
+        raise RequestRejectedError(404, f"This engine does not serve /v1/{start.endpoint}.")
     try:
         fields = msgspec.json.decode(start.body, type=JsonObject)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):

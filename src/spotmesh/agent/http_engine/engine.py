@@ -15,6 +15,9 @@ from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.exchange import run_exchange
 from spotmesh.agent.http_engine.probe import fetch_max_model_len, measure_prefill_rate, probe_server
 from spotmesh.agent.http_engine.server_process import ServerProcess
+from spotmesh.agent.http_engine.typed.exchange import DIALECTS, run_typed_exchange
+from spotmesh.agent.http_engine.typed.probe import probe_shapes
+from spotmesh.agent.http_engine.typed.relay import Shape
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
 from spotmesh.runtime.credentials import read_secrets
 
@@ -42,6 +45,8 @@ class HttpEngine:
             [word.replace("{revision}", revision).replace(PORT_PLACEHOLDER, port) for word in config.command]
         )
         self.traits = EngineTraits()
+        self.shapes_by_endpoint: dict[str, frozenset[Shape]] = dict.fromkeys(DIALECTS, frozenset())
+        """The prefixes that the server continues on each endpoint with typed events."""
         self.max_model_len: int | None = None
         self.prefill_tokens_per_s = math.inf
         self.last_error: str | None = None
@@ -61,6 +66,10 @@ class HttpEngine:
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
                     self.traits = await probe_server(self._client)
+                    for endpoint, dialect in DIALECTS.items():
+                        self.shapes_by_endpoint[endpoint] = await probe_shapes(
+                            self._client, dialect, self.traits
+                        )
                     self.max_model_len = await fetch_max_model_len(self._client)
                     self.prefill_tokens_per_s = await measure_prefill_rate(self._client)
             except (EngineError, RequestRejectedError, TimeoutError) as error:
@@ -106,7 +115,11 @@ class HttpEngine:
         return f"{self._config.health_path} failed {error_count} times in a row"
 
     def start(self, generation: Generation) -> None:
-        exchange = run_exchange(self._client, generation, self.traits, self._config.withhold)
+        shapes, withheld = self.shapes_by_endpoint.get(generation.request.endpoint), self._config.withhold
+        if shapes is None:
+            exchange = run_exchange(self._client, generation, self.traits, withheld)
+        else:
+            exchange = run_typed_exchange(self._client, generation, self.traits, shapes, withheld)
         task = self._tasks[generation] = asyncio.create_task(exchange)
         task.add_done_callback(functools.partial(self._handle_task_end, generation))
 

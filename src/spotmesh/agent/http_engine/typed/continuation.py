@@ -1,0 +1,116 @@
+"""The transcript of a typed stream, and the events that continue it."""
+
+from dataclasses import dataclass, field, replace
+from typing import Literal
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.errors import NotResumableError
+from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
+
+
+class Entry(msgspec.Struct, array_like=True, gc=False):
+    """One delivered event of text or reasoning. It counts as one token."""
+
+    text: str
+    event_count: int
+    """The client's events up to and including this one."""
+    closed_count: int
+    """The blocks that were closed before it."""
+    new_block: tuple[Kind, str] | None = None
+    """The kind and ID of the block that it begins."""
+
+
+@dataclass
+class Prefix:
+    blocks: list[Block] = field(default_factory=list)
+    token_count: int = 0
+    event_count: int = 0
+
+
+_decode_lines = msgspec.json.Decoder(Entry | Literal["seal"]).decode_lines
+
+
+def decode_prefix(transcript: bytes) -> Prefix:
+    prefix = Prefix()
+    for entry in _decode_lines(transcript):
+        if entry == "seal":
+            raise NotResumableError("the client has output that cannot be continued")
+        if entry.new_block:
+            prefix.blocks.append(Block(entry.new_block[0], id=entry.new_block[1]))
+        prefix.blocks[-1].text += entry.text
+        for block in prefix.blocks[: entry.closed_count]:
+            block.is_closed = True
+        prefix.token_count += 1
+        prefix.event_count = entry.event_count
+    return prefix
+
+
+def build_continuation(dialect: type[Dialect], fields: JsonObject, prefix: Prefix) -> JsonObject:
+    # Templates add a newline when they close the reasoning block.
+    blocks = [replace(block, text=block.text.rstrip("\n")) for block in prefix.blocks]
+    fields = fields | {dialect.prompt_field: dialect.get_prompt_items(fields) + dialect.format_prefix(blocks)}
+    if limit := fields.get(dialect.limit_field):
+        fields[dialect.limit_field] = max(1, limit - prefix.token_count)
+    return fields
+
+
+class Splicer:
+    """Turns a continuation's events into those that follow the prefix.
+
+    Servers differ in when they close a block, and in whether its closing events repeat the prefix. So the
+    events of text and reasoning are composed here, and all others are renumbered.
+    """
+
+    def __init__(self, dialect: Dialect, prefix: Prefix) -> None:
+        self._dialect = dialect
+        self._token_count = prefix.token_count
+        self._blocks: list[Block | None] = [replace(block) for block in prefix.blocks]
+        self._indexes: dict[int, int] = {}
+        """The client's index of each of the server's other blocks."""
+
+    def splice_event(self, event: JsonObject, role: Text | Role) -> list[tuple[JsonObject, Text | Role]]:
+        dialect = self._dialect
+        if isinstance(role, Text):
+            return self._splice_text(role)
+        if role is Role.FINAL:
+            closing_events = self._close_blocks()
+            dialect.extend_final_event(event, self._blocks, self._token_count)
+            return [*closing_events, (event, role)]
+        if role is not Role.OTHER:
+            return []
+        if (index := event.get(dialect.index_field)) is None:
+            return [(event, role)]
+        closing_events = []
+        if index not in self._indexes:
+            if not (event.get("item") or event.get("content_block")):
+                raise NotResumableError("the continuation's text has events that cannot be spliced")
+            closing_events = self._close_blocks()
+            self._indexes[index] = len(self._blocks)
+            self._blocks.append(None)
+        return [*closing_events, (event | {dialect.index_field: self._indexes[index]}, role)]
+
+    def _splice_text(self, text: Text) -> list[tuple[JsonObject, Text | Role]]:
+        events = []
+        block = self._blocks[-1]
+        if block is None or block.kind != text.kind:
+            if text.kind == "reasoning":
+                raise NotResumableError("reasoning follows other output in a continuation")
+            events = self._close_blocks()
+            self._blocks.append(block := Block(text.kind, id=text.block_id))
+            opening_events = self._dialect.format_opening(len(self._blocks) - 1, block)
+            events += [(event, Role.STRUCTURE) for event in opening_events]
+        index = len(self._blocks) - 1
+        block.text += text.text
+        event = self._dialect.format_text(index, block, text.text)
+        return [*events, (event, Text(index, block.kind, text.text, block.id))]
+
+    def _close_blocks(self) -> list[tuple[JsonObject, Text | Role]]:
+        events: list[tuple[JsonObject, Text | Role]] = []
+        for index, block in enumerate(self._blocks):
+            if block is not None and not block.is_closed:
+                block.is_closed = True
+                *others, last = self._dialect.format_closing(index, block)
+                events += [*((event, Role.STRUCTURE) for event in others), (last, Role.CLOSING)]
+        return events

@@ -1,0 +1,140 @@
+"""Decides which of a typed stream's events the client may see before the ledger's grant. Performs no I/O.
+
+Events are released only by text that another server could continue, so what the client has always ends in
+such text. All that follows the last text, and all from the first tool call on, is the completion marker.
+"""
+
+import contextlib
+from collections.abc import Collection, Iterator, Set
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.errors import EngineError
+from spotmesh.agent.answer.raw_output import RawOutput
+from spotmesh.agent.engine import Generation
+from spotmesh.agent.http_engine.replies import create_reply_error
+from spotmesh.agent.http_engine.sse import ServerEvent
+from spotmesh.agent.http_engine.typed.continuation import Entry, Prefix, Splicer
+from spotmesh.agent.http_engine.typed.dialect import Dialect, Kind, Role, Text
+
+Shape = tuple[Kind, ...]
+"""The kinds of a prefix's blocks."""
+
+_decode_object = msgspec.json.Decoder(JsonObject).decode
+
+
+@contextlib.contextmanager
+def convert_malformed_reply() -> Iterator[None]:
+    try:
+        yield
+    except (msgspec.DecodeError, RecursionError, LookupError, TypeError, AttributeError, ValueError) as error:
+        raise EngineError(f"the server sent a malformed reply ({type(error).__name__})") from None
+
+
+def decode_reply(payload: bytes) -> JsonObject:
+    fields = _decode_object(payload.decode(errors="replace"))
+    if fields.get("error") or fields.get("type") == "error":
+        raise create_reply_error(None, payload)
+    return fields
+
+
+def decode_event(server_event: ServerEvent) -> JsonObject | None:
+    """Return None for an event that only keeps the connection alive."""
+    if server_event.name == b"error":
+        raise create_reply_error(None, server_event.data)
+    if server_event.name == b"ping" or not server_event.data.strip():
+        return None
+    event = decode_reply(server_event.data)
+    if not event["type"].isprintable():
+        raise ValueError("an event's type is not a name")
+    return None if event["type"] in ("ping", "keepalive") else event
+
+
+class TypedRelay:
+    def __init__(
+        self,
+        generation: Generation,
+        dialect: Dialect,
+        prefix: Prefix,
+        *,
+        shapes: Set[Shape],
+        withheld: Collection[str],
+        token_limit: int | None,
+    ) -> None:
+        """shapes are the prefixes that can be continued. withheld holds Kinds, and may hold "tool_calls"."""
+        self.has_output = False
+        self._generation = generation
+        self._dialect = dialect
+        self._shapes = shapes
+        self._withheld = withheld
+        self._token_limit = token_limit
+        self._splicer = Splicer(dialect, prefix) if prefix.blocks else None
+        self._output = RawOutput(generation)
+        self._shape: Shape = tuple(block.kind for block in prefix.blocks)
+        self._token_count = prefix.token_count
+        self._event_count = prefix.event_count
+        self._closed_count = sum(block.is_closed for block in prefix.blocks)
+        self._is_withholding = False
+        self._held_events: list[bytes] = []
+        self._held_entries: list[bytes] = []
+        self._is_held_resumable = True
+
+    def handle_event(self, server_event: ServerEvent) -> bool:
+        """Return True after the last event."""
+        with convert_malformed_reply():
+            if (event := decode_event(server_event)) is None:
+                self._generation.record_activity()
+                return False
+            role = self._dialect.read_event(event)
+            for pair in self._splicer.splice_event(event, role) if self._splicer else [(event, role)]:
+                self._add_event(*pair)
+        return event["type"] in self._dialect.last_event_types
+
+    def finish_answer(self) -> None:
+        self._generation.finish(b"".join(self._held_events), self._dialect.counts)
+
+    def _add_event(self, event: JsonObject, role: Text | Role) -> None:
+        self._dialect.number_event(event, self._event_count)
+        self._event_count += 1
+        self._held_events.append(
+            b"event: %b\ndata: %b\n\n" % (event["type"].encode(), msgspec.json.encode(event))
+        )
+        if isinstance(role, Text):
+            self._add_text(role)
+        elif role is Role.OTHER:
+            self._is_withholding |= "tool_calls" in self._withheld
+            self._is_held_resumable = False
+            # A client may run a tool on the event that closes its call, so only a delta releases events.
+            self._record_token(is_released="delta" in event)
+        else:
+            self._closed_count += role is Role.CLOSING
+            self._is_withholding |= role is Role.FINAL
+            self._generation.record_activity()
+
+    def _add_text(self, text: Text) -> None:
+        self._token_count += 1
+        entry = Entry(text.text, self._event_count, self._closed_count)
+        if text.block_index != len(self._shape) - 1:
+            self._shape += (text.kind,)
+            entry.new_block = (text.kind, text.block_id)
+        if self._is_held_resumable:
+            self._held_entries.append(msgspec.json.encode(entry) + b"\n")
+            is_in_order = self._closed_count <= text.block_index == len(self._shape) - 1
+            self._is_held_resumable = is_in_order and self._shape in self._shapes
+        # After the token that reaches the limit, a continuation would have nothing to generate.
+        self._is_withholding |= text.kind in self._withheld or self._token_count == self._token_limit
+        # Templates trim trailing whitespace, and tokenizers merge it with what follows.
+        self._record_token(is_released=bool(text.text[-1:].strip()))
+
+    def _record_token(self, *, is_released: bool) -> None:
+        self.has_output = True
+        if self._is_withholding or not is_released:
+            self._generation.record_tokens(1, None)
+            return
+        if not self._is_held_resumable:
+            self._output.seal()
+            self._held_entries.clear()
+        self._output.add_events(b"".join(self._held_events), 1, b"".join(self._held_entries))
+        self._held_events.clear()
+        self._held_entries.clear()

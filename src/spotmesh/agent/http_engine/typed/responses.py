@@ -1,0 +1,146 @@
+"""OpenAI's Responses API, without stored responses."""
+
+from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.errors import EngineError
+from spotmesh.agent.engine import TokenCounts
+from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
+
+_PART_TYPES: dict[Kind, str] = {"reasoning": "reasoning_text", "text": "output_text"}
+_KINDS_BY_DELTA_TYPE = {f"response.{part_type}.delta": kind for kind, part_type in _PART_TYPES.items()}
+_PART_EVENT_TYPES = frozenset(
+    {f"response.{part_type}.done" for part_type in _PART_TYPES.values()}
+    | {f"response.{part}_part.{step}" for part in ("content", "reasoning") for step in ("added", "done")}
+)
+_TEXT_ITEM_TYPES = ("message", "reasoning")
+_OPENING_TYPES = ("response.created", "response.queued", "response.in_progress")
+
+
+def _format_part(block: Block, text: str) -> JsonObject:
+    part: JsonObject = {"type": _PART_TYPES[block.kind], "text": text}
+    return part | {"annotations": []} if block.kind == "text" else part
+
+
+def _format_item(block: Block, status: str, parts: list[JsonObject]) -> JsonObject:
+    item = {"id": block.id, "status": status, "content": parts}
+    return item | (
+        {"type": "message", "role": "assistant"}
+        if block.kind == "text"
+        else {"type": "reasoning", "summary": []}
+    )
+
+
+def _format_whole_item(block: Block, status: str = "completed") -> JsonObject:
+    return _format_item(block, status, [_format_part(block, block.text)])
+
+
+def _format_part_event(event_type: str, index: int, block: Block, **fields: object) -> JsonObject:
+    return {
+        "type": f"response.{event_type}",
+        "item_id": block.id,
+        "output_index": index,
+        "content_index": 0,
+        **fields,
+    }
+
+
+class ResponsesDialect(Dialect):
+    path = "/v1/responses"
+    prompt_field = "input"
+    limit_field = "max_output_tokens"
+    index_field = "output_index"
+    last_event_types = frozenset({"response.completed", "response.incomplete"})
+    fixed_fields = {"store": False}  # noqa: RUF012
+
+    def __init__(self, identity: JsonObject) -> None:
+        super().__init__(identity)
+        self._indexes_by_id: dict[str, int] = {}
+        self._item_count = 0
+
+    @staticmethod
+    def has_schema(fields: JsonObject) -> bool:
+        text_format = text.get("format") if isinstance(text := fields.get("text"), dict) else None
+        return isinstance(text_format, dict) and text_format.get("type") != "text"
+
+    @staticmethod
+    def format_prefix(blocks: list[Block]) -> list[JsonObject]:
+        return [*map(_format_whole_item, blocks[:-1]), _format_whole_item(blocks[-1], "in_progress")]
+
+    def read_event(self, event: JsonObject) -> Text | Role:
+        event_type = event["type"]
+        if event_type in _OPENING_TYPES:
+            event["response"] = {"output": [], **event["response"], **self.identity}
+            return Role.OPENING
+        if event_type in self.last_event_types or event_type == "response.failed":
+            self.read_reply(event["response"])
+            return Role.FINAL
+        self._add_indexes(event)
+        if event_type in _KINDS_BY_DELTA_TYPE and not event["content_index"] and not event.get("logprobs"):
+            return Text(
+                event["output_index"], _KINDS_BY_DELTA_TYPE[event_type], event["delta"], event["item_id"]
+            )
+        if event_type in _PART_EVENT_TYPES and not event["content_index"]:
+            return Role.STRUCTURE
+        if (item := event.get("item")) and item["type"] in _TEXT_ITEM_TYPES:
+            return Role.CLOSING if event_type == "response.output_item.done" else Role.STRUCTURE
+        return Role.OTHER
+
+    def read_reply(self, reply: JsonObject) -> None:
+        if (status := reply.get("status")) not in ("completed", "incomplete"):
+            message = str((reply.get("error") or {}).get("message") or "")
+            raise EngineError(f"the server ended the answer with status {status!r:.40}", message)
+        reply.update(self.identity)
+        usage = reply.get("usage") or {}
+        cached_tokens = (usage.get("input_tokens_details") or {}).get("cached_tokens")
+        self.counts = TokenCounts(
+            int(usage.get("input_tokens") or 0),
+            int(usage.get("output_tokens") or 0),
+            None if cached_tokens is None else int(cached_tokens),
+        )
+
+    def number_event(self, event: JsonObject, sequence_number: int) -> None:
+        event["sequence_number"] = sequence_number
+
+    def format_opening(self, index: int, block: Block) -> list[JsonObject]:
+        item = _format_item(block, "in_progress", [])
+        return [
+            {"type": "response.output_item.added", "output_index": index, "item": item},
+            _format_part_event("content_part.added", index, block, part=_format_part(block, "")),
+        ]
+
+    def format_text(self, index: int, block: Block, text: str) -> JsonObject:
+        return _format_part_event(f"{_PART_TYPES[block.kind]}.delta", index, block, delta=text, logprobs=[])
+
+    def format_closing(self, index: int, block: Block) -> list[JsonObject]:
+        return [
+            _format_part_event(f"{_PART_TYPES[block.kind]}.done", index, block, text=block.text, logprobs=[]),
+            _format_part_event("content_part.done", index, block, part=_format_part(block, block.text)),
+            {"type": "response.output_item.done", "output_index": index, "item": _format_whole_item(block)},
+        ]
+
+    def extend_final_event(self, event: JsonObject, blocks: list[Block | None], token_count: int) -> None:
+        response = event["response"]
+        other_items = [item for item in response["output"] if item["type"] not in _TEXT_ITEM_TYPES]
+        if len(other_items) != blocks.count(None):
+            raise EngineError("the final response differs from the items that the server streamed")
+        response["output"] = [_format_whole_item(block) if block else other_items.pop(0) for block in blocks]
+        if response.get(self.limit_field):
+            response[self.limit_field] += token_count
+        if usage := response.get("usage"):
+            usage["input_tokens"] = input_tokens = max(0, usage["input_tokens"] - token_count)
+            usage["output_tokens"] += token_count
+            usage["input_tokens_details"] = {
+                "cached_tokens": min(self.counts.cached_tokens or 0, input_tokens)
+            }
+
+    def _add_indexes(self, event: JsonObject) -> None:
+        """llama.cpp omits them, and OpenAI's SDKs need them to assemble a response."""
+        item = event.get("item") or {}
+        item_id = event.get("item_id") or item.get("id") or item.get("call_id")
+        if item_id is None:
+            return
+        if event["type"] == "response.output_item.added":
+            self._indexes_by_id[item_id] = self._item_count
+            self._item_count += 1
+        event.setdefault("output_index", self._indexes_by_id.get(item_id, self._item_count - 1))
+        if event["type"] in _KINDS_BY_DELTA_TYPE or event["type"] in _PART_EVENT_TYPES:
+            event.setdefault("content_index", 0)
