@@ -1,4 +1,5 @@
 import asyncio
+import gzip
 import json
 import ssl
 
@@ -27,10 +28,10 @@ async def test_sdk_gets_exact_answers_from_both_endpoints_streaming_or_not(tmp_p
     async with start_data_plane(tmp_path) as plane:
         stream = await plane.open_stream(PROMPT, 12, stream_options={"include_usage": True})
         events = [event async for event in stream]
-        assert [len(event.choices) for event in events] == [1] * 13 + [0]
-        assert "".join(event.choices[0].delta.content for event in events[:12]) == expected
+        *choices, last_choice = [choice for event in events[:-1] for choice in event.choices]
+        assert "".join(choice.delta.content for choice in choices) == expected
         assert events[0].choices[0].delta.role == "assistant"
-        assert [event.choices[0].finish_reason for event in events[:13]] == [None] * 12 + ["length"]
+        assert ({choice.finish_reason for choice in choices}, last_choice.finish_reason) == ({None}, "length")
         assert events[-1].usage.completion_tokens == 12
         assert {(event.id, event.model) for event in events} == {(events[0].id, MODEL)}
 
@@ -90,11 +91,12 @@ async def test_without_a_ledger_no_marker_is_sent_and_requests_with_ids_are_refu
         with pytest.raises(openai.APIError, match="ledger"):
             async for event in stream:
                 finish_reasons.append(event.choices[0].finish_reason)
-        assert finish_reasons == [None] * 100
+        assert set(finish_reasons) == {None}
         with pytest.raises(openai.InternalServerError, match="ledger") as refusal:
             await plane.open_stream(request_id="id-2")
         assert "retry-after" in refusal.value.response.headers
-        assert b" 503 " in await plane.exchange(b"GET /readyz HTTP/1.0\r\n\r\n")
+        await wait_until(lambda: plane.supervisor.report.ledger_error)
+        assert b" 200 " in await plane.exchange(b"GET /readyz HTTP/1.0\r\n\r\n")
         assert await read_text(await plane.open_stream()) == get_expected_text("hello", 20)
 
 
@@ -119,9 +121,22 @@ BAD_REQUESTS = [
     (format_request({"prompt": "a", "max_tokens": 1, "n_predict": 32_769}), 400, "invalid_value"),
     (format_request({"prompt": "a", "max_tokens": 1, "n_predict": -1}), 400, "invalid_value"),
     (format_request({"prompt": "a", "n_predict": 1e9}), 400, "invalid_body"),
-    (format_request({"prompt": "a"}, headers=f"X-Request-Id: {'x' * 256}\r\n"), 400, "invalid_request_id"),
-    (format_request({"prompt": "a"}, headers="X-Request-Id: é\r\n"), 400, "invalid_request_id"),
-    (format_request({"prompt": "a" * 2_000_000}), 413, "body_too_large"),
+    (format_request({"prompt": "a"}, headers=f"Idempotency-Key: {'x' * 256}\r\n"), 400, "invalid_request_id"),
+    (format_request({"prompt": "a"}, headers="Idempotency-Key: é\r\n"), 400, "invalid_request_id"),
+    (format_request({"prompt": [1, "a"]}), 400, "invalid_value"),
+    (
+        format_request({"input": "a", "previous_response_id": "r"}, path="/v1/responses"),
+        400,
+        "unsupported_parameter",
+    ),
+    (format_request({"max_tokens": 5}, path="/v1/messages"), 400, "missing_field"),
+    (
+        format_request(gzip.compress(b"{}"), headers="Content-Encoding: gzip\r\n"),
+        415,
+        "unsupported_content_encoding",
+    ),
+    (b"GET /healthz HTTP/1.1\r\nContent-Length: 9\r\n\r\n", 400, "invalid_http"),
+    (format_request({"prompt": "a" * 17_000_000}), 413, "body_too_large"),
     (format_request({"prompt": "a"}, headers=f"Cookie: {'x' * 20_000}\r\n"), 431, "headers_too_large"),
     (b"GET / HTTP/1.1\r\nCookie: " + b"x" * 1_000_000, 431, "headers_too_large"),
     (format_request({"prompt": "a"})[:-3], 408, "request_timeout"),
@@ -139,6 +154,7 @@ async def test_bad_requests_get_errors_that_name_the_cause_and_disturb_no_stream
         for data, status, code in BAD_REQUESTS:
             head, _, body = (await plane.exchange(data)).partition(b"\r\n\r\n")
             assert (int(head.split()[1]), json.loads(body)["error"]["code"]) == (status, code)
+            assert b"\r\nx-request-id: spotmesh-" in head
         assert await read_text(bystander) == get_expected_text("hello", 200)
 
 
@@ -155,10 +171,16 @@ async def test_pipelined_chunked_and_upgrade_requests_are_answered_in_order(tmp_
     assert [body["choices"][0]["text"] for body in bodies] == expected
 
 
-async def test_connections_past_the_limit_are_refused(tmp_path):
+async def test_connections_without_a_key_give_way_and_the_others_are_limited(tmp_path):
+    request = format_request({"prompt": "a", "max_tokens": 1}, closes=False)
     async with start_data_plane(tmp_path, limits={"max_connections_per_worker": 3}) as plane:
         await wait_until(lambda: plane.supervisor.report.connection_count == 0)
-        connections = [await plane.connect() for _ in range(3)]
+        connections = [await plane.connect() for _ in range(10)]
+        for _ in range(3):
+            connections.append(await plane.connect())
+            reader, writer = connections[-1]
+            writer.write(request)
+            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
         reply = await plane.exchange(b"")
         assert b"too_many_connections" in reply and b"Retry-After" in reply
         for _, writer in connections:
@@ -229,3 +251,84 @@ async def test_draining_worker_announces_a_close_in_a_way_that_hides_no_cut(
         expected_header
     ]
     assert b"[DONE]" in body
+
+
+@pytest.mark.parametrize(("id_headers", "second_status"), [([], b"200"), (["X-Request-Id"], b"409")])
+async def test_tracing_header_is_echoed_and_is_a_request_id_only_if_configured(
+    tmp_path, id_headers, second_status
+):
+    request = format_request({"prompt": "a", "max_tokens": 1}, headers="X-Request-Id: trace-1\r\n")
+    async with start_data_plane(tmp_path, limits={"request_id_headers": id_headers}) as plane:
+        replies = [await plane.exchange(request) for _ in range(2)]
+    assert [reply.split()[1] for reply in replies] == [b"200", second_status]
+    assert all(b"\r\nx-request-id: trace-1\r\n" in reply for reply in replies)
+
+
+async def test_quoted_uuid7_is_recognized(tmp_path):
+    async with start_data_plane(tmp_path) as plane:
+        with pytest.raises(openai.BadRequestError, match="UUIDv7"):
+            await plane.open_stream(request_id='"ffffffff-0000-7000-8000-000000000000"')
+
+
+async def test_unusual_but_valid_requests_are_served(tmp_path):
+    fields = {"prompt": "a", "max_tokens": 2}
+    request, body = format_request(fields), json.dumps({"model": MODEL, **fields}).encode()
+    length = b"Content-Length: %d" % len(body)
+    variants = [
+        *(
+            format_request(fields, path=path)
+            for path in ("/v1//completions", "/v1/completions/?api-version=1")
+        ),
+        format_request(fields, path="http://router/v1/completions"),
+        *(request.replace(b"Authorization: Bearer", name) for name in (b"x-api-key:", b"Api-Key:")),
+        request.replace(b"Authorization:", b"Authorization: Bearer other\r\nx-api-key:").replace(
+            b": Bearer f", b": f"
+        ),
+        format_request(b"\xef\xbb\xbf" + body),
+        format_request(fields | {"padding": "x" * 3_000_000}),
+    ]
+    async with start_data_plane(tmp_path) as plane:
+        replies = [await plane.exchange(variant) for variant in variants]
+        for padded in (length + b" " * 30, length.replace(b" ", b" " + b"0" * 5000)):
+            reader, writer = await plane.connect()
+            writer.write(request.replace(length, padded)[:-1])
+            await asyncio.sleep(0.05)
+            writer.write(request[-1:])
+            writer.write_eof()
+            replies.append(await reader.read())
+            writer.close()
+        for reply in replies:
+            assert reply.startswith(b"HTTP/1.1 200 OK")
+            assert json.loads(reply.partition(b"\r\n\r\n")[2])["choices"][0]["text"] == get_expected_text(
+                "a", 2
+            )
+
+        reply = await plane.exchange(format_request({"prompt": "cut \ud83d", "max_tokens": 2}))
+        assert get_expected_text("cut \ufffd", 2).encode() in reply
+        reply = await plane.exchange(b"HEAD /healthz HTTP/1.0\r\n\r\n")
+        assert reply.startswith(b"HTTP/1.1 200") and reply.endswith(b"\r\n\r\n")
+        reply = await plane.exchange(b"OPTIONS /v1/messages HTTP/1.0\r\nOrigin: https://example.com\r\n\r\n")
+        assert reply.startswith(b"HTTP/1.1 200") and b"Access-Control-Allow-Origin: *" in reply
+
+
+@pytest.mark.parametrize("closes", [False, True])
+async def test_half_closed_client_that_reads_late_gets_its_whole_stream(tmp_path, closes):
+    limits = {"max_unread_bytes": 1000}
+    async with start_data_plane(tmp_path, replica={"tokens_per_s": 5000}, limits=limits) as plane:
+        reader, writer = await plane.connect()
+        writer.write(format_request({"prompt": "a", "max_tokens": 5000, "stream": True}, closes=closes))
+        writer.write_eof()
+        await asyncio.sleep(1.5)
+        reply = await reader.read()
+        writer.close()
+    events = [json.loads(line[6:]) for line in reply.splitlines() if line.startswith(b"data: {")]
+    assert reply.startswith(b"HTTP/1.1 200 OK") and reply.endswith(b"[DONE]\n\n\r\n0\r\n\r\n")
+    assert "".join(event["choices"][0]["text"] for event in events) == get_expected_text("a", 5000)
+
+
+async def test_models_list_has_the_smallest_context_length(tmp_path):
+    async with start_data_plane(tmp_path, replica_count=2) as plane:
+        for handle, length in zip(plane.replicas, (8192, 4096), strict=True):
+            handle.replica.engine.max_model_len = length
+        await wait_until(lambda: all(link.max_model_len for link in plane.worker.dispatcher.links))
+        assert (await plane.client.models.retrieve(MODEL)).max_model_len == 4096

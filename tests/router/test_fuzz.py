@@ -3,21 +3,24 @@
 import asyncio
 import json
 import socket
+from typing import get_args
 
-import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from spotmesh.protocol.answers import AnswerFormat
 
 from spotmesh.config.router import LimitsConfig
-from spotmesh.protocol.frames import Finish, decode_chunks, encode_chunk
-from spotmesh.protocol.openai import ApiError, parse_request
+from spotmesh.protocol.frames import Endpoint
+from spotmesh.protocol.openai import MAX_CHOICES, ApiError, parse_request, parse_segments
+from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.connection import HttpConnection
+from spotmesh.router.memory_budget import WorkerMemory
 
 seeded = settings(max_examples=300)
 json_values = st.recursive(
     st.none() | st.booleans() | st.integers() | st.text(),
-    lambda values: st.lists(values) | st.dictionaries(st.sampled_from(["role", "content", "text"]), values),
+    lambda values: (
+        st.lists(values) | st.dictionaries(st.sampled_from(["role", "content", "text", "output"]), values)
+    ),
     max_leaves=6,
 )
 FIELD_NAMES = [
@@ -28,8 +31,8 @@ FIELD_NAMES = [
     "n",
     "user",
     "tools",
-    "stop",
-    "response_format",
+    "input",
+    "system",
     "x",
 ]
 
@@ -40,14 +43,21 @@ class EchoApplication:
 
     def __init__(self):
         self.connections, self.bodies, self.errors = set(), [], []
+        self.memory = WorkerMemory(self.limits)
 
     def add_connection(self, connection):
         self.connections.add(connection)
 
-    def check_head(self, request):
+    def remove_connection(self, connection):
+        self.connections.remove(connection)
+
+    def check_head(self, connection, request):
         pass
 
     def handle_request(self, connection, request):
+        if request.error:
+            connection.respond_error(request.error)
+            return
         self.bodies.append(request.body)
         connection.respond(200, b"{}")
 
@@ -62,6 +72,7 @@ def feed_connection(data, read_size):
         client, server = socket.socketpair()
         with client:
             connection = HttpConnection(server, None, application)
+            connection.start_reading(ClientPoller(), lambda: None)
             for offset in range(0, len(data), read_size):
                 connection.handle_data(data[offset : offset + read_size])
                 for _ in range(8):
@@ -70,6 +81,7 @@ def feed_connection(data, read_size):
 
     asyncio.run(feed())
     assert not application.connections
+    assert application.memory.uploads.used_bytes == application.memory.open_requests.used_bytes == 0
     return application
 
 
@@ -100,25 +112,21 @@ def test_damaged_request_gets_at_most_one_client_error(
 
 
 @seeded
-@given(st.sampled_from(["chat", "completions"]), st.dictionaries(st.sampled_from(FIELD_NAMES), json_values))
+@given(st.sampled_from(get_args(Endpoint)), st.dictionaries(st.sampled_from(FIELD_NAMES), json_values))
 def test_any_json_is_a_bounded_request_or_a_client_error(endpoint, fields):
     try:
         request = parse_request(endpoint, json.dumps({"model": "m", **fields}).encode(), "m", 100)
     except ApiError as error:
-        assert json.loads(error.encode())["error"]["type"] == "invalid_request_error"
+        assert json.loads(error.encode(endpoint))["error"]["type"] == "invalid_request_error"
     else:
         assert request.max_tokens is None or 1 <= request.max_tokens <= 100
-        assert not (request.is_plain_text and "x" in fields)
+        assert 1 <= request.choice_count <= MAX_CHOICES
+        assert parse_segments(endpoint, request.body) == request.segments
 
 
 @seeded
-@given(st.lists(st.text()), st.text())
-def test_any_text_survives_chunks_events_and_bodies(texts, model):
-    chunks = [encode_chunk(text) for text in texts]
-    answer_format = AnswerFormat("chat", "id", 0, msgspec.json.encode(model))
-    _, prefix, suffix = answer_format.get_event_affixes()
-    events = [json.loads((prefix + chunk[:-1] + suffix).removeprefix(b"data: ")) for chunk in chunks]
-    body = json.loads(answer_format.format_body(b"".join(chunks), Finish(0, "stop", 1, 1)))
-    assert [event["choices"][0]["delta"]["content"] for event in events] == texts
-    assert body["choices"][0]["message"]["content"] == decode_chunks(b"".join(chunks)) == "".join(texts)
-    assert body["model"] == model
+@given(st.text(alphabet="\\ud8c0a\ud83d\ude00"))
+def test_only_lone_surrogates_are_replaced(prompt):
+    request = parse_request("completions", json.dumps({"model": "m", "prompt": prompt}).encode(), "m", 100)
+    expected = prompt.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+    assert request.segments == [expected.encode()]

@@ -223,6 +223,8 @@ class Api:
                 raise ApiError(503, "not_ready", f"Not ready: {reason}.")
             return b'{"status":"ok"}'
         model = {"id": self._model, "object": "model", "created": self._started_at, "owned_by": "spotmesh"}
+        if lengths := [link.max_model_len for link in self._dispatcher.links if link.max_model_len]:
+            model["max_model_len"] = min(lengths)
         if path == routes.MODELS_PATH:
             return msgspec.json.encode({"object": "list", "data": [model]})
         if unquote(path.removeprefix(routes.MODELS_PATH + b"/")).strip("/") != self._model.strip("/"):

@@ -30,8 +30,8 @@ CLOSE_TIMEOUT_S = 10.0
 MIN_UPLOAD_BYTES_PER_S = 32 << 10
 NO_DEADLINE = float("inf")
 
-_TCP_INFO = struct.Struct("=B23xI92xQ16xI")
-"""tcpi_state, tcpi_unacked, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
+_TCP_INFO = struct.Struct("=B119xQ16xI")
+"""tcpi_state, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
 _TCP_CLOSE = 7
 _LINGER_RESET = struct.pack("ii", 1, 0)
 
@@ -191,7 +191,8 @@ class HttpConnection(RequestReader):
         self._has_eof = True
         self.pause_reading()
         self._start_polling()
-        if self._request is not None and not self.unsent:
+        # Waiting output draws the reset by itself. Without any, the kernel takes a short write whole.
+        if self._request is not None and not self._read_tcp_info()[1]:
             if self._has_stream_head:
                 self.write(EMPTY_COMMENT_CHUNK)
             else:
@@ -211,12 +212,11 @@ class HttpConnection(RequestReader):
         if self.is_closed:
             return
         now = time.monotonic()
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        state, unacknowledged_count, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
+        is_reset, has_output, acknowledged_size = self._read_tcp_info()
         self._count_unread(len(self.unsent))
-        if state == _TCP_CLOSE:
+        if is_reset:
             self.close()
-        elif self.unsent or queued_size or unacknowledged_count:
+        elif has_output:
             self._start_polling()
             if acknowledged_size != self._acknowledged_size:
                 self._acknowledged_size, self._progress_at = acknowledged_size, now
@@ -232,6 +232,12 @@ class HttpConnection(RequestReader):
         else:
             self.close()
         self._dispatch_request()
+
+    def _read_tcp_info(self) -> tuple[bool, bool, int]:
+        """Return whether the connection is reset, whether output waits, and the acknowledged bytes."""
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        state, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
+        return state == _TCP_CLOSE, bool(self.unsent or queued_size), acknowledged_size
 
     def _dispatch_request(self) -> None:
         if self._request is not None or not self._queue or len(self.unsent) > self._limits.max_unread_bytes:

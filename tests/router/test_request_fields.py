@@ -1,0 +1,69 @@
+import json
+
+import pytest
+
+from spotmesh.protocol.openai import ApiKey, parse_request
+
+QUESTION = {"role": "user", "content": "question"}
+IMAGE = {"type": "image", "source": {"data": "A" * 100_000}}
+
+
+def parse_fields(endpoint, api_key=None, **fields):
+    return parse_request(
+        endpoint, json.dumps({"model": "m", **fields}).encode(), "m", 100, api_key or ApiKey()
+    )
+
+
+LATER_TURNS = {
+    "chat": [
+        {"role": "assistant", "content": None, "tool_calls": [{"function": {"arguments": "call"}}]},
+        {"role": "tool", "content": [{"type": "text", "text": "result"}, IMAGE]},
+    ],
+    "messages": [
+        {"role": "assistant", "content": [{"type": "tool_use", "input": {"a": "call"}}]},
+        {"role": "user", "content": [{"type": "tool_result", "content": [{"text": "result"}, IMAGE]}]},
+    ],
+    "responses": [
+        {"type": "function_call", "arguments": "call"},
+        {"type": "function_call_output", "output": [{"type": "input_text", "text": "result"}, IMAGE]},
+    ],
+}
+
+
+def parse_conversation(endpoint, messages):
+    if endpoint == "responses":
+        return parse_fields(endpoint, instructions="system", input=messages)
+    if endpoint == "chat":
+        return parse_fields(endpoint, messages=[{"role": "system", "content": "system"}, *messages])
+    system = [{"text": f"x-anthropic-billing-header: {len(messages)}"}, {"text": "system"}]
+    return parse_fields(endpoint, system=system, messages=messages)
+
+
+@pytest.mark.parametrize("endpoint", LATER_TURNS)
+def test_later_turn_extends_the_segments_and_an_image_has_a_fixed_size(endpoint):
+    first = parse_conversation(endpoint, [QUESTION])
+    later = parse_conversation(endpoint, [QUESTION, *LATER_TURNS[endpoint]])
+    assert first.segments == later.segments[: later.opening_count] == [b"system", b"question"]
+    assert b"call" in later.segments[2] and later.segments[3].startswith(b"result")
+    assert 1000 < later.prompt_token_count < 1100
+
+
+@pytest.mark.parametrize(
+    ("fields", "can_resume"),
+    [
+        ({"tools": [{}], "stop": ["a"], "top_logprobs": None, "logprobs": False, "n": 1, "unknown": 1}, True),
+        ({"n": 2}, False),
+        ({"logprobs": 0}, False),
+        ({"n": 2, "stream": False}, True),
+    ],
+)
+def test_only_fields_that_constrain_the_output_rule_out_a_resume(fields, can_resume):
+    assert parse_fields("chat", **{"messages": [QUESTION], "stream": True, **fields}).can_resume == can_resume
+
+
+def test_tenant_tier_and_choice_count():
+    request = parse_fields("completions", prompt=["a", "b"], n=3, user="u", safety_identifier="s")
+    assert (request.user, request.choice_count, request.is_flex) == ("s", 6, False)
+    assert parse_fields("messages", messages=[QUESTION], metadata={"user_id": "u"}).user == "u"
+    assert parse_fields("responses", input="a", service_tier="flex").is_flex
+    assert parse_fields("completions", ApiKey(is_flex=True), prompt="a", service_tier="priority").is_flex
