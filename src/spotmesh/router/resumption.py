@@ -44,6 +44,10 @@ class Resumer:
             self._budget + RESUME_BUDGET_PER_S * interval_s, MIN_RESUME_BUDGET_LIMIT + open_count
         )
         self._retry_queued_resumes(interval_s)
+        for stream in self._balancer.list_early_handovers(interval_s):
+            if link := stream.link:
+                link.cancel_stream(stream)
+                self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
         failures = stream.record_cut(link, was_accepted=cut.cause != "rejected")
