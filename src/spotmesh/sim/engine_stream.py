@@ -14,6 +14,19 @@ ARGUMENTS_END = '"}'
 
 
 class EngineStream:
+    __slots__ = (
+        "_log",
+        "_phases",
+        "_token_count",
+        "_tool_name",
+        "add_text",
+        "answer",
+        "generation",
+        "label",
+        "remaining_count",
+        "state",
+    )
+
     def __init__(
         self, generation: Generation, answer: Answer, request: EngineRequest, log: EngineLogWriter
     ) -> None:
@@ -66,4 +79,4 @@ class EngineStream:
         self.answer.add_piece(Piece({"tool_calls": [call]}, token_count))
 
     def _add_arguments(self, label: str, text: str, token_count: int) -> None:
-        self.answer.add_piece(Piece({"tool_calls": [{"index": 0, "function": {label: text}}]}, token_count))
+        self.answer.add_arguments(0, text, token_count)

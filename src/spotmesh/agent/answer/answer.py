@@ -19,7 +19,7 @@ from spotmesh.agent.answer.continuation import (
     continue_from_token_ids,
     find_text_obstacle,
 )
-from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, merge_delta
+from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, build_arguments_delta, merge_delta
 from spotmesh.agent.answer.errors import NotResumableError
 from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
 from spotmesh.agent.answer.request import parse_answer_request
@@ -63,6 +63,30 @@ class Ending(NamedTuple):
 class Answer:
     """The constructor raises RequestRejectedError. Other methods raise NotResumableError."""
 
+    __slots__ = (
+        "_arguments",
+        "_cached_tokens",
+        "_continuation",
+        "_echoed_text",
+        "_generation",
+        "_held_characters",
+        "_held_pieces",
+        "_held_text",
+        "_labels",
+        "_last_label",
+        "_open_call_index",
+        "_open_label",
+        "_output",
+        "_prompt_tokens",
+        "_state",
+        "_stop_prefixes",
+        "_traits",
+        "_withheld",
+        "_withheld_delta",
+        "prefix",
+        "request",
+    )
+
     def __init__(
         self,
         generation: Generation,
@@ -93,6 +117,9 @@ class Answer:
         self._held_pieces: list[Piece] = []
         self._held_text = ""
         self._withheld_delta: JsonObject = {}
+        self._open_call_index: int | None = None
+        self._arguments = ""
+        """Of the withheld call with that index, and not yet in _withheld_delta."""
         self._last_label = CONTENT
         self._prompt_tokens = 0
         self._cached_tokens: int | None = None
@@ -160,9 +187,19 @@ class Answer:
         else:
             self.add_piece(Piece({label: text}, token_count))
 
+    def add_arguments(self, call_index: int, text: str, token_count: int) -> None:
+        """Like add_piece() for more arguments of a call that has begun. This is a hot path too."""
+        if call_index == self._open_call_index:
+            self._arguments += text
+            self._generation.record_tokens(token_count, None)
+        else:
+            self.add_piece(Piece(build_arguments_delta(call_index, text), token_count))
+            if self._state is _State.WITHHOLDING:
+                self._open_call_index = call_index
+
     def add_piece(self, piece: Piece) -> None:
-        self._open_label = None
         if self._state is not _State.WITHHOLDING:
+            self._open_label = None
             self._check_continuation(piece)
             if self._state is _State.DELIVERING and (kind := self._find_unresumable_kind(piece.delta)):
                 if kind in self._withheld:
@@ -186,6 +223,7 @@ class Answer:
             self._generation.record_tokens(ending.last_piece.token_count, None)
         if self._echoed_text:
             raise NotResumableError("the continuation ended inside the echo of the prefix")
+        self._merge_arguments()
         delta = self._withheld_delta
         if ending.stop_text:
             _remove_suffix(delta, self._last_label, ending.stop_text)
@@ -281,8 +319,14 @@ class Answer:
         self._held_pieces.clear()
 
     def _withhold_delta(self, delta: JsonObject) -> None:
+        self._merge_arguments()
         self._last_label = next(reversed(delta), self._last_label)
         merge_delta(self._withheld_delta, delta)
+
+    def _merge_arguments(self) -> None:
+        if self._open_call_index is not None and self._arguments:
+            merge_delta(self._withheld_delta, build_arguments_delta(self._open_call_index, self._arguments))
+        self._open_call_index, self._arguments = None, ""
 
     def _seal(self) -> None:
         self._state = _State.SEALED

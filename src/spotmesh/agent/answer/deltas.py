@@ -12,6 +12,10 @@ TEXT_LABELS = frozenset({CONTENT, *REASONING_LABELS})
 _IDENTIFYING_FIELDS = frozenset({"id", "type"})
 
 
+def build_arguments_delta(call_index: int, text: str) -> JsonObject:
+    return {"tool_calls": [{"index": call_index, "function": {"arguments": text}}]}
+
+
 def merge_delta(message: JsonObject, delta: JsonObject) -> None:
     """Concatenate strings, merge objects, and merge the items of arrays by `index`. Takes over delta."""
     for name, value in delta.items():

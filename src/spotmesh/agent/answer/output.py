@@ -6,7 +6,7 @@ import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, JsonObject
 from spotmesh.agent.answer.request import AnswerRequest
-from spotmesh.agent.answer.transcript import CONTENT_ENTRY_FORMAT, Entry, decode_transcript, encode_entry
+from spotmesh.agent.answer.transcript import Entry, decode_transcript, encode_entry, get_entry_format
 from spotmesh.protocol.frames import Start
 
 DONE_EVENT = b"data: [DONE]\n\n"
@@ -40,6 +40,21 @@ class AnswerOutput:
     `text` and `token_count` are a run of tokens with one label. A flush sends the run as one event.
     """
 
+    __slots__ = (
+        "_entries",
+        "_entry_format",
+        "_event_affixes",
+        "_events",
+        "_head",
+        "_needs_role",
+        "_request",
+        "_taken_entries",
+        "label",
+        "prompt_tokens",
+        "text",
+        "token_count",
+    )
+
     def __init__(self, start: Start, request: AnswerRequest, has_role: bool) -> None:
         self.label = CONTENT
         self.text = ""
@@ -54,6 +69,7 @@ class AnswerOutput:
         self._entries: list[bytes] = []
         self._taken_entries = [start.transcript]
         """Kept for a non-streaming reply."""
+        self._entry_format = b""
         self._event_affixes: tuple[bytes, bytes] | None = None
         """What surrounds the run's text in an event. None while a flush has more than the run to send."""
 
@@ -62,10 +78,7 @@ class AnswerOutput:
         if (affixes := self._event_affixes) and self.text:
             text, token_count = _encode_json(self.text), self.token_count
             self.text, self.token_count = "", 0
-            entry = CONTENT_ENTRY_FORMAT % (token_count, text)
-            if self.label != CONTENT:
-                entry = b'[%d,{"%b":%b}]\n' % (token_count, self.label.encode(), text)
-            return text.join(affixes), entry
+            return text.join(affixes), self._entry_format % (token_count, text)
         self._close_run()
         events, entries = b"".join(self._events), b"".join(self._entries)
         self._events, self._entries = [], []
@@ -74,7 +87,7 @@ class AnswerOutput:
         elif not self._needs_role and not self.prompt_tokens:
             template = format_event(self._build_event({self.label: _TEXT_PLACEHOLDER}))
             head, _, tail = template.rpartition(_encode_json(_TEXT_PLACEHOLDER))
-            self._event_affixes = head, tail
+            self._event_affixes, self._entry_format = (head, tail), get_entry_format(self.label)
         return events, entries
 
     def begin_run(self, label: str) -> None:

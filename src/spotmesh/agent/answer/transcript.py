@@ -1,5 +1,6 @@
 """What a client has received, as JSON lines. Routers store it unread and return it with a resume."""
 
+import functools
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Literal
@@ -12,8 +13,6 @@ SEAL_ENTRY = b'"seal"\n'
 """The client has output that the transcript does not describe."""
 RESTART_ENTRY = b'"restart"\n'
 """The preceding entries are void. Only a non-streaming answer can start again."""
-CONTENT_ENTRY_FORMAT = b"[%d,%b]\n"
-"""An Entry of a token count and JSON-encoded content, for the hot path."""
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
@@ -49,6 +48,12 @@ class Prefix:
 
 
 _decode_lines = msgspec.json.Decoder(Entry | Literal["seal", "restart"]).decode_lines
+
+
+@functools.cache
+def get_entry_format(label: str) -> bytes:
+    """Return the format of an Entry from a token count and JSON-encoded text. It is for the hot path."""
+    return b"[%d,%b]\n" if label == CONTENT else b'[%%d,{"%b":%%b}]\n' % label.encode()
 
 
 def encode_entry(entry: Entry) -> bytes:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Set
 
 from spotmesh.agent.answer.answer import Answer, Ending, Piece
-from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject
+from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject, build_arguments_delta
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
@@ -122,6 +122,15 @@ class StreamRelay:
             extras.event["usage"] = answer.build_usage(self._token_count, {})
         if not request.is_streaming or not (extras.event or extras.choice):
             extras = NO_EXTRAS
-        if piece.delta or piece.token_count or extras is not NO_EXTRAS:
-            self.has_output = True
-            answer.add_piece(piece._replace(extras=extras))
+        if not (piece.delta or piece.token_count or extras is not NO_EXTRAS):
+            return
+        self.has_output = True
+        match list(piece.delta.items()) if extras is NO_EXTRAS else None:
+            case [(label, text)] if label in TEXT_LABELS and not piece.token_ids:
+                answer.add_text(label, text, piece.token_count)
+            case [("tool_calls", [{"index": int(index), "function": {"arguments": str(text)}}])] if (
+                piece.delta == build_arguments_delta(index, text)
+            ):
+                answer.add_arguments(index, text, piece.token_count)
+            case _:
+                answer.add_piece(piece._replace(extras=extras))
