@@ -267,6 +267,15 @@ def test_resumed_streams_are_left_out_of_smooth_streams_and_timed_by_cause(run):
     assert delays_s == {"killed": 0.2, "hung": 0.2, "handover": 0.1, "slow": None}
 
 
+def test_stream_that_was_handed_over_is_not_timed_as_killed(run):
+    run.terminate_machine("east-0", 101, notice_s=90)
+    run.add_engine_event("east-0", 100.01, EngineEvent.START, 7)
+    run.add_engine_event("east-0", 100.5, EngineEvent.CANCEL, 7)
+    run.add_engine_event("east-1", 100.6, EngineEvent.RESUME, 7)
+    run.add_attempt(request_key=7)
+    assert [kind for kind, gaps in run.check().resume_gap_s.items() if gaps.count] == ["handover"]
+
+
 def test_notice_alone_does_not_affect_a_stream(run):
     run.terminate_machine("east-0", 120, notice_s=90)
     run.add_engine_event("east-0", 100.01, EngineEvent.START, 7)

@@ -25,8 +25,8 @@ def run_and_read_report(run_directory, *arguments):
     return report, result.stdout
 
 
-def run_short_scenario(name, run_directory):
-    arguments = "run", SHORT_SCENARIOS / f"{name}.yaml", "--run-dir", run_directory, "--store", "etcd"
+def run_short_scenario(name, run_directory, store="etcd"):
+    arguments = "run", SHORT_SCENARIOS / f"{name}.yaml", "--run-dir", run_directory, "--store", store
     return run_and_read_report(run_directory, *arguments)[0]
 
 
@@ -53,8 +53,21 @@ def test_missed_floor_is_reported_and_restored(tmp_path):
     assert healths[-1] == "healthy"
 
 
+def test_floor_moves_away_from_engines_that_hang_or_never_boot(tmp_path):
+    run_short_scenario("floor-health", tmp_path, "sqlite")
+
+
+def test_every_kind_of_answer_continues_through_replica_faults(tmp_path):
+    report = run_short_scenario("assistant", tmp_path, "sqlite")
+    assert len(report["kinds"]) == 4
+    assert not report["bad_by_cause"].keys() & {"wrong", "interrupted"}
+    assert report["resume_delay_s"]["killed"]["count"] > 0 < report["resume_delay_s"]["hung"]["count"]
+    assert report["cached_token_share"] > 0.25
+
+
 def test_demo_shows_the_wave_and_the_verdicts_without_a_terminal(tmp_path):
-    _, output = run_and_read_report(tmp_path, "demo", "--run-dir", tmp_path)
+    report, output = run_and_read_report(tmp_path, "demo", "--run-dir", tmp_path)
+    assert len(report["kinds"]) == 4
     assert "Dashboard: http://127.0.0.1:" in output
     assert "!]" in output or "!." in output
     assert "one_completion" in output
@@ -79,6 +92,7 @@ def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_pa
     traffic = {
         "conversations": str(SHORT_SCENARIOS.parent / "traces" / "conversations.csv"),
         "flex_requests_per_s": [[0, 2]],
+        "kinds": {"tools": 1, "stop": 1, "reasoning": 1, "text": 1},
     }
     changes = {"duration_s": 45, "events": events, "traffic": traffic, "replica": {"cache_tokens": 100_000}}
     scenario_file = write_scenario_file(tmp_path, changes)
@@ -107,7 +121,7 @@ def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_pa
 
     directories = [tmp_path / name for name in hosts]
     report, _ = run_and_read_report(directories[0], "check", *directories)
-    assert report["flex"]["requests"] > 0
+    assert report["flex"]["requests"] > 0 < report["cached_token_share"]
     targets = {fault["names"][0] for path in directories for fault in read_json_lines(path / "faults.jsonl")}
     assert len(targets) == len(events)
     store_log = (tmp_path / "control-0" / "logs" / "store-1.log").read_text()

@@ -31,6 +31,7 @@ class Exposure:
     """Its router, or a worker of it, was killed or paused."""
     is_fault_affected: Mask
     by_replica_fault: dict[FaultKind, Mask]
+    """By its first fault: a stream that was handed over does not also count when that replica dies."""
     resume_delay_s: _Times
     """From its replica's fault until another engine continued it. Infinite if none did."""
     is_call_regenerated: Mask
@@ -94,7 +95,13 @@ class FaultIndex:
         return Exposure(
             is_router_down,
             is_router_affected | np.isfinite(fault_times_s),
-            dict(zip(FAULT_KINDS, np.isfinite(first_times_s[:_RESUME]), strict=True)),
+            dict(
+                zip(
+                    FAULT_KINDS,
+                    np.isfinite(fault_times_s) & (first_times_s[:_RESUME] == fault_times_s),
+                    strict=True,
+                )
+            ),
             resume_delay_s,
             is_call_regenerated,
         )

@@ -32,6 +32,7 @@ traffic:
   requests_per_s: [[0, 40]]
   rate_noise: 0.02
   origins: {america: 0.6, europe: 0.4}
+  kinds: {tools: 4, stop: 2, reasoning: 2, text: 2}
   lengths: null
   mean_output_tokens: 45
   tenant_count: 200
