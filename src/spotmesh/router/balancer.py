@@ -8,7 +8,6 @@ from operator import attrgetter
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
-from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.affinity import ConversationKeys
 from spotmesh.router.cells import CellPlan
@@ -16,6 +15,7 @@ from spotmesh.router.ranking import LinkRanking
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import NO_NOTICE, REFUSAL_DEADLINE_S
 from spotmesh.router.stream import Stream, StreamLink
+from spotmesh.router.succession import Succession
 
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
@@ -33,9 +33,6 @@ SLOW_RELATIVE_SPEED = 0.8
 MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, and others only as a last resort."""
 
-EARLY_HANDOVER_PACE = 4
-"""How often a stream is considered for an early handover in the rest of a notice."""
-
 _get_cost = attrgetter("load.cost")
 
 
@@ -48,6 +45,7 @@ class Balancer:
         self._tokens_per_s = config.replica.tokens_per_s
         self._max_tokens = config.limits.max_tokens
         self._ranking = LinkRanking(CellPlan({}, 1, True), [])
+        self._succession = Succession(config, bounds)
         self._prefill_utilization = 0.0
 
     def set_cell(self, plan: CellPlan) -> None:
@@ -128,40 +126,18 @@ class Balancer:
             self.keys.remove_stream(key)
 
     def handle_start(self, stream: Stream, link: ReplicaLink) -> None:
-        """Send the prompt also to the conversation's next replica, if this one is about to be reclaimed."""
-        request = stream.request
-        if request.affinity_key and link.load.remaining_s != NO_NOTICE and not request.is_flex:
-            successor = self._ranking.find_successor(request.affinity_key)
-            if successor and successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s:
-                successor.send(Warm(request.endpoint, request.body, request.prompt_token_count))
+        if stream.request.affinity_key and not stream.request.is_flex:
+            self._succession.handle_start(stream, link, self._ranking)
 
     def list_early_handovers(self, interval_s: float) -> Iterator[Stream]:
-        """Yield streams that should leave a replica under notice now. Call once per interval_s.
+        """Warm successors, and yield the streams that should leave a replica under notice now.
 
-        Each costs its successor a prefill. At the end of a notice, they would fill every queue at once.
+        Call once per interval_s.
         """
-        now = time.monotonic()
-        for link in self.links:
-            if (remaining_s := link.load.remaining_s) == NO_NOTICE:
-                continue
-            streams = list(link.streams.values())
-            count = int(
-                len(streams) * min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s))
-                + random.random()
-            )
-            for stream in random.sample(streams, count):
-                request, age_s = stream.request, now - stream.admitted_at
-                longest_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s - age_s
-                # max_tokens is only a bound, so the stream must also have shown that it is long.
-                if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, 2 * age_s):
-                    successor = self._ranking.find_successor(request.affinity_key)
-                    if (
-                        successor
-                        and successor.load.prefill_wait_s < self._bounds.warm_prefill_wait_s
-                        and successor.load.has_stream_room(1, self._bounds.target_streams)
-                        and successor.revision == link.revision
-                    ):
-                        yield stream
+        now, links = time.monotonic(), [link for link in self.links if link.load.remaining_s != NO_NOTICE]
+        self._succession.warm_idle_conversations(links, self._ranking, now)
+        for link in links:
+            yield from self._succession.list_early_handovers(link, self._ranking, interval_s, now)
 
     def _choose_for_admission(
         self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
