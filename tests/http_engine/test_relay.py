@@ -2,6 +2,7 @@ import json
 
 import pytest
 
+from spotmesh.agent.answer.transcript import decode_transcript
 from tests.http_engine.harness import CHAT_BODY, open_engine, run_generation
 from tests.support.model_server import ANSWER, build_event, format_events
 
@@ -219,3 +220,14 @@ async def test_engines_reason_for_a_failure_goes_to_the_router_and_not_to_the_lo
 @pytest.mark.parametrize("status", [401, 429, 503])
 async def test_status_that_blames_the_replica_is_not_held_against_the_request(status):
     assert (await relay_reply(status, b"busy"))[1] == "unavailable"
+
+
+async def test_counts_in_llama_cpps_prefill_progress_belong_to_an_earlier_request():
+    stale = {"cache_n": 1, "prompt_n": 20, "predicted_n": 33}
+    events = [
+        build_event({"role": "assistant"}, prompt_progress={"processed": 0}, timings=stale),
+        build_event({"content": "Hi"}, timings={"cache_n": 4, "prompt_n": 3, "predicted_n": 1}),
+    ]
+    generation, _ = await relay_reply(200, events, has_timings=True)
+    prefix = decode_transcript(generation.outputs[0][1])
+    assert (prefix.prompt_tokens, prefix.token_count) == (7, 1)

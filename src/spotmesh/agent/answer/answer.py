@@ -25,6 +25,7 @@ from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
 from spotmesh.agent.answer.request import parse_answer_request
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import RESTART_ENTRY, SEAL_ENTRY, Entry, Prefix, decode_transcript
+from spotmesh.agent.answer.verifier import ContinuationVerifier
 from spotmesh.agent.engine import Generation, TokenCounts
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
 
@@ -63,30 +64,6 @@ class Ending(NamedTuple):
 class Answer:
     """The constructor raises RequestRejectedError. Other methods raise NotResumableError."""
 
-    __slots__ = (
-        "_arguments",
-        "_cached_tokens",
-        "_continuation",
-        "_echoed_text",
-        "_generation",
-        "_held_characters",
-        "_held_pieces",
-        "_held_text",
-        "_labels",
-        "_last_label",
-        "_open_call_index",
-        "_open_label",
-        "_output",
-        "_prompt_tokens",
-        "_state",
-        "_stop_prefixes",
-        "_traits",
-        "_withheld",
-        "_withheld_delta",
-        "prefix",
-        "request",
-    )
-
     def __init__(
         self,
         generation: Generation,
@@ -104,13 +81,12 @@ class Answer:
             generation.allow_silence()
         transcript = generation.request.transcript
         self._reset(decode_transcript(transcript) if transcript else Prefix())
+        self._output = AnswerOutput(generation.request, self.request, self.prefix.has_output)
 
     def _reset(self, prefix: Prefix) -> None:
         self.prefix = prefix
-        self._output = AnswerOutput(self._generation.request, self.request, prefix.has_output)
         self._state = _State.DELIVERING
-        self._continuation = Continuation(self.request.fields)
-        self._echoed_text = ""
+        self._verifier: ContinuationVerifier | None = None
         self._labels = set(prefix.texts)
         self._open_label: str | None = None
         """Text with this label needs no further decision."""
@@ -139,20 +115,21 @@ class Answer:
         """Return the fields of the engine's request."""
         try:
             self._check_prefix()
-            self._continuation = continue_from_text(self.request, self.prefix, self._traits)
+            return self._adopt_continuation(continue_from_text(self.request, self.prefix, self._traits))
         except NotResumableError:
             if self.request.is_streaming:
                 raise
             self.restart()
-        self._echoed_text = self._continuation.echoed_text
-        return self._continuation.fields
+        return self.request.fields
 
     def plan_from_token_ids(self, prompt_ids: list[int], detokenized_text: str) -> JsonObject:
         self._check_prefix()
         continuation = continue_from_token_ids(self.request, self.prefix, prompt_ids, detokenized_text)
-        if continuation is None:
-            return self.plan_from_text()
-        self._continuation = continuation
+        return self._adopt_continuation(continuation) if continuation else self.plan_from_text()
+
+    def _adopt_continuation(self, continuation: Continuation) -> JsonObject:
+        if self.prefix.texts:
+            self._verifier = ContinuationVerifier(self.request, self.prefix, continuation)
         return continuation.fields
 
     def _check_prefix(self) -> None:
@@ -164,15 +141,10 @@ class Answer:
 
     def record_prompt(self, prompt_tokens: int, cached_tokens: int | None) -> None:
         """Take the engine's counts for its prompt, before its first token if it reports them by then."""
-        prefix = self.prefix
-        if not self._prompt_tokens:
-            if self._continuation.prompt_tokens not in (None, prompt_tokens):
-                raise NotResumableError("the engine ignored the prefix's token IDs")
-            is_appended = prefix.texts and self.request.is_chat and not self.request.has_prefill
-            if is_appended and prompt_tokens <= prefix.prompt_tokens:
-                raise NotResumableError("the chat template dropped the prefix")
-            if not prefix.has_output:
-                self._output.prompt_tokens = prompt_tokens
+        if self._verifier:
+            self._verifier.check_prompt(prompt_tokens)
+        elif not (self._prompt_tokens or self.prefix.has_output):
+            self._output.prompt_tokens = prompt_tokens
         self._prompt_tokens = prompt_tokens
         if cached_tokens is not None:
             self._cached_tokens = cached_tokens
@@ -200,7 +172,8 @@ class Answer:
     def add_piece(self, piece: Piece) -> None:
         if self._state is not _State.WITHHOLDING:
             self._open_label = None
-            self._check_continuation(piece)
+            if self._verifier:
+                self._verifier.check_delta(piece.delta)
             if self._state is _State.DELIVERING and (kind := self._find_unresumable_kind(piece.delta)):
                 if kind in self._withheld:
                     self._withhold_pieces()
@@ -217,13 +190,13 @@ class Answer:
 
     def finish(self, ending: Ending) -> None:
         self._withhold_pieces()
-        if ending.last_piece:
-            self._check_continuation(ending.last_piece)
-            self._withhold_delta(ending.last_piece.delta)
-            self._generation.record_tokens(ending.last_piece.token_count, None)
-        if self._echoed_text:
-            raise NotResumableError("the continuation ended inside the echo of the prefix")
-        self._merge_arguments()
+        last_piece = ending.last_piece or Piece({}, 0)
+        if self._verifier:
+            self._verifier.check_delta(last_piece.delta)
+            self._verifier.check_end()
+        if last_piece.token_count:
+            self._generation.record_tokens(last_piece.token_count, None)
+        self._withhold_delta(last_piece.delta)
         delta = self._withheld_delta
         if ending.stop_text:
             _remove_suffix(delta, self._last_label, ending.stop_text)
@@ -251,24 +224,6 @@ class Answer:
             "completion_tokens": completion_tokens,
             "total_tokens": prompt_tokens + completion_tokens,
         }
-
-    def _check_continuation(self, piece: Piece) -> None:
-        """Remove the echo of the prefix from piece, and raise if piece does not continue the prefix."""
-        if not self.prefix.texts:
-            return
-        delta = piece.delta
-        if self._continuation.prompt_tokens and not self._prompt_tokens:
-            raise NotResumableError("the engine did not confirm the prefix's token IDs")
-        if self.prefix.last_label == CONTENT and not TEXT_LABELS.isdisjoint(delta.keys() - {CONTENT}):
-            raise NotResumableError("reasoning follows content in a continuation")
-        if self._echoed_text and delta:
-            text = delta.pop(CONTENT, "")
-            length = min(len(text), len(self._echoed_text))
-            if not length or text[:length] != self._echoed_text[:length]:
-                raise NotResumableError("the echo differs from the prefix")
-            self._echoed_text = self._echoed_text[length:]
-            if text[length:]:
-                delta[CONTENT] = text[length:]
 
     def _find_unresumable_kind(self, delta: JsonObject) -> WithheldOutput | str | None:
         request = self.request

@@ -1,0 +1,43 @@
+"""Checks that an engine's output continues the prefix. A wrong continuation is worse than an error."""
+
+from spotmesh.agent.answer.continuation import Continuation
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
+from spotmesh.agent.answer.errors import NotResumableError
+from spotmesh.agent.answer.request import AnswerRequest
+from spotmesh.agent.answer.transcript import Prefix
+
+
+class ContinuationVerifier:
+    """Every method raises NotResumableError if the engine does not continue the prefix."""
+
+    def __init__(self, request: AnswerRequest, prefix: Prefix, continuation: Continuation) -> None:
+        self._prefix = prefix
+        self._adds_message = request.is_chat and not request.has_prefill
+        self._echoed_text = continuation.echoed_text
+        self._unconfirmed_prompt_tokens = continuation.prompt_tokens
+
+    def check_prompt(self, prompt_tokens: int) -> None:
+        if self._unconfirmed_prompt_tokens not in (None, prompt_tokens):
+            raise NotResumableError("the engine ignored the prefix's token IDs")
+        self._unconfirmed_prompt_tokens = None
+        if self._adds_message and prompt_tokens <= self._prefix.prompt_tokens:
+            raise NotResumableError("the chat template dropped the prefix")
+
+    def check_delta(self, delta: JsonObject) -> None:
+        """Also remove the echo of the prefix from delta."""
+        if self._unconfirmed_prompt_tokens:
+            raise NotResumableError("the engine did not confirm the prefix's token IDs")
+        if self._prefix.last_label == CONTENT and not delta.keys().isdisjoint(REASONING_LABELS):
+            raise NotResumableError("reasoning follows content in a continuation")
+        if self._echoed_text and delta:
+            text = delta.pop(CONTENT, "")
+            length = min(len(text), len(self._echoed_text))
+            if not length or text[:length] != self._echoed_text[:length]:
+                raise NotResumableError("the echo differs from the prefix")
+            self._echoed_text = self._echoed_text[length:]
+            if text[length:]:
+                delta[CONTENT] = text[length:]
+
+    def check_end(self) -> None:
+        if self._echoed_text:
+            raise NotResumableError("the continuation ended inside the echo of the prefix")

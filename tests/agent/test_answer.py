@@ -1,0 +1,139 @@
+"""The answer path without an engine."""
+
+import asyncio
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from spotmesh.agent.answer.answer import Answer, Ending, Piece
+from spotmesh.agent.answer.errors import NotResumableError
+from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.answer.transcript import decode_transcript
+from spotmesh.agent.http_engine.relay import StreamRelay
+from tests.support.model_server import build_event, format_events
+from tests.support.recorded_generation import RecordedGeneration, assemble_message
+
+BODY = {"model": "coder", "messages": [{"role": "user", "content": "Hi"}], "stream": True}
+MESSAGE_TRAITS = EngineTraits(continues_messages=True, continues_reasoning=True, keeps_reasoning=True)
+ID_TRAITS = EngineTraits(continues_messages=True, continues_token_ids=True, delays_text_for_stop=True)
+TOKENS = st.lists(st.text('ab \n"\\\0é', min_size=1, max_size=3), max_size=8)
+
+
+class BatchedGeneration(RecordedGeneration):
+    """Takes output only at flush(), as an outbox does."""
+
+    source = None
+
+    def record_tokens(self, token_count, source):
+        self.source = source or self.source
+
+    def flush(self):
+        if self.source:
+            self.outputs.append(self.source.take_output())
+        self.source = None
+
+
+@pytest.fixture(scope="module")
+def loop():
+    loop = asyncio.new_event_loop()
+    yield loop
+    loop.close()
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(reasoning=TOKENS, content=TOKENS, arguments=TOKENS, stop=st.text("ab\n", max_size=3), data=st.data())
+def test_transcript_describes_what_the_client_has_and_ends_where_an_engine_can_continue(
+    loop, reasoning, content, arguments, stop, data
+):
+    generation = BatchedGeneration(BODY | {"stop": stop}, loop=loop)
+    answer = Answer(generation, MESSAGE_TRAITS)
+    tokens = [("reasoning", text) for text in reasoning] + [("content", text) for text in content]
+    for label, text in tokens:
+        answer.add_text(label, text, 1)
+        if data.draw(st.booleans()):
+            generation.flush()
+            prefix = decode_transcript(b"".join(entries for _, entries in generation.outputs))
+            message = assemble_message(generation.events)
+            assert message == ({"role": "assistant", **prefix.texts} if prefix.has_output else {})
+            delivered = "".join(prefix.texts.values())
+            assert (
+                delivered == "".join(text for _, text in tokens[: prefix.token_count]) == delivered.rstrip()
+            )
+            assert not delivered.endswith(tuple(stop[: length + 1] for length in range(len(stop))))
+    expected = {"role": "assistant", "reasoning": "".join(reasoning), "content": "".join(content)}
+    if arguments:
+        answer.add_piece(Piece({"tool_calls": [{"index": 0, "function": {"name": "f"}}]}, 1))
+        expected["tool_calls"] = [{"name": "f", "arguments": "".join(arguments)}]
+    for text in arguments:
+        answer.add_arguments(0, text, 1)
+    answer.finish(Ending("stop", len(tokens)))
+    generation.flush()
+    assert generation.message == {name: value for name, value in expected.items() if value}
+
+
+async def test_tokens_of_one_flush_share_one_event():
+    generation = BatchedGeneration(BODY)
+    answer = Answer(generation, MESSAGE_TRAITS)
+    for texts in (["a"], ["b", "c\n", "d"], ["e", "f"]):
+        for text in texts:
+            answer.add_text("content", text, 1)
+        generation.flush()
+    assert [event["choices"][0]["delta"]["content"] for event in generation.events] == ["a", "bc\nd", "ef"]
+
+
+async def test_reasoning_seals_the_stream_if_the_engine_cannot_continue_it():
+    generation = RecordedGeneration(BODY)
+    Answer(generation, EngineTraits(continues_messages=True)).add_text("reasoning", "Hm", 1)
+    assert generation.is_sealed and generation.message["reasoning"] == "Hm"
+
+
+def resume_with_token_ids(label):
+    """Return an answer that continues `a`, which was delivered with the token IDs 7 and 8."""
+    generation = RecordedGeneration(BODY)
+    answer = Answer(generation, ID_TRAITS)
+    for piece in (Piece({}, 1, [7]), Piece({label: "a"}, 1, [8]), Piece({}, 1, [9])):
+        answer.add_piece(piece)
+    return Answer(RecordedGeneration(BODY, generation), ID_TRAITS)
+
+
+async def test_token_ids_without_text_are_not_part_of_the_prefix():
+    """They may end inside a character, after which vLLM streams the prompt as content."""
+    fields = resume_with_token_ids("reasoning").plan_from_token_ids([1, 2], "<think>a")
+    assert fields == BODY | {"kv_transfer_params": {"prompt_token_ids": [1, 2, 7, 8]}}
+
+
+async def test_token_ids_ahead_of_the_text_are_not_used():
+    """vLLM's tool parser withholds a `<` whose ID it has sent."""
+    assert resume_with_token_ids("content").plan_from_token_ids([1], "a<")["messages"][-1]["content"] == "a"
+    with pytest.raises(NotResumableError):
+        resume_with_token_ids("reasoning").plan_from_token_ids([1], "a<")
+
+
+async def test_engine_that_ignores_the_token_ids_is_detected_before_any_output():
+    answer = resume_with_token_ids("content")
+    answer.plan_from_token_ids([1, 2], "a")
+    with pytest.raises(NotResumableError, match="did not confirm"):
+        answer.add_text("content", "a", 1)
+    with pytest.raises(NotResumableError, match="ignored"):
+        answer.record_prompt(2, None)
+
+
+@pytest.mark.parametrize(
+    ("texts", "stop_reason", "stop_token_id", "expected_text"),
+    [(["a", "bE", "N", "D"], "END", None, "ab"), (["a", "EN", "x<eos>"], None, 2, "aENx")],
+)
+async def test_stop_text_that_only_the_agent_asked_for_is_removed(
+    texts, stop_reason, stop_token_id, expected_text
+):
+    generation = RecordedGeneration(BODY | {"stop": "END"})
+    relay = StreamRelay(Answer(generation, ID_TRAITS), ID_TRAITS, generation.record_activity)
+    events = [build_event({"content": text}) for text in texts]
+    for index, event in enumerate(events):
+        event["choices"][0]["token_ids"] = [index]
+    events[-1]["choices"][0].update(finish_reason="stop", stop_reason=stop_reason)
+    for event in events:
+        relay.handle_payload(format_events([event]).removeprefix(b"data: "))
+    assert relay.options["include_stop_str_in_output"] and relay.get_stop_token_id() == stop_token_id
+    relay.finish_answer("<eos>")
+    assert generation.text == expected_text
