@@ -315,7 +315,7 @@ class Stream:
         self.fail(errors.CLIENT_TOO_SLOW)
 
     def _end_with_error(self, error: ApiError) -> None:
-        self.log_event("failed", error.code)
+        self.log_event("refused" if error is errors.OVER_CAPACITY else "failed", error.code)
         self._end("failed")
 
     def _end(self, outcome: str) -> None:
