@@ -1,47 +1,66 @@
-"""Measures the sleeping engine's CPU per token at its rated 400 streams, without an agent.
+"""Measures an agent's CPU per token at 400 streams: the sleeping engine, the answer path and the outbox.
 
 python -m benchmarks.simulation.engine
 """
 
 import asyncio
+import json
 import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 import uvloop
 
+from spotmesh.agent.generation import ForwardedGeneration
+from spotmesh.agent.outbox import Outbox
+from spotmesh.agent.prefill import PrefillQueue
+from spotmesh.agent.progress import ProgressMeter
 from spotmesh.protocol.frames import Start
+from spotmesh.protocol.load import Workload
 from spotmesh.sim.engine import SleepingEngine
 from tests.support.recorded_run import create_scenario
 
 STREAM_COUNT = 400
-DURATION_S = 10
+WORKER_COUNT = 8
+FLUSH_INTERVAL_S = 0.1
+TOKEN_COUNT = 240
+CHAT = {"messages": [{"role": "user", "content": "a"}]}
+KINDS = {
+    "text": CHAT,
+    "stop": {"prompt": "a", "stop": ["\n\n###"]},
+    "reasoning": CHAT | {"reasoning_effort": "low"},
+    "tools": CHAT | {"tools": [{"function": {"name": "write_file"}}]},
+}
 
 
-class CountingGeneration:
-    request = Start(1, "id", "completions", b'{"prompt":"a","max_tokens":100000}', 1, "c", 0)
-    token_count = 0
-
-    def add_chunks(self, chunks, token_count):
-        self.token_count += token_count
-
-
-async def measure_engine(log_file):
-    engine = SleepingEngine(create_scenario(replica={"rated_streams": STREAM_COUNT}).replica, log_file, 0)
+async def measure_kind(log_file, fields):
+    spec = create_scenario(replica={"rated_streams": STREAM_COUNT, "prefill_tokens_per_s": 1e6}).replica
+    engine = SleepingEngine(spec, log_file, 0)
     await engine.wait_until_ready()
-    generations = [CountingGeneration() for _ in range(STREAM_COUNT)]
-    for generation in generations:
-        engine.start(generation)
+    meter = ProgressMeter(spec, PrefillQueue(spec), time.monotonic())
+    outboxes = [Outbox(msgspec.msgpack.encode, lambda: None) for _ in range(WORKER_COUNT)]
+    body = json.dumps(fields | {"model": "coder", "max_tokens": TOKEN_COUNT, "stream": True}).encode()
+    ended = asyncio.Queue()
     start_cpu_s = time.process_time()
-    await asyncio.sleep(DURATION_S)
-    cpu_s = time.process_time() - start_cpu_s
-    token_count = sum(generation.token_count for generation in generations)
-    print(
-        f"{token_count:,} tokens, {cpu_s / token_count * 1e6:.2f} µs each, {cpu_s / DURATION_S:.1%} of a core"
-    )
+    for index in range(STREAM_COUNT):
+        outbox = outboxes[index % WORKER_COUNT]
+        outbox.flush_interval_s = FLUSH_INTERVAL_S
+        start = Start(
+            index, "id", "chat" if "messages" in fields else "completions", body, Workload(1), "c", 0
+        )
+        generation = ForwardedGeneration(start, outbox, meter, lambda *_: None, ended.put_nowait)
+        generation.record_start(time.monotonic())
+        engine.start(generation)
+    for _ in range(STREAM_COUNT):
+        assert (await ended.get()).counts.completion_tokens == TOKEN_COUNT
     await engine.close()
+    return (time.process_time() - start_cpu_s) / (STREAM_COUNT * TOKEN_COUNT)
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as path:
-        uvloop.run(measure_engine(Path(path) / "engine.bin"))
+    with tempfile.TemporaryDirectory() as directory:
+        for kind, fields in KINDS.items():
+            print(
+                f"{kind}: {uvloop.run(measure_kind(Path(directory) / kind, fields)) * 1e6:.2f} µs per token"
+            )

@@ -26,7 +26,7 @@ def pid():
 
 
 def test_throttle_stops_a_process_part_of_the_time_unless_it_is_paused(pid):
-    faults = WorkerFaults(())
+    faults = WorkerFaults()
     try:
         faults.apply(set(), {pid: 0.2})
         wait_until(lambda: 0.5 < measure_stopped_share(pid, 0.5) < 0.95, "a stopped share near 0.8", 20)

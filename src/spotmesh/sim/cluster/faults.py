@@ -64,7 +64,9 @@ class FaultInjector:
         self._faults: list[Fault] = []
         self._killed_disks: dict[str, Disk] = {}
         self._paused_names: set[str] = set()
-        self._worker_faults = WorkerFaults(host.plan.cpus.shared_cpus if host.plan.cpus else ())
+        self._worker_faults = WorkerFaults(
+            host.plan.cpus.shared_cpus if host.plan.cpus else (), min(0, host.plan.settings.router_niceness)
+        )
         self._apply_lock = asyncio.Lock()
 
     async def save_disks(self) -> None:

@@ -29,7 +29,9 @@ def create_engine(spec: ReplicaProcessSpec) -> SleepingEngine:
     """Return an engine that follows `slow_replicas` events."""
     machine_id = spec.identity.machine_id
     log_file = spec.run_directory.get_engine_file(machine_id, os.getpid())
-    engine = SleepingEngine(spec.replica, log_file, spec.load_time_s, spec.replica.cache_tokens)
+    engine = SleepingEngine(
+        spec.replica, log_file, spec.load_time_s, spec.replica.cache_tokens, spec.config.engine.withhold
+    )
     subscribe_to_state(
         spec.state_directory, lambda state: engine.set_speed(state.machine_speeds.get(machine_id, 1.0))
     )

@@ -28,8 +28,9 @@ def select_workers(workers: Sequence[int], count: int | None, previous: Sequence
 
 
 class WorkerFaults:
-    def __init__(self, cpus: Sequence[int]) -> None:
-        """If there are any cpus, the throttler runs on them."""
+    def __init__(self, cpus: Sequence[int] = (), niceness: int = 0) -> None:
+        """The throttler gets cpus and niceness. The defaults leave those of this process."""
+        self._niceness = niceness
         self._cpus = cpus
         self._paused_pids: Set[int] = frozenset()
         self._cpu_shares: dict[int, float] = {}
@@ -57,3 +58,5 @@ class WorkerFaults:
             )
             if self._cpus:
                 psutil.Process(self._throttler.pid).cpu_affinity(list(self._cpus))
+            if self._niceness:
+                psutil.Process(self._throttler.pid).nice(self._niceness)

@@ -24,7 +24,8 @@ async def serve_sleeping_replica(config_file: str, region: str, run_directory: s
     machine = await discover_local_machine(config, region)
     log_file = RunDirectory(Path(run_directory)).get_engine_file(machine.identity.machine_id, os.getpid())
     spec = ReplicaSpec(**msgspec.structs.asdict(config.replica))
-    await serve_agent(config, machine, SleepingEngine(spec, log_file, float(load_time_s)))
+    engine = SleepingEngine(spec, log_file, float(load_time_s), withheld=config.engine.withhold)
+    await serve_agent(config, machine, engine)
 
 
 if __name__ == "__main__":
