@@ -45,7 +45,7 @@ class Resumer:
         )
         self._retry_queued_resumes(interval_s)
         for stream in self._balancer.list_early_handovers(interval_s):
-            if link := stream.link:
+            if isinstance(link := stream.link, ReplicaLink):
                 link.cancel_stream(stream)
                 self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
 
