@@ -3,7 +3,7 @@
 import time
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
@@ -17,7 +17,6 @@ from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.shedding import LoadShedder, Tenant
 from spotmesh.router.siblings import LoadLevel
 
-TARGET_UTILIZATION = 1.06
 TICK_INTERVAL_S = 0.1
 """Half of the time within which a refusal is due."""
 MAX_BACKLOG_TTFT_SHARE = 1 / 3
