@@ -106,7 +106,7 @@ def run_job(suite_name, job, tools, core_pool):
         print(format_row(f"# {suite_name}/{job.name}", result), file=sys.stderr)
         return result
 
-    with core_pool.reserve_cores(CORES_PER_WORKER * job.case.worker_count) as cores:
+    with core_pool.reserve_cores(job.case.count_cores()) as cores:
         results = job.run(job.case, measure)
     return [format_row(f"{suite_name}/{job.name}{suffix}", result) for suffix, result in results.items()]
 
@@ -123,7 +123,7 @@ def main():
             for suite_name in arguments.suites
             for job in SUITES[suite_name](list(tools.source_trees), arguments.peers)
             if arguments.series.search(f"{suite_name}/{job.name}")
-            and CORES_PER_WORKER * job.case.worker_count <= len(cores)
+            and job.case.count_cores() <= len(cores)
             and (tools.lengths_file or not job.case.uses_lengths_file)
         ]
         print(",".join(["series", *Result.__struct_fields__]))

@@ -16,7 +16,7 @@
 #define MAX_LENGTH_COUNT 100000
 #define MAX_PROMPT_BYTES (1 << 20)
 #define DRAIN_SPREAD_US 1000000
-#define DRAIN_TIMEOUT_US 6000000
+#define DRAIN_TIMEOUT_US 20000000
 #define PROMPT_LINE "    total = compute_sum(values, \\\"key\\\")  # The quick brown fox.\\n"
 
 typedef enum { UNUSED, IDLE, READING_HEAD, READING_CHUNKS, READING_BODY } State;

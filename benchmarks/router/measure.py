@@ -84,17 +84,31 @@ def start_generators(case, tools, deployment, window_start):
 
 
 def run_storm(case, tools, deployment, start_time):
-    """Return the generator's results. Its clients prefer the most expensive of the common curves."""
+    """Return the generators' results. Their clients prefer the most expensive of the common curves."""
     Path("storm-lengths").write_text("100 1\n")
+    cores = deployment.storm_cores
     time.sleep(max(0.0, start_time - time.monotonic()))
     start_us, port = int(time.monotonic() * 1e6), deployment.ports[0]
     command = [
         *(f"{tools.build_directory}/generator", f"{port}-{port}", "storm-lengths"),
-        *(case.storm_count / STORM_DURATION_S, 0, start_us, start_us + int(STORM_DURATION_S * 1e6)),
+        *(
+            case.storm_count / STORM_DURATION_S / len(cores),
+            0,
+            start_us,
+            start_us + int(STORM_DURATION_S * 1e6),
+        ),
         *("P-384:X25519:P-256" if case.has_client_tls else "none", 1, 1, 0),
     ]
-    generator = deployment.start_process(deployment.replica_cores, *command, stdout=subprocess.PIPE)
-    return json.loads(generator.communicate()[0])
+    generators = [deployment.start_process([core], *command, stdout=subprocess.PIPE) for core in cores]
+    return collect_totals(generators)
+
+
+def collect_totals(generators):
+    totals = defaultdict(Counter)
+    for generator in generators:
+        for name, values in json.loads(generator.communicate()[0]).items():
+            totals[name].update(values)
+    return totals
 
 
 def disturb_proxy(case, deployment, proxy_processes, window_start):
@@ -133,10 +147,7 @@ def measure_case(case, tools, cores):
     grown_kib = read_resident_kib(proxy_processes) - idle_kib
     elapsed_s, proxy_cpu_s, *support_cpu_s = (end - start for start, end in zip(before, after, strict=True))
 
-    totals = defaultdict(Counter)
-    for generator in generators:
-        for name, values in json.loads(generator.communicate()[0]).items():
-            totals[name].update(values)
+    totals = collect_totals(generators)
     counts = totals["counts"]
     cpu_us = proxy_cpu_s / elapsed_s * case.window_s * 1e6
     prompt_bytes, token_count = map(statistics.fmean, zip(*lengths, strict=True))
@@ -156,7 +167,7 @@ def measure_case(case, tools, cores):
         gap_p99_ms=compute_quantile_ms(totals["gaps_us"], 0.99),
         refusal_max_ms=compute_quantile_ms(totals["refusal_times_us"], 1),
         refused_share=counts["refusals"] / counts["all_requests"],
-        storm_ttft_p99_ms=compute_quantile_ms(Counter(storm.result()["ttfts_us"]), 0.99) if storm else 0.0,
+        storm_ttft_p99_ms=compute_quantile_ms(storm.result()["ttfts_us"], 0.99) if storm else 0.0,
         error_count=counts["errors"] + (storm.result()["counts"]["errors"] if storm else 0),
         memory_kib_per_stream=grown_kib / max(1, counts["open_streams"]) - kept_kib,
         support_utilization=max(support_cpu_s) / elapsed_s,

@@ -12,6 +12,7 @@ CHAT_DURATION_S = CHAT_TOKEN_COUNT / TOKENS_PER_S
 STREAMS_PER_LINK = 50
 CORES_PER_WORKER = 4
 """One for the proxy, one for the ledger or the backend, and two for generators. Agents share the last 3."""
+STORM_CORE_COUNT = 2
 DISTURBANCE_INTERVAL_S = 3.0
 MAX_ADDED_DELAY_MS = 50
 MAX_ADDED_TTFT_MS = 100
@@ -37,6 +38,8 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
     has_client_tls: bool = False
     has_internal_tls: bool = False
     flush_interval_s: float = 0.0
+    has_fixed_interval: bool = False
+    """Agents flush at flush_interval_s whatever the router asks for, so that versions do equal work."""
     max_events_per_read: float = 1.05
     """A proxy that falls behind merges events by itself. Above this, delivery no longer counts as equal."""
     worker_count: int = 1
@@ -55,6 +58,9 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
 
     def with_streams(self, stream_count):
         return msgspec.structs.replace(self, request_rate=stream_count / CHAT_DURATION_S)
+
+    def count_cores(self):
+        return CORES_PER_WORKER * self.worker_count + (STORM_CORE_COUNT if self.storm_count else 0)
 
     def count_replicas(self):
         stream_count = self.request_rate * self.token_count / TOKENS_PER_S

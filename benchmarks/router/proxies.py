@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.router.model import CORES_PER_WORKER
 from spotmesh.runtime.certificates import create_authority
 
 PROXY_PORT = 8000
@@ -91,7 +92,8 @@ class Deployment:
         worker_count = case.worker_count
         self.proxy_cores = cores[:worker_count]
         self.replica_cores = cores[worker_count : 2 * worker_count]
-        self.generator_cores = cores[2 * worker_count :]
+        self.generator_cores = cores[2 * worker_count : CORES_PER_WORKER * worker_count]
+        self.storm_cores = cores[CORES_PER_WORKER * worker_count :]
         self.ports = [PROXY_PORT]
         self._case = case
         self._tools = tools
@@ -157,6 +159,8 @@ class Deployment:
         replicas_command = (
             sys.executable,
             "-P",
+            Path(__file__).with_name("fixed_interval.py"),
+            case.flush_interval_s if case.has_fixed_interval else "adaptive",
             f"{source_tree}/benchmarks/router/replicas.py",
             "service.json",
         )

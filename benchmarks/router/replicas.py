@@ -30,7 +30,7 @@ GOLDEN_RATIO = 0.6180339887
 TRAITS = EngineTraits(continues_messages=True)
 OFFERING = Offering("local", "a", "spot")
 
-_find_max_tokens = re.compile(rb'"max_tokens":(\d+)').search
+_find_max_tokens = re.compile(rb'"max_tokens": ?(\d+)').search
 _CHECK_DIGITS = [f"{value & 0xFFFF:04x}" for value in range(2 << 16)]
 
 
@@ -73,8 +73,8 @@ class PacedEngine:
     def _emit_first_token(self, generation):
         del self._prefilling[generation]
         body = generation.request.body
-        seed_offset = body.rindex(b"@@") + 2
-        seed = int(body[seed_offset : seed_offset + 4], 16)
+        # The agent's own health probe has no seed.
+        seed = int(body.rpartition(b"@@")[2][:4], 16) if b"@@" in body else 0
         token_count = int(_find_max_tokens(body)[1])
         answer = Answer(generation, TRAITS)
         answer.plan_from_text()

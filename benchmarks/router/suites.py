@@ -26,6 +26,8 @@ MODERATE_STREAM_COUNT = 8000
 USUAL_STREAM_COUNT = 3125
 USUAL_REPLICA_COUNT = 36
 """One worker's load and links in docs/scaling.md."""
+STORM_COUNT = 3000
+STORM_STREAM_COUNT = 2000
 
 STEP_FROM_ZERO = {"preload_s": 0, "warmup_s": 0.2, "window_s": 25}
 DISTURBANCES = {
@@ -83,10 +85,9 @@ def measure_overload(case, measure):
     reference_count = (
         OVERLOAD_REFERENCE_STREAM_COUNT if case.flush_interval_s else 1.5 * REFERENCE_STREAM_COUNT
     )
-    reference = measure(case.with_streams(reference_count))
+    reference = measure(replace(case, has_fixed_interval=True).with_streams(reference_count))
     stream_count = OVERLOAD_FACTOR * reference.stream_count / reference.utilization
-    replica_count = case.with_streams(stream_count / OVERLOAD_FACTOR).count_replicas()
-    step = replace(case, replica_count=replica_count, **STEP_FROM_ZERO)
+    step = replace(case, replica_count=USUAL_REPLICA_COUNT, **STEP_FROM_ZERO)
     return {"/reference": reference, "": measure(step.with_streams(stream_count))}
 
 
@@ -129,6 +130,23 @@ def list_shape_jobs(routers, peers):
         yield Job(f"refusal/{proxy}", case, measure_once)
 
 
+def list_peak_jobs(routers, _peers):
+    """One worker's share of the full-scale load, at equal flush intervals."""
+    for interval_s in (0.136, DEFAULT_FLUSH_INTERVAL_S):
+        for proxy in routers:
+            case = Case(proxy=proxy, flush_interval_s=interval_s, replica_count=USUAL_REPLICA_COUNT)
+            case = replace(case, has_fixed_interval=True, has_internal_tls=True, window_s=10)
+            yield Job(f"{interval_s}/{proxy}", case.with_streams(USUAL_STREAM_COUNT), measure_once)
+
+
+def list_storm_jobs(routers, _peers):
+    for proxy in routers:
+        case = Case(proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S, has_client_tls=True, window_s=12)
+        yield Job(
+            proxy, replace(case, storm_count=STORM_COUNT).with_streams(STORM_STREAM_COUNT), measure_once
+        )
+
+
 def list_overload_jobs(routers, _peers):
     for proxy in routers:
         case = Case(proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S)
@@ -156,6 +174,8 @@ SUITES = {
     "merged": list_merged_jobs,
     "tls": list_tls_jobs,
     "shapes": list_shape_jobs,
+    "peak": list_peak_jobs,
+    "storm": list_storm_jobs,
     "overload": list_overload_jobs,
     "scaling": list_scaling_jobs,
 }

@@ -12,8 +12,8 @@ class AdmissionCredit:
         self._updated_at = 0.0
 
     def set_rate(self, rate: float, burst_s: float, now: float) -> None:
-        """Keep the credit of at most burst_s. A limit starts with little, as a surge may have caused it."""
-        credit = 2 * self._reserve_s * rate if self._rate == math.inf else self._get_credit(now)
+        """Keep the credit of at most burst_s."""
+        credit = math.inf if self._rate == math.inf else self._get_credit(now)
         self._rate, self._credit, self._updated_at = rate, min(credit, burst_s * rate), now
 
     def consume_credit(self) -> None:

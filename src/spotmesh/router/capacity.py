@@ -33,14 +33,17 @@ class CapacityModel:
         self.load = 0.0
         self.max_admission_rate = math.inf
         self._token_interval_s = token_interval_s
-        self._baseline = Costs(1.0, 0, 0.0, 0.0, 0.0, 1.0)
-        """The last costs that left room at the machine's full speed."""
+        self._baseline_count = self._baseline_rate = 0.0
+        """The open streams and the admission rate when they last left room at the machine's full speed."""
         self._unchanged_tick_count = 0
 
     def update(self, costs: Costs) -> None:
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
         if self.load / costs.slowdown < BUSY_LOAD:
-            self._baseline, self.max_admission_rate = costs, math.inf
+            self.max_admission_rate = math.inf
+            self._baseline_count = costs.stream_count
+            # A slow worker reads requests in bursts, so the rate is a mean over several windows.
+            self._baseline_rate += (costs.admission_rate - self._baseline_rate) / WINDOW_TICK_COUNT**2
         else:
             self.max_admission_rate = max(
                 self._compute_affordable_rate(costs), self._get_baseline_rate(costs)
@@ -57,8 +60,7 @@ class CapacityModel:
     def _get_baseline_rate(self, costs: Costs) -> float:
         """Demand may use half of the room that the baseline left. A surge's refusals need the rest."""
         growth = (1 + 1 / BUSY_LOAD) / 2
-        is_baseline_demand = costs.stream_count < growth * self._baseline.stream_count
-        return growth * self._baseline.admission_rate if is_baseline_demand else 0.0
+        return growth * self._baseline_rate if costs.stream_count < growth * self._baseline_count else 0.0
 
     def _predict_send_cpu_share(self, costs: Costs, interval_s: float) -> float:
         return costs.round_cpu_s / max(interval_s, self._token_interval_s)
