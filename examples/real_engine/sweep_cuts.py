@@ -25,7 +25,7 @@ from sweep_requests import REQUESTS, find_defect
 CONCURRENCY = 4
 MIN_CONTINUED_SHARE = 0.98
 SLOW_REPLICA = {
-    "load_time_s": 10,
+    "load_time_s": 120,
     "rated_streams": 8,
     "tokens_per_s": 1,
     "first_token_s": 20,

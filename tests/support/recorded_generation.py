@@ -50,6 +50,7 @@ class RecordedGeneration:
         )
         self._loop = loop or asyncio.get_running_loop()
         self.token_times = []
+        self.output_times = []
         self.activity_count = 0
         self.is_sealed = False
         self.is_silent = False
@@ -86,6 +87,7 @@ class RecordedGeneration:
         self.token_times += [self._loop.time()] * token_count
         if source:
             self.outputs.append(source.take_output())
+            self.output_times.append(self._loop.time())
 
     def record_activity(self):
         self.activity_count += 1

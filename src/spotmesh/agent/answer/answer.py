@@ -249,7 +249,7 @@ class Answer:
         if not piece.delta.keys() <= TEXT_LABELS:
             return True
         self._held_text += "".join(piece.delta.values())
-        return not (self._held_text[-1].isspace() or self._held_text.endswith(self._stop_prefixes))
+        return not (self._held_text[-1] in _WHITESPACE or self._held_text.endswith(self._stop_prefixes))
 
     def _release_pieces(self) -> None:
         output = self._output

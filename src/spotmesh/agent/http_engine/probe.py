@@ -30,7 +30,9 @@ Closing the message and opening another adds at least five tokens."""
 NO_THINKING = {"chat_template_kwargs": {"enable_thinking": False}}
 """Qwen3's template puts an empty reasoning block before a continued message. With this, it always does."""
 COLD_PROMPT_WORDS = ("the", "and", "for", "one", "two", "not", "new", "get", "set", "map")
-COLD_PROMPT_WORD_COUNT = 500
+COLD_PROMPT_WORD_COUNTS = (32, 128, 512)
+SUFFICIENT_PREFILL_S = 0.25
+"""A longer prompt would only delay a slow server's readiness."""
 SCHEMA = {
     "type": "object",
     "properties": {"a": {"const": PREFIX + " four"}},
@@ -184,13 +186,16 @@ async def fetch_max_model_len(client: ServerClient) -> int | None:
 
 async def measure_prefill_rate(client: ServerClient) -> float:
     """Return prompt tokens, as routers estimate them, per second. Random prompts are never cached."""
-    durations_s, byte_counts = [], []
-    for word_count in (1, COLD_PROMPT_WORD_COUNT):
-        text, started_at = " ".join(random.choices(COLD_PROMPT_WORDS, k=word_count)), time.monotonic()
-        for fields in ({"prompt": text}, {"messages": [{"role": "user", CONTENT: text}]}):
-            if (await _try_generating(client, fields)).prompt_token_count:
-                break
-        durations_s.append(time.monotonic() - started_at)
-        byte_counts.append(len(text))
-    prefill_s = durations_s[1] - durations_s[0]
-    return (byte_counts[1] - byte_counts[0]) / BYTES_PER_TOKEN / prefill_s if prefill_s > 0 else math.inf
+    shortest_s = await _time_prompt(client, "a")
+    for word_count in COLD_PROMPT_WORD_COUNTS:
+        text = " ".join(random.choices(COLD_PROMPT_WORDS, k=word_count))
+        if (prefill_s := await _time_prompt(client, text) - shortest_s) >= SUFFICIENT_PREFILL_S:
+            break
+    return len(text) / BYTES_PER_TOKEN / prefill_s if prefill_s > 0 else math.inf
+
+
+async def _time_prompt(client: ServerClient, text: str) -> float:
+    started_at = time.monotonic()
+    if not (await _try_generating(client, {"prompt": text})).prompt_token_count:
+        await _try_generating(client, {"messages": [{"role": "user", CONTENT: text}]})
+    return time.monotonic() - started_at
