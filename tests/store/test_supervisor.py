@@ -57,6 +57,9 @@ async def test_etcd_dies_with_its_supervisor_and_a_single_member_restarts(tmp_pa
         await commit_with_retries(cluster.store, Put("key", b"value"))
         children = psutil.Process(cluster.processes[name].pid).children()
         (etcd,) = [child for child in children if child.name() == "etcd"]
+        # The test's own launcher would kill the whole process group, etcd included.
+        for child in set(children) - {etcd}:
+            child.kill()
         cluster.processes[name].kill()
 
         async def has_etcd_exited():
