@@ -109,3 +109,11 @@ def test_stream_without_tokens_in_a_working_engine_is_a_stall_unless_it_may_be_s
     engine.run(5, 32)
     assert engine.meter.speed == pytest.approx(1)
     assert engine.list_stalled_keys() == ([] if may_be_silent else [0])
+
+
+def test_short_prompt_that_a_later_long_one_blocks_should_move_but_not_fail():
+    engine = Engine()
+    engine.add_prompt("short", 1)
+    engine.add_prompt("long", 30_000)
+    engine.run(20)
+    assert engine.meter.list_stalls(4, 600, engine.now) == [("short", 0)]

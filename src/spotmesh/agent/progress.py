@@ -131,10 +131,15 @@ class ProgressMeter:
     ) -> list[tuple[Hashable, float]]:
         """Return the generations that a working engine leaves without tokens, and for how long it has.
 
-        One that has a reason to be silent is listed only after max_silence_s.
+        One that has a reason to be silent is listed only after max_silence_s. A prompt that is late because
+        of another's long prefill is listed with a duration of 0: it should move, but never fail.
         """
         stalls = []
+        is_blocked = self._explained_at == self._sampled_at
         for key, progress in self._progresses.items():
+            is_queued = progress.first_token_at is None and not progress.is_silent and now > progress.due_at
+            if is_blocked and is_queued:
+                stalls.append((key, 0.0))
             duration_s = now - max(progress.active_at, progress.due_at, self._explained_at)
             has_reason = progress.may_be_silent or (
                 progress.has_long_prompt and progress.first_token_at is None
