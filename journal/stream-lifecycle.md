@@ -1,0 +1,41 @@
+# A stream's life in the router
+
+## Problem
+
+At 8852ef3 the router understood answers. It stored text, composed events, judged stalls from the text's length, and
+knew which request fields could resume. Four classes wrote a `Stream`'s fields. Each new kind of answer (reasoning, tool
+calls, token IDs, another API) would have needed router code, and a profile put a fifth of a worker's time into building events.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Labelled chunks on the link, events composed in the router | Not built. Every label and dialect becomes a branch in the send loop. |
+| Keep the bytes sent to the client as the resume state | Not built. An event has about 190 bytes for 20 of text, and token IDs may not go to the client. |
+| The agent composes HTTP chunks, and adds an opaque transcript entry to each | Built. |
+| Keep whole frames, and decode them only after a cut | Not built. One long answer would retain every frame of its link, so it needs compaction anyway. |
+| Hand entries to their streams once per 32 frames | Built. A stream's objects are loaded once per batch, and a cut decodes at most 32 frames. |
+
+The two built options were not timed apart. docs/performance.md has their sum with the shorter request path.
+`/v1/messages` and `/v1/responses` then needed nothing in the router but their error formats.
+
+The invariant is that a stream which leaves a link has been given exactly the output that its transcript describes. The old
+code dropped queued chunks and generated them again. Now they are written first, since the entries are recorded on receipt.
+A property test mixes urgent frames, merged frames, partial sends and cuts.
+
+## Requests that crash engines
+
+A stream survived three failures and the SDK retried the 503 twice, so one prompt crashed 6 engines of 6. A limit of two
+engine failures stops that, but also ends a long answer that meets two unrelated crashes. A request that causes a crash does
+so at about the same point of each attempt, so the second failure is blamed on it only if it comes within twice the first
+attempt's duration plus a second. The error is a 502 with `x-should-retry: false` and the engine's message. A refused connection
+is `unavailable`, and is not blamed on the request.
+
+What remains: a bystander that moves to the same replica as the crashing request fails with it, and a request that takes
+the whole machine down looks like a reclaim, so it can reach four.
+
+## Comments
+
+The agent could send the comments, but a stream also waits for a replica and for the ledger. Sending one to every stream
+each 4 s would add 3% to the sends. So a link notes the IDs in its frames, and every 1.5 s the others get a comment. A stream's first
+3 s get none, since the head would turn an engine's 400 into an event.
