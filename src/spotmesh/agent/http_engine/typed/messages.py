@@ -27,7 +27,8 @@ class MessagesDialect(Dialect):
 
     def __init__(self, identity: JsonObject) -> None:
         super().__init__({"id": identity["id"], "model": identity["model"]})
-        self._text_indexes: set[int] = set()
+        self._other_indexes: set[int] = set()
+        """Any other block is text or reasoning. llama.cpp closes those of a prefix without opening them."""
         self._usage: JsonObject = {}
         self._has_stop_reason = False
 
@@ -42,16 +43,17 @@ class MessagesDialect(Dialect):
 
     def read_event(self, event: JsonObject) -> Text | Role:
         match event["type"]:
-            case "content_block_delta" if event["index"] in self._text_indexes:
+            case "content_block_delta" if event["index"] not in self._other_indexes:
                 delta = event["delta"]
                 if (block_type := delta["type"].removesuffix("_delta")) in _KINDS:
                     return Text(event["index"], _KINDS[block_type], delta[block_type])
                 return Role.STRUCTURE if block_type == "signature" else Role.OTHER
-            case "content_block_start" if (block_type := event["content_block"]["type"]) in _KINDS:
-                if not event["content_block"].get(block_type):
-                    self._text_indexes.add(event["index"])
+            case "content_block_start":
+                block = event["content_block"]
+                if block["type"] in _KINDS and not block.get(block["type"]):
                     return Role.STRUCTURE
-            case "content_block_stop" if event["index"] in self._text_indexes:
+                self._other_indexes.add(event["index"])
+            case "content_block_stop" if event["index"] not in self._other_indexes:
                 return Role.CLOSING
             case "message_start":
                 event["message"].update(self.identity)
