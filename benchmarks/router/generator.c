@@ -195,6 +195,7 @@ static bool check_events(Connection *connection) {
   char *event = connection->events.data;
   for (char *end; (end = strstr(event, "\n\n")); event = end + 2) {
     *end = 0;
+    if (*event == ':') continue;
     if (connection->has_done_event || strncmp(event, "data: ", 6)) return false;
     connection->has_done_event = !strcmp(event, "data: [DONE]");
     if (!connection->has_done_event && !check_json(connection, event)) return false;

@@ -28,7 +28,7 @@ async def admission(tmp_path):
         count_free_and_total_streams=lambda: (400, 800),
     )
     admission = Admission(create_config(tmp_path), None, balancer, SendQueue(0.01))
-    admission.capacity.update = lambda _: None
+    admission.capacity.update = lambda *_, **__: None
     for tenant in [HEAVY_TENANT] * 15 + [Tenant(0, str(index)) for index in range(385)]:
         admission.shedder.add_stream(tenant)
     admission.run_tick(400, 0.0)

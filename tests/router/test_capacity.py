@@ -25,7 +25,7 @@ class SimulatedWorker:
         self._now, self._cpu_s = 0.0, 0.0
         monkeypatch.setattr(cost_meter, "time", self)
         monkeypatch.setattr(cost_meter, "_read_run_queue_wait_s", lambda: 0.0)
-        self.model, self._meter = CapacityModel(TOKEN_INTERVAL_S), CostMeter(TICK_S)
+        self.model, self._meter = CapacityModel(TOKEN_INTERVAL_S), CostMeter()
         self.model.smooth_interval_s = smooth_interval_s
         self.stream_count = 0.0
         self.gaps_s = deque()
@@ -57,7 +57,8 @@ class SimulatedWorker:
             self._now += TICK_S + stall_s
             self._cpu_s += request_cpu_s + send_cpu_s
             sends = SendTimes(send_cpu_s, send_cpu_s * gap_s, send_cpu_s, send_cpu_s / cpu_share + stall_s)
-            self.model.update(self._meter.measure_costs(self.stream_count, admitted_count, sends))
+            costs = self._meter.measure_costs(self.stream_count, admitted_count, sends)
+            self.model.update(costs, is_refusing=excess_count > 0)
         return refused_count / (rate * duration_s)
 
 
@@ -99,8 +100,14 @@ def test_slow_worker_lengthens_its_flush_interval_and_refuses_nothing(worker, sl
     assert worker.model.load < 1 and worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
-def test_worker_whose_cpu_time_was_always_withheld_refuses_nothing(worker):
-    assert worker.run(60, PEAK_RATE, cpu_share=0.3) == 0
+@pytest.mark.parametrize("slowness", [{"cpu_share": 0.3}, {"cost_factor": 3}, {"cost_factor": 4}])
+def test_worker_that_starts_on_a_slow_machine_refuses_nothing(worker, slowness):
+    assert worker.run(120, 1.2 * PEAK_RATE, **slowness) == 0
+
+
+def test_slow_machine_keeps_any_demand_that_the_worker_has_sustained(worker):
+    assert worker.run(90, 0.7 * SATURATING_RATE) == 0
+    assert worker.run(120, 0.7 * SATURATING_RATE, cost_factor=2) == 0
 
 
 def test_single_stall_changes_nothing(worker):
@@ -114,4 +121,4 @@ def test_single_stall_changes_nothing(worker):
 def test_max_flush_interval_of_zero_disables_batching_but_not_the_limit(monkeypatch):
     worker = SimulatedWorker(monkeypatch, smooth_interval_s=0)
     assert worker.run(60, SATURATING_RATE) > 0.5
-    assert worker.model.flush_interval_s == 0 and max(worker.gaps_s) < 2 * TOKEN_INTERVAL_S
+    assert worker.model.flush_interval_s == 0 and max(worker.gaps_s) < MAX_GAP_S

@@ -43,7 +43,7 @@ class SimulatedWorker(Admission):
         self.links = [SimulatedLink(bounds) for _ in range(replica_count)]
         balancer.set_links(self.links)
         # The simulation itself uses a whole core.
-        self.capacity.update = lambda _: None
+        self.capacity.update = lambda *_, **__: None
 
 
 class SimulatedFleet:

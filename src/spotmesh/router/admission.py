@@ -11,14 +11,12 @@ from spotmesh.router.admission_credit import AdmissionCredit
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
 from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.cost_meter import CostMeter
+from spotmesh.router.cost_meter import TICK_INTERVAL_S, WINDOW_TICK_COUNT, CostMeter
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.shedding import LoadShedder, Tenant
 from spotmesh.router.siblings import LoadLevel
 
-TICK_INTERVAL_S = 0.1
-"""Half of the time within which a refusal is due."""
 MAX_BACKLOG_TTFT_SHARE = 1 / 3
 """Of the TTFT target, for the wait before a request is read. The replica's queue may take about half."""
 
@@ -41,7 +39,7 @@ class Admission:
         self._admitted_count = 0
         self._balancer = balancer
         self._send_queue = send_queue
-        self._meter = CostMeter(TICK_INTERVAL_S)
+        self._meter = CostMeter()
         self._max_backlog_s = MAX_BACKLOG_TTFT_SHARE * config.ttft_target_s
         self._late_send_tick_count = 0
 
@@ -88,8 +86,12 @@ class Admission:
             generating_count, self._admitted_count, self._send_queue.take_times()
         )
         self._admitted_count = 0
-        self.capacity.update(costs)
-        self._credit.set_rate(self.capacity.max_admission_rate, costs.duration_s, now)
+        self.capacity.update(costs, is_refusing=self.level is LoadLevel.REFUSING)
+        rate = self.capacity.max_admission_rate
+        # Saved credit lets a surge overshoot, so it then covers little more than what a stall has delayed.
+        stall_s = max(0.0, costs.duration_s - WINDOW_TICK_COUNT * TICK_INTERVAL_S)
+        burst_s = 2 * TICK_INTERVAL_S + stall_s if self.capacity.is_surge else costs.duration_s
+        self._credit.set_rate(rate, burst_s * rate, now)
         self._send_queue.flush_interval_s = self.capacity.flush_interval_s
 
         send_wait_s = self._send_queue.get_longest_wait_s(now)

@@ -11,10 +11,9 @@ class AdmissionCredit:
         self._credit = 0.0
         self._updated_at = 0.0
 
-    def set_rate(self, rate: float, burst_s: float, now: float) -> None:
-        """Keep the credit of at most burst_s."""
+    def set_rate(self, rate: float, max_credit: float, now: float) -> None:
         credit = math.inf if self._rate == math.inf else self._get_credit(now)
-        self._rate, self._credit, self._updated_at = rate, min(credit, burst_s * rate), now
+        self._rate, self._credit, self._updated_at = rate, min(credit, max_credit), now
 
     def consume_credit(self) -> None:
         self._credit -= 1

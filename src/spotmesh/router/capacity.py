@@ -5,24 +5,28 @@ At a flush interval F, a worker is busy for this share of the time:
     utilization(F) = slowdown * (request_cpu_share + round_cpu_s / F)
 
 Its load is the utilization at the longest interval that keeps streams smooth, over MAX_UTILIZATION. It admits
-requests at the rate that takes the CPU time which the sends leave, so the rate falls as streams accumulate.
+requests at the rate that takes the spare CPU time, so the rate falls as streams accumulate.
 
-A load above 1 has two causes, which call for opposite reactions. If demand has risen, refusing the excess
-keeps the open streams smooth. If the machine has become slower, their gaps are long whatever is refused, and
-every request can still meet its deadlines. So the rate leaves out the slowdown, and never falls below a
-demand that the worker had room for. journal/overload-control.md has the alternatives.
+A load above 1 has two causes, which call for opposite reactions. In a surge, refusing the excess keeps the
+open streams smooth. Under its baseline demand the machine is slow, and every request can still meet its
+deadlines at a longer interval. journal/overload-control.md has the alternatives.
 """
 
 import math
+from collections import deque
 
-from spotmesh.router.cost_meter import WINDOW_TICK_COUNT, Costs
+from spotmesh.router.cost_meter import TICK_INTERVAL_S, WINDOW_TICK_COUNT, Costs
+from spotmesh.router.shedding import MEMORY_S
 
-MAX_UTILIZATION = 0.9
+MAX_UTILIZATION = 0.8
 """The rest of the core absorbs bursts of requests and variations of the machine's speed."""
-BUSY_LOAD = 2 / 3
-"""Below this a worker has room: its demand may grow by half before it reaches its limit."""
+BUSY_LOAD = 0.75
+"""Below this a worker has room: its demand may grow by a third before it reaches its limit."""
 MAX_FLUSH_INTERVAL_S = 1.0
 """Of a slow worker. It delays an answer's end by half of the 2 s that a good request may lose."""
+RATED_STREAMS = 3000
+"""The least baseline, and the load that docs/scaling.md sizes a worker for. A worker that starts on a slow
+machine has no history by which to tell this load from a surge."""
 
 
 class CapacityModel:
@@ -32,41 +36,55 @@ class CapacityModel:
         self.flush_interval_s = 0.0
         self.load = 0.0
         self.max_admission_rate = math.inf
+        self.is_surge = False
+        """The open streams exceed the baseline by more than a worker with room could take."""
         self._token_interval_s = token_interval_s
-        self._baseline_count = self._baseline_rate = 0.0
-        """The open streams and the admission rate when they last left room at the machine's full speed."""
+        self._baseline_count = RATED_STREAMS
+        """The fewest open streams in the last period of MEMORY_S that had no refusal."""
+        self._stream_counts: deque[int] = deque(maxlen=round(MEMORY_S / TICK_INTERVAL_S))
+        self._mean_rate = self._mean_request_cpu_share = 0.0
+        """Over the last few windows without a limit on the rate, and hence without the cost of refusals."""
         self._unchanged_tick_count = 0
 
-    def update(self, costs: Costs) -> None:
+    def update(self, costs: Costs, is_refusing: bool) -> None:
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
-        if self.load / costs.slowdown < BUSY_LOAD:
-            self.max_admission_rate = math.inf
-            self._baseline_count = costs.stream_count
-            # A slow worker reads requests in bursts, so the rate is a mean over several windows.
-            self._baseline_rate += (costs.admission_rate - self._baseline_rate) / WINDOW_TICK_COUNT**2
-        else:
-            self.max_admission_rate = max(
-                self._compute_affordable_rate(costs), self._get_baseline_rate(costs)
-            )
+        self._update_baseline(costs.stream_count, is_refusing)
+        self._update_admission_rate(costs)
         interval_s = self._choose_flush_interval_s(costs) if self.smooth_interval_s else 0.0
         self._unchanged_tick_count = (self._unchanged_tick_count + 1) * (interval_s == self.flush_interval_s)
         self.flush_interval_s = interval_s
 
-    def _compute_affordable_rate(self, costs: Costs) -> float:
-        spare_cpu_share = MAX_UTILIZATION - self._predict_send_cpu_share(costs, self.smooth_interval_s)
+    def _update_baseline(self, stream_count: int, is_refusing: bool) -> None:
+        if is_refusing:
+            self._stream_counts.clear()
+        self._stream_counts.append(stream_count)
+        if len(self._stream_counts) == self._stream_counts.maxlen:
+            self._baseline_count = max(RATED_STREAMS, min(self._stream_counts))
+        self.is_surge = stream_count > self._baseline_count / BUSY_LOAD
+
+    def _update_admission_rate(self, costs: Costs) -> None:
+        """Withheld CPU time does not count. Its estimate is noisy, and measured delays judge it better."""
+        interval_s = self.smooth_interval_s if self.is_surge else MAX_FLUSH_INTERVAL_S
+        cpu_share = self._predict_utilization(costs, interval_s) / costs.slowdown
+        if cpu_share < BUSY_LOAD * MAX_UTILIZATION:
+            gain = 1 / WINDOW_TICK_COUNT**2
+            self._mean_rate += gain * (costs.admission_rate - self._mean_rate)
+            self._mean_request_cpu_share += gain * (costs.request_cpu_share - self._mean_request_cpu_share)
+            self.max_admission_rate = math.inf
+            return
         # One more request in the window lets the rate rise from zero.
-        return (costs.admission_rate + 1 / costs.duration_s) * spare_cpu_share / costs.request_cpu_share
-
-    def _get_baseline_rate(self, costs: Costs) -> float:
-        """Demand may use half of the room that the baseline left. A surge's refusals need the rest."""
-        growth = (1 + 1 / BUSY_LOAD) / 2
-        return growth * self._baseline_rate if costs.stream_count < growth * self._baseline_count else 0.0
-
-    def _predict_send_cpu_share(self, costs: Costs, interval_s: float) -> float:
-        return costs.round_cpu_s / max(interval_s, self._token_interval_s)
+        requests_per_cpu_s = max(
+            (costs.admission_rate + 1 / costs.duration_s) / costs.request_cpu_share,
+            self._mean_rate / (self._mean_request_cpu_share or math.inf),
+        )
+        # The baseline demand may also use half of the reserve.
+        max_cpu_share = MAX_UTILIZATION if self.is_surge else (1 + MAX_UTILIZATION) / 2
+        spare_rate = (max_cpu_share - cpu_share) * requests_per_cpu_s
+        self.max_admission_rate = max(0.0, costs.admission_rate + spare_rate)
 
     def _predict_utilization(self, costs: Costs, interval_s: float) -> float:
-        return costs.slowdown * (costs.request_cpu_share + self._predict_send_cpu_share(costs, interval_s))
+        send_cpu_share = costs.round_cpu_s / max(interval_s, self._token_interval_s)
+        return costs.slowdown * (costs.request_cpu_share + send_cpu_share)
 
     def _find_interval_s(self, costs: Costs, utilization: float) -> float:
         """Return the shortest interval with at most this utilization, in whole token intervals."""

@@ -8,6 +8,8 @@ from typing import NamedTuple
 
 from spotmesh.router.send_queue import SendTimes
 
+TICK_INTERVAL_S = 0.1
+"""Half of the time within which a refusal is due."""
 WINDOW_TICK_COUNT = 5
 """Half a second: several flushes of every link, but too short for a surge to build a backlog."""
 SCHEDULER_STATISTICS_FILE = Path("/proc/self/schedstat")
@@ -19,7 +21,7 @@ class Costs(NamedTuple):
     admission_rate: float
     """Requests per second."""
     round_cpu_s: float
-    """The CPU time of one send to every stream. It is spent once per flush interval."""
+    """The CPU time of one send to every stream that is open now. It is spent once per flush interval."""
     request_cpu_share: float
     """All other CPU time, in cores: requests, refusals, frames and timers."""
     slowdown: float
@@ -28,6 +30,7 @@ class Costs(NamedTuple):
 
 class _Sample(NamedTuple):
     duration_s: float
+    stream_count: int
     admitted_count: int
     cpu_s: float
     wait_s: float
@@ -44,9 +47,9 @@ def _read_run_queue_wait_s() -> float:
 
 
 class CostMeter:
-    def __init__(self, tick_interval_s: float) -> None:
+    def __init__(self) -> None:
         self._clocks = (time.monotonic(), time.thread_time(), _read_run_queue_wait_s())
-        idle_sample = _Sample(tick_interval_s, 0, 0.0, 0.0, 0.0, 0.0)
+        idle_sample = _Sample(TICK_INTERVAL_S, 0, 0, 0.0, 0.0, 0.0, 0.0)
         self._samples = deque([idle_sample] * WINDOW_TICK_COUNT, maxlen=WINDOW_TICK_COUNT)
         self._slowdowns = deque([1.0] * WINDOW_TICK_COUNT, maxlen=WINDOW_TICK_COUNT)
 
@@ -56,7 +59,9 @@ class CostMeter:
         duration_s, cpu_s, wait_s = (now - before for now, before in zip(clocks, self._clocks, strict=True))
         self._clocks = clocks
         self._samples.append(
-            _Sample(duration_s, admitted_count, cpu_s, wait_s, sends.cpu_s, sends.interval_cpu_s2)
+            _Sample(
+                duration_s, stream_count, admitted_count, cpu_s, wait_s, sends.cpu_s, sends.interval_cpu_s2
+            )
         )
         if sends.busy_cpu_s or not stream_count:
             self._slowdowns.append(sends.busy_wall_s / sends.busy_cpu_s if sends.busy_cpu_s else 1.0)
@@ -64,11 +69,12 @@ class CostMeter:
         # The median ignores a single stall, which no reaction could undo. The wait for a CPU after a wake-up
         # precedes the work, so only the scheduler's count includes it.
         slowdown = max(statistics.median(self._slowdowns), 1 + total.wait_s / (total.cpu_s or 1.0))
+        growth = WINDOW_TICK_COUNT * stream_count / max(1, total.stream_count)
         return Costs(
             duration_s=total.duration_s,
             stream_count=stream_count,
             admission_rate=total.admitted_count / total.duration_s,
-            round_cpu_s=total.interval_cpu_s2 / total.duration_s,
+            round_cpu_s=growth * total.interval_cpu_s2 / total.duration_s,
             request_cpu_share=(total.cpu_s - total.send_cpu_s) / total.duration_s,
             slowdown=slowdown,
         )

@@ -21,14 +21,10 @@ PREFILL_SHEDDING_START = 0.5
 """Of the target for the prefill wait. One prompt moves a queue far more than one stream moves a count."""
 OVERDUE_LIMIT_FACTOR = 0.25
 """A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
-MAX_RESERVED_STREAMS = 10
-"""A constant, so that the reservation costs a large fleet nothing."""
-MAX_RESERVED_SHARE = 1 / 3
-"""So that the smallest fleets stay mostly in use."""
 RESERVATION_INCREASE = 0.3
 """Pressure per refusal of a light tenant. It is large because each worker sees few of them."""
-MEMORY_S = 30.0
-"""For this long after its request, a light tenant or another key is expected to return."""
+MEMORY_S = 20.0
+"""A few stream durations. A light tenant is expected back for this long, and longer demand is no surge."""
 
 
 class Tenant(NamedTuple):
@@ -73,7 +69,8 @@ class LoadShedder:
         self._competition_s = (
             MEMORY_S if len(self._key_stream_counts) > 1 else self._competition_s - elapsed_s
         )
-        reserved_count = max(1.0, min(MAX_RESERVED_STREAMS, MAX_RESERVED_SHARE * total_count))
+        # Two standard deviations of the open streams, which is little of a large fleet.
+        reserved_count = max(1.0, 2 * total_count**0.5)
         reservation_weight = 1 - normalize_to_range(free_count, (reserved_count / 2, reserved_count))
         self._other_pressure = max(
             normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0)),

@@ -12,8 +12,8 @@ import msgspec
 from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.router import errors, health
-from spotmesh.router.admission import TICK_INTERVAL_S
 from spotmesh.router.api import Api
+from spotmesh.router.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
