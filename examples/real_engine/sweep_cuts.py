@@ -13,6 +13,7 @@ import contextlib
 import json
 import sys
 import tempfile
+import warnings
 from collections import Counter
 from pathlib import Path
 
@@ -27,11 +28,11 @@ MIN_CONTINUED_SHARE = 0.98
 SLOW_REPLICA = {
     "load_time_s": 120,
     "rated_streams": 8,
-    "tokens_per_s": 1,
-    "first_token_s": 20,
+    "tokens_per_s": 0.1,
+    "first_token_s": 60,
     "prefill_tokens_per_s": 200,
 }
-"""A 3B model on a few cores."""
+"""Low enough that the router never moves a stream of a 3B model on a few busy cores by itself."""
 
 
 class CuttingProxy:
@@ -48,6 +49,8 @@ class CuttingProxy:
         kind, _, cut = user.partition("/")
         is_first_attempt = user not in self._seen_users
         self._seen_users.add(user)
+        if cut == "uncut" and not is_first_attempt:
+            sys.exit(f"error: the uncut answer of {kind!r} was interrupted")
         response = web.StreamResponse()
         if cut.isdecimal() and is_first_attempt:
             await response.prepare(request)
@@ -148,7 +151,7 @@ async def run_sweep(options):
     with contextlib.ExitStack() as stack:
         engine = {"url": f"http://127.0.0.1:{runner.addresses[0][1]}"}
         service = Service(
-            directory, stack, engine=engine, replica=SLOW_REPLICA, ttft_target_s=120, max_replicas=2
+            directory, stack, engine=engine, replica=SLOW_REPLICA, ttft_target_s=600, max_replicas=2
         )
         await asyncio.to_thread(service.wait_until_healthy)
         base_url = f"http://127.0.0.1:{PORT}/v1"
@@ -161,6 +164,7 @@ async def run_sweep(options):
 
 
 if __name__ == "__main__":
+    warnings.simplefilter("ignore", DeprecationWarning)
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("server_url")
     parser.add_argument("--cuts", type=int, default=240)

@@ -119,6 +119,17 @@ async def test_engine_that_ignores_the_token_ids_is_detected_before_any_output()
         answer.record_prompt(2, None)
 
 
+async def test_reasoning_that_continues_as_content_without_a_closing_token_is_detected():
+    mislabelled, closed = resume_with_token_ids("reasoning"), resume_with_token_ids("reasoning")
+    for answer in (mislabelled, closed):
+        answer.plan_from_token_ids([1, 2], "a")
+        answer.record_prompt(4, None)
+    closed.add_piece(Piece({}, 1, [3]))
+    closed.add_text("content", "b", 1)
+    with pytest.raises(NotResumableError, match="as content"):
+        mislabelled.add_text("content", "b", 1)
+
+
 @pytest.mark.parametrize(
     ("texts", "stop_reason", "stop_token_id", "expected_text"),
     [(["a", "bE", "N", "D"], "END", None, "ab"), (["a", "EN", "x<eos>"], None, 2, "aENx")],

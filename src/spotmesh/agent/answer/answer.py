@@ -173,7 +173,7 @@ class Answer:
         if self._state is not _State.WITHHOLDING:
             self._open_label = None
             if self._verifier:
-                self._verifier.check_delta(piece.delta)
+                self._verifier.check_delta(piece.delta, piece.token_count)
             if self._state is _State.DELIVERING and (kind := self._find_unresumable_kind(piece.delta)):
                 if kind in self._withheld:
                     self._withhold_pieces()
@@ -192,7 +192,7 @@ class Answer:
         self._withhold_pieces()
         last_piece = ending.last_piece or Piece({}, 0)
         if self._verifier:
-            self._verifier.check_delta(last_piece.delta)
+            self._verifier.check_delta(last_piece.delta, last_piece.token_count)
             self._verifier.check_end()
         if last_piece.token_count:
             self._generation.record_tokens(last_piece.token_count, None)

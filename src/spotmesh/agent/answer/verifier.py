@@ -15,6 +15,8 @@ class ContinuationVerifier:
         self._adds_message = request.is_chat and not request.has_prefill
         self._echoed_text = continuation.echoed_text
         self._unconfirmed_prompt_tokens = continuation.prompt_tokens
+        self._needs_closing_token = continuation.prompt_tokens is not None and prefix.last_label != CONTENT
+        """The token IDs end inside the reasoning block, so the first new token cannot be content."""
 
     def check_prompt(self, prompt_tokens: int) -> None:
         if self._unconfirmed_prompt_tokens not in (None, prompt_tokens):
@@ -23,12 +25,15 @@ class ContinuationVerifier:
         if self._adds_message and prompt_tokens <= self._prefix.prompt_tokens:
             raise NotResumableError("the chat template dropped the prefix")
 
-    def check_delta(self, delta: JsonObject) -> None:
+    def check_delta(self, delta: JsonObject, token_count: int) -> None:
         """Also remove the echo of the prefix from delta."""
         if self._unconfirmed_prompt_tokens:
             raise NotResumableError("the engine did not confirm the prefix's token IDs")
         if self._prefix.last_label == CONTENT and not delta.keys().isdisjoint(REASONING_LABELS):
             raise NotResumableError("reasoning follows content in a continuation")
+        if self._needs_closing_token and token_count == 1 and delta.keys() == {CONTENT}:
+            raise NotResumableError("the engine labels the rest of the reasoning as content")
+        self._needs_closing_token &= not token_count
         if self._echoed_text and delta:
             text = delta.pop(CONTENT, "")
             length = min(len(text), len(self._echoed_text))

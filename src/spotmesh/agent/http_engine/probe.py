@@ -5,6 +5,7 @@ not in a stream. What the model writes can make a result false, and never true b
 """
 
 import contextlib
+import itertools
 import math
 import random
 import time
@@ -18,7 +19,7 @@ from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject, 
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
-from spotmesh.agent.http_engine.replies import parse_reply
+from spotmesh.agent.http_engine.replies import Choice, parse_reply
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 COMMON_FIELDS = {"max_tokens": 1, "temperature": 0, "stream": True, "stream_options": {"include_usage": True}}
@@ -29,6 +30,7 @@ PREFIX_TOKEN_COUNTS = range(1, 5)
 Closing the message and opening another adds at least five tokens."""
 NO_THINKING = {"chat_template_kwargs": {"enable_thinking": False}}
 """Qwen3's template puts an empty reasoning block before a continued message. With this, it always does."""
+CUT_ANSWER_TOKEN_COUNT = 12
 COLD_PROMPT_WORDS = ("the", "and", "for", "one", "two", "not", "new", "get", "set", "map")
 COLD_PROMPT_WORD_COUNTS = (32, 128, 512)
 SUFFICIENT_PREFILL_S = 0.25
@@ -46,6 +48,7 @@ class ProbeResult:
     message: JsonObject = field(default_factory=dict)
     prompt_token_count: int = 0
     """0 if the server rejected the request or reported no usage."""
+    choices: list[Choice] = field(default_factory=list)
     has_timings: bool = False
     has_early_output: bool = False
     """Output preceded the event with the finish_reason."""
@@ -60,6 +63,7 @@ class ProbeResult:
         if reply.usage:
             self.prompt_token_count = reply.usage.prompt_tokens
         for choice in reply.choices or ():
+            self.choices.append(choice)
             self.has_early_output |= bool(choice.get_output()) and not choice.finish_reason
             merge_delta(self.message, choice.get_output())
 
@@ -162,15 +166,26 @@ async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTra
 
 
 async def _probe_token_ids(client: ServerClient) -> bool:
+    """Cut a greedy answer inside its text. A parser that cannot start there drops or mislabels the rest."""
     with _ignore_refusal():
-        fields = {"model": client.model, "messages": [QUESTION]}
-        if prompt_ids := await client.fetch_prompt_ids(fields):
-            token_ids = prompt_ids + prompt_ids[-2:]
-            extended = await _generate(
-                client, fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}
-            )
-            is_accepted = extended.prompt_token_count == len(token_ids)
-            return is_accepted and QUESTION[CONTENT] in await client.fetch_token_text(prompt_ids)
+        fields = {"model": client.model, "messages": [QUESTION], "ignore_eos": True}
+        if not (prompt_ids := await client.fetch_prompt_ids(fields)):
+            return False
+        uncut = await _generate(
+            client, fields | {"max_tokens": CUT_ANSWER_TOKEN_COUNT, "return_token_ids": True}
+        )
+        token_ids = list(prompt_ids)
+        for choice, following in itertools.pairwise(uncut.choices):
+            token_ids += choice.token_ids or ()
+            output = choice.get_output()
+            if "".join(map(str, output.values())).strip() and output.keys() == following.get_output().keys():
+                rest = await _generate(
+                    client, fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}
+                )
+                is_continued = (
+                    rest.prompt_token_count == len(token_ids) and rest.message.keys() == output.keys()
+                )
+                return is_continued and QUESTION[CONTENT] in await client.fetch_token_text(prompt_ids)
     return False
 
 
