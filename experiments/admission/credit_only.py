@@ -17,26 +17,27 @@ def derive_strict_bounds(config):
     return replace(bounds, credit_streams=bounds.rated_streams)
 
 
-def choose_by_credit(balancer, request, elapsed_s=0.0):
+def choose_by_credit(balancer, request, elapsed_s, failed_link):
     duration_s = balancer._estimate_duration_s(request, 0)
     candidates = [
         link
         for link in balancer.links
-        if link.stream_credit > 0
-        and link.prompt_credit >= request.prompt_token_count
-        and link.remaining_s > duration_s
+        if link.load.stream_credit > 0
+        and link.load.prompt_credit >= request.prompt_token_count
+        and link.load.remaining_s > duration_s
         and link.is_ready
     ]
     # Near replicas are preferred until their credit runs low.
-    return min(candidates, key=lambda link: link.round_trip_s + 1 / link.stream_credit, default=None)
+    return min(candidates, key=lambda link: link.round_trip_s + 1 / link.load.stream_credit, default=None)
 
 
 def patch_worker():
-    patch("spotmesh.router.balancer.Balancer.choose_for_request", choose_by_credit).start()
+    patch("spotmesh.router.affinity.ConversationKeys.choose_key", return_value=0).start()
+    patch("spotmesh.router.balancer.Balancer._choose_for_admission", choose_by_credit).start()
 
 
 def patch_agent():
-    patch("spotmesh.agent.replica.derive_replica_bounds", derive_strict_bounds).start()
+    patch("spotmesh.agent.capacity.derive_replica_bounds", derive_strict_bounds).start()
 
 
 serve_router_role = partial(serve_patched_router, patch_worker)

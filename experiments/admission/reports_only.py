@@ -9,8 +9,10 @@ from unittest.mock import patch
 from experiments.admission.roles import serve_patched_replica, serve_patched_router
 
 
-def has_reported_room(balancer, link, prompt_token_count):
-    return balancer._has_prefill_room(link, prompt_token_count, balancer._bounds.credit_prefill_wait_s)
+def has_reported_room(balancer, link, request, elapsed_s):
+    bounds = balancer._bounds
+    has_room = link.load.has_prefill_room(request.prompt_token_count, bounds.credit_prefill_wait_s)
+    return has_room and link.load.prefill_wait_s < bounds.target_prefill_wait_s
 
 
 def grant_no_credit(pool, account, free):
@@ -18,7 +20,7 @@ def grant_no_credit(pool, account, free):
 
 
 def patch_worker():
-    patch("spotmesh.router.balancer.Balancer._has_credit", has_reported_room).start()
+    patch("spotmesh.router.balancer.Balancer._is_assured", has_reported_room).start()
 
 
 def patch_agent():

@@ -18,23 +18,24 @@ def return_none(*arguments):
 
 
 def choose_least_loaded(balancer, stream):
-    links = [link for link in balancer.links if link.is_ready and link.remaining_s > 0]
-    return min(links, key=lambda link: (link is stream.failed_link, link.cost), default=None)
+    links = [link for link in balancer.links if link.is_ready and link.load.remaining_s > 0]
+    return min(links, key=lambda link: (link is stream.failed_link, link.load.cost), default=None)
 
 
-def has_time_left(balancer, link, duration_s):
-    return link.is_ready and link.remaining_s > duration_s
+def has_time_left(balancer, link, request, duration_s):
+    return balancer._can_finish(link, request, duration_s)
 
 
 def patch_worker():
     patch("spotmesh.router.balancer.Balancer._has_room", has_time_left).start()
-    patch("spotmesh.router.balancer.Balancer._has_credit", return_true).start()
+    patch("spotmesh.router.balancer.Balancer._is_assured", return_true).start()
     patch("spotmesh.router.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
     patch("spotmesh.router.shedding.LoadShedder.update_pressure", return_none).start()
 
 
 def patch_agent():
-    patch("spotmesh.agent.replica.WorkerSession._has_room", return_true).start()
+    patch("spotmesh.agent.capacity.Capacity._has_stream_room", return_true).start()
+    patch("spotmesh.agent.capacity.Capacity._has_prefill_room", return_true).start()
 
 
 serve_router_role = partial(serve_patched_router, patch_worker)

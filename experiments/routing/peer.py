@@ -99,7 +99,12 @@ async def play_reclaim(event, session, router_urls, worker_urls):
 async def send_request(session, url, request, totals):
     roles = itertools.chain(["system"], itertools.cycle(["user", "assistant"]))
     messages = [{"role": next(roles), "content": segment.decode()} for segment in request.segments]
-    body = {"model": "model", "messages": messages, "max_completion_tokens": request.max_tokens, "stream": True}
+    body = {
+        "model": "model",
+        "messages": messages,
+        "max_completion_tokens": request.max_tokens,
+        "stream": True,
+    }
     try:
         async with session.post(f"{url}/v1/chat/completions", json=body, raise_for_status=True) as response:
             await response.read()

@@ -54,13 +54,12 @@ def create_prompt(seed, token_count=2000):
     return random.Random(seed).randbytes(4 * token_count)
 
 
-def test_prompt_that_the_engine_rejects_is_refunded_and_is_no_demand(driver):
+def test_prompt_that_the_engine_rejects_is_refunded(driver):
     key = driver.start(200_000)
     assert driver.start(1) is None
     driver.now += 0.01
     driver.capacity.release_stream(key, driver.now)
     assert driver.start(1)
-    assert driver.capacity.get_prefill_utilization(driver.now) == 0
 
 
 def test_cancelled_prompt_leaves_the_middle_of_the_queue(driver):
@@ -113,7 +112,7 @@ def test_repeated_prefix_is_free_only_if_the_engine_has_shown_a_cache(driver, ca
 
 
 def test_misses_teach_when_the_engine_evicts(driver):
-    for seed, (age_s, cached_token_count) in enumerate([(500, 2000)] + [(100, 0)]):
+    for seed, (age_s, cached_token_count) in enumerate([(500, 2000), (100, 0)]):
         driver.serve(create_prompt(seed), 0)
         driver.now += age_s
         driver.serve(create_prompt(seed), cached_token_count)

@@ -12,8 +12,6 @@ from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.load import Load, Workload
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
-UTILIZATION_SMOOTHING_S = 10.0
-
 
 @dataclass(slots=True)
 class WorkerAccount:
@@ -25,7 +23,6 @@ class WorkerAccount:
 class _Admission:
     workload: Workload
     match: PrefixMatch
-    uncached_token_count: int
 
 
 class Capacity:
@@ -42,8 +39,6 @@ class Capacity:
         self._evictable: dict[Hashable, None] = {}
         """Flex streams with output, oldest first. Cutting one that has none would be a late refusal."""
         self._evictable_count = 0
-        self._recent_token_count = 0.0
-        self._decayed_at = -math.inf
 
     def open_account(self) -> WorkerAccount:
         return WorkerAccount(self._stream_credit.open_account(), self._prompt_credit.open_account())
@@ -67,7 +62,7 @@ class Capacity:
         )
         self.charge_account(account, workload)
         if has_room:
-            self._admissions[key] = _Admission(workload, match, token_count)
+            self._admissions[key] = _Admission(workload, match)
             self.stream_count += workload.stream_count
             self.flex_stream_count += workload.stream_count * workload.is_flex
             self.prefill.add_prompt(key, token_count, now)
@@ -91,8 +86,6 @@ class Capacity:
         if admission.workload.is_flex:
             self._evictable[key] = None
             self._evictable_count += admission.workload.stream_count
-        elif admission.workload.kind != "warm":
-            self._recent_token_count = self._decay_token_count(now) + admission.uncached_token_count
 
     def record_usage(self, key: Hashable, prompt_token_count: int, cached_token_count: int | None) -> None:
         """Call before release_stream() with the engine's own counts."""
@@ -110,14 +103,10 @@ class Capacity:
             self._evictable_count -= workload.stream_count
 
     def choose_eviction(self) -> Hashable | None:
-        """Return the newest flex stream while the engine has more streams than it serves at full speed."""
-        if self.stream_count <= self.bounds.rated_streams or len(self._admissions) == 1:
+        """Return the newest flex stream while flex streams slow the standard ones."""
+        if self.stream_count <= self.bounds.eviction_streams or len(self._admissions) == 1:
             return None
         return next(reversed(self._evictable), None)
-
-    def get_prefill_utilization(self, now: float) -> float:
-        """Return the uncached tokens per second that standard requests had prefilled, over the rated figure."""
-        return self._decay_token_count(now) / UTILIZATION_SMOOTHING_S / self.bounds.prefill_tokens_per_s
 
     def report_load(self, account: WorkerAccount, now: float) -> Load:
         """Grant the account new credit."""
@@ -166,8 +155,3 @@ class Capacity:
             return wait_s <= max_wait_s
         reserved_count = self._prompt_credit.get_reserved_by_others(account.prompt_tokens)
         return wait_s + own_s + reserved_count / self.prefill.tokens_per_s <= max_wait_s
-
-    def _decay_token_count(self, now: float) -> float:
-        self._recent_token_count *= math.exp((self._decayed_at - now) / UTILIZATION_SMOOTHING_S)
-        self._decayed_at = now
-        return self._recent_token_count

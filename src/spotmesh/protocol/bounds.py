@@ -19,7 +19,9 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
 
     rated_streams: int
     flex_streams: int
-    """Flex requests are admitted up to this, and evicted above rated_streams."""
+    """Flex requests are admitted up to this."""
+    eviction_streams: int
+    """Flex streams are evicted above this. The gap lets them end by themselves when standard load varies."""
     target_streams: int
     credit_streams: int
     max_streams: int
@@ -46,6 +48,7 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
     return ReplicaBounds(
         rated_streams=rated_streams,
         flex_streams=max(1, int(rated_streams * 0.97)),
+        eviction_streams=(rated_streams + int(rated_streams * TARGET_UTILIZATION) + 1) // 2,
         target_streams=int(rated_streams * TARGET_UTILIZATION),
         credit_streams=int(rated_streams * 1.25),
         max_streams=max(int(rated_streams * 1.5), rated_streams + 1),

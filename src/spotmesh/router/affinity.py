@@ -17,7 +17,6 @@ MAX_RECENT_PROMPTS = 4096
 _MASK = (1 << 64) - 1
 
 
-
 def _list_prefix_parts(request: CompletionRequest) -> Iterator[bytes]:
     """Yield ever longer parts of the prompt, of which each continues the previous one."""
     if request.cache_key:
@@ -85,5 +84,3 @@ class ConversationKeys:
         previous_count = self._recent_prompt_sizes.get(key, prompt_token_count)
         self._recent_prompt_sizes[key] = prompt_token_count
         return previous_count != prompt_token_count
-
-

@@ -20,8 +20,10 @@ from spotmesh.router.succession import Succession
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
 HASHED_CHOICE_COUNT = 2
-MAX_WAIT_PER_SAVED_S = 20
-"""A request queues for its cache at most this many times as long as its whole prefill would take."""
+MAX_LOSS_PER_SAVED_S = 20
+"""For its cache, a request accepts queueing and congestion of this many times its whole prefill time.
+So short prompts, whose misses cost little, are the first to leave a busy replica."""
+NEGLIGIBLE_LOSS_S = 0.025
 REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
 MIN_FREE_LINK_SHARE = 0.9
@@ -34,6 +36,7 @@ MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, and others only as a last resort."""
 
 _get_cost = attrgetter("load.cost")
+_get_total_stream_count = attrgetter("load.total_stream_count")
 
 
 class Balancer:
@@ -145,14 +148,12 @@ class Balancer:
         duration_s = self._estimate_duration_s(request, 0)
         if request.affinity_key:
             prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
-            max_wait_s = min(
-                self._bounds.idle_prefill_wait_s + MAX_WAIT_PER_SAVED_S * prefill_s,
-                # After a rejection, the next agent may have to accept the request even if it is not cached.
-                self._bounds.max_prefill_wait_s - (elapsed_s + prefill_s if failed_link else 0),
-            )
+            max_loss_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
+            # After a rejection, the next agent may have to accept the request even if it is not cached.
+            max_wait_s = self._bounds.max_prefill_wait_s - (elapsed_s + prefill_s if failed_link else 0)
             for link in self._list_hashed_links(request, duration_s, failed_link):
                 if (
-                    link.load.reported_prefill_wait_s <= max_wait_s
+                    link.load.reported_prefill_wait_s <= min(max_wait_s, max_loss_s - link.load.congestion_s)
                     and self._has_room(link, request, duration_s)
                     and self._can_risk_rejection(link, elapsed_s)
                 ):
@@ -163,7 +164,7 @@ class Balancer:
         self, request: CompletionRequest, duration_s: float, elapsed_s: float
     ) -> ReplicaLink | None:
         sample = self.links if len(self.links) <= SAMPLE_SIZE else random.choices(self.links, k=SAMPLE_SIZE)
-        for link in sorted(sample, key=_get_cost):
+        for link in sorted(sample, key=_get_total_stream_count if request.is_flex else _get_cost):
             if self._has_room(link, request, duration_s) and self._is_assured(link, request, elapsed_s):
                 return link
         if request.is_flex and sample is not self.links:

@@ -45,7 +45,7 @@ class LinkRanking:
         self._links = links
 
     def rank_links(self, key: int) -> Iterator[ReplicaLink]:
-        """Yield the cell's links, then all links. See MAX_SPANNED_REPLICAS for when the first part ends early."""
+        """Yield the cell's links, then all links. See cells.MAX_SPANNED_REPLICAS for the early exit."""
         for link in self._cell_set.rank_members(key):
             if link is not None:
                 yield link

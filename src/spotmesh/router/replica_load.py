@@ -31,6 +31,9 @@ class ReplicaLoad:
         """Without the unreported Starts, of which only the agent knows how much is cached."""
         self.stream_credit = 0
         self.prompt_credit = 0
+        self.total_stream_count = 0.0
+        """With flex streams."""
+        self.congestion_s = 0.0
         self.cost = 0.0
         self._bounds = bounds
         self._round_trip_s = round_trip_s
@@ -39,8 +42,6 @@ class ReplicaLoad:
         self._sent_token_count = 0
         self._link_count = 1
         self._unreported_count = 0
-        self._unseen_count = 0.0
-        """The other workers see the same Status, so they are assumed to match each unreported Start."""
 
     def record_start(self, stream: "Stream") -> Workload:
         request = stream.request
@@ -78,7 +79,7 @@ class ReplicaLoad:
         return self.stream_count + stream_count <= max_count or not self.stream_count
 
     def has_flex_room(self, stream_count: int) -> bool:
-        total_count = self.stream_count + self.flex_stream_count + self._unseen_count
+        total_count = self.total_stream_count
         return (
             total_count + stream_count <= self._bounds.flex_streams or not total_count
         ) and self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
@@ -102,12 +103,14 @@ class ReplicaLoad:
         """Estimate, in seconds, what a request loses here.
 
         The load term is negligible up to about 70% and steep near 100%, so traffic stays local while there is
-        room and evens out across the fleet before any replica is full.
+        room and evens out across the fleet before any replica is full. The other workers see the same Status,
+        so they are assumed to match each unreported Start.
         """
-        self._unseen_count = self._unreported_count * (self._link_count - 1) / 2
-        stream_count, rated_streams = self.stream_count + self._unseen_count, self._bounds.rated_streams
+        stream_count = self.stream_count + self._unreported_count * (self._link_count - 1) / 2
+        rated_streams = self._bounds.rated_streams
         utilization = stream_count / rated_streams
-        self.cost = self._round_trip_s + self.prefill_wait_s + 0.05 * utilization + utilization**8
-        self.cost += SLOWNESS_COST_S * (1 - self.relative_speed)
-        if self.flex_stream_count and stream_count + self.flex_stream_count >= rated_streams:
-            self.cost += EVICTION_COST_S
+        self.total_stream_count = stream_count + self.flex_stream_count
+        self.congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
+        if self.flex_stream_count and self.total_stream_count >= rated_streams:
+            self.congestion_s += EVICTION_COST_S
+        self.cost = self._round_trip_s + self.prefill_wait_s + self.congestion_s
