@@ -29,6 +29,7 @@ class Capacity:
     def __init__(self, config: FleetConfig) -> None:
         self.bounds = derive_replica_bounds(config)
         self.prefill = PrefillQueue(config.replica)
+        self._first_token_s = config.replica.first_token_s
         self.index = PrefixIndex()
         self.stream_count = 0
         """Sequences in the engine: a request with n choices counts n times."""
@@ -147,11 +148,16 @@ class Capacity:
         if workload.kind == "warm":
             return wait_s + own_s <= bounds.warm_prefill_wait_s
         if workload.kind == "hashed":
+            if workload.is_far or token_count < workload.prompt_token_count / 2:
+                # Rejecting these costs a round trip or a cache hit, so the others leave room for them.
+                max_wait_s = max(max_wait_s, workload.max_delay_s)
             # A prompt that is late anywhere stays where its next turn will look for the cache.
             return wait_s + own_s <= max_wait_s or (
                 own_s > max_wait_s and wait_s <= bounds.target_prefill_wait_s
             )
-        if workload.kind == "committed" or token_count <= account.prompt_tokens.get_reserved():
+        if workload.kind == "committed":
+            return wait_s <= max(max_wait_s, workload.max_delay_s + self._first_token_s)
+        if token_count <= account.prompt_tokens.get_reserved():
             return wait_s <= max_wait_s
         reserved_count = self._prompt_credit.get_reserved_by_others(account.prompt_tokens)
         return wait_s + own_s + reserved_count / self.prefill.tokens_per_s <= max_wait_s

@@ -20,7 +20,7 @@ class PrefixMatch(NamedTuple):
     age_s: float
     """The time since that part was last sent to the engine."""
     cached_share: float
-    """matched_share, or 0 if the engine has probably evicted it."""
+    """The part that the engine has probably not evicted."""
 
 
 class PrefixIndex:
@@ -32,19 +32,24 @@ class PrefixIndex:
 
     def match_prompt(self, prompt: bytes, byte_count: int, now: float) -> PrefixMatch:
         """byte_count also counts what follows the prompt: the answer so far, if the request is resumed."""
-        view, ends, hashes = memoryview(prompt), [], []
+        view, sizes, hashes = memoryview(prompt), [], []
         start, end, checksum = 0, MIN_BLOCK_BYTES, 0
         while end <= len(prompt):
             checksum = zlib.crc32(view[start:end], checksum)
-            hashes.append(checksum)
-            ends.append(end)
             start, end = end, end + max(MIN_BLOCK_BYTES, end // BLOCK_GROWTH_DIVISOR)
-        for checksum, end in zip(reversed(hashes), reversed(ends), strict=True):
+            hashes.append(checksum)
+            # If this is the last block that matches, the prompts differ somewhere in the next one.
+            sizes.append((start + min(end, len(prompt))) // 2)
+        matched_share, matched_age_s = 0.0, math.inf
+        for checksum, size in zip(reversed(hashes), reversed(sizes), strict=True):
             used_at = self._used_at.get(checksum) or self._previous_used_at.get(checksum)
             if used_at is not None:
-                share, age_s = end / max(len(prompt), byte_count), now - used_at
-                return PrefixMatch(hashes, share, age_s, share if age_s < self._retention_s else 0.0)
-        return PrefixMatch(hashes, 0.0, math.inf, 0.0)
+                share = size / max(len(prompt), byte_count)
+                if not matched_share:
+                    matched_share, matched_age_s = share, now - used_at
+                if now - used_at < self._retention_s:
+                    return PrefixMatch(hashes, matched_share, matched_age_s, share)
+        return PrefixMatch(hashes, matched_share, matched_age_s, 0.0)
 
     def add_prompt(self, match: PrefixMatch, now: float) -> None:
         """Call once the engine has prefilled the prompt."""

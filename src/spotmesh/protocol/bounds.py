@@ -34,6 +34,8 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     """What a prompt without credit can expect: the hard bound less the half of the credit that is granted."""
     credit_prefill_wait_s: float
     max_prefill_wait_s: float
+    max_delay_s: float
+    """What the TTFT target leaves for round trips, queueing and prefill."""
 
 
 def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
@@ -60,4 +62,5 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
         unreserved_prefill_wait_s=max_wait_s - credit_wait_s / 2,
         credit_prefill_wait_s=credit_wait_s,
         max_prefill_wait_s=max_wait_s,
+        max_delay_s=config.ttft_target_s - config.replica.first_token_s - DELIVERY_MARGIN_S,
     )

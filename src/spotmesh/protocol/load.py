@@ -21,6 +21,10 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     fills the cache."""
     stream_count: int = 1
     is_flex: bool = False
+    max_delay_s: float = 0.0
+    """The queueing and prefill that this attempt can afford within the TTFT target."""
+    is_far: bool = False
+    """A rejection would take much of the time within which the request may be refused."""
 
     @property
     def charged_token_count(self) -> int:

@@ -20,9 +20,11 @@ from spotmesh.router.succession import Succession
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
 HASHED_CHOICE_COUNT = 2
-MAX_LOSS_PER_SAVED_S = 20
+MAX_LOSS_PER_SAVED_S = 100
 """For its cache, a request accepts queueing and congestion of this many times its whole prefill time.
 So short prompts, whose misses cost little, are the first to leave a busy replica."""
+QW = 0.1
+RISK = 1.0
 NEGLIGIBLE_LOSS_S = 0.025
 REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
@@ -149,9 +151,11 @@ class Balancer:
         if request.affinity_key:
             prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
             max_loss_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
-            # After a rejection, the next agent may have to accept the request even if it is not cached.
-            max_wait_s = self._bounds.max_prefill_wait_s - (elapsed_s + prefill_s if failed_link else 0)
             for link in self._list_hashed_links(request, duration_s, failed_link):
+                max_wait_s = self._bounds.max_delay_s - elapsed_s - link.round_trip_s
+                if failed_link and elapsed_s + link.round_trip_s > REFUSAL_DEADLINE_S:
+                    # That agent will accept the request even if it is not cached.
+                    max_wait_s -= prefill_s
                 if (
                     link.load.reported_prefill_wait_s <= min(max_wait_s, max_loss_s - link.load.congestion_s)
                     and self._has_room(link, request, duration_s)
@@ -188,7 +192,7 @@ class Balancer:
         def is_candidate(link: ReplicaLink) -> bool:
             return (
                 link.load.has_stream_room(request.choice_count, bounds.max_streams)
-                and link.load.prefill_wait_s <= bounds.max_prefill_wait_s
+                and link.load.prefill_wait_s <= (bounds.max_prefill_wait_s if stream.is_resume else bounds.max_delay_s)
                 and self._can_finish(link, request, duration_s)
                 and (link.revision == stream.revision or not stream.token_count)
             )
@@ -246,7 +250,8 @@ class Balancer:
             return False
         if request.is_flex:
             return load.has_flex_room(request.choice_count)
-        return load.has_stream_room(request.choice_count, self._bounds.target_streams) and (
+        max_count = self._bounds.target_streams * (1 + QW * load.reported_prefill_wait_s * bool(request.affinity_key))
+        return load.has_stream_room(request.choice_count, max_count) and (
             load.relative_speed == 1 or duration_s * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S
         )
 
@@ -261,7 +266,7 @@ class Balancer:
         """Return whether the link has a short queue, and credit for the request or no need of it."""
         load, token_count = link.load, request.prompt_token_count
         if request.affinity_key:
-            has_room = load.has_prefill_room(token_count, self._bounds.max_prefill_wait_s - elapsed_s)
+            has_room = load.has_prefill_room(token_count, min(self._bounds.max_prefill_wait_s, self._bounds.max_delay_s - elapsed_s - link.round_trip_s))
             return has_room and self._can_risk_rejection(link, elapsed_s)
         return (
             load.prefill_wait_s < self._bounds.target_prefill_wait_s
@@ -272,7 +277,7 @@ class Balancer:
     def _can_risk_rejection(self, link: ReplicaLink, elapsed_s: float) -> bool:
         """A rejection must leave time for a refusal, or else find another replica that serves the request."""
         return elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S or (
-            link.load.stream_credit > 0 and self._prefill_utilization < 0.5
+            link.load.stream_credit > 0 and self._prefill_utilization < RISK
         )
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:

@@ -46,7 +46,12 @@ class ReplicaLoad:
     def record_start(self, stream: "Stream") -> Workload:
         request = stream.request
         token_count = request.prompt_token_count + stream.token_count
-        workload = Workload(token_count, self._choose_kind(stream), request.choice_count, request.is_flex)
+        delay_s = self._round_trip_s + (time.monotonic() - stream.admitted_at if stream.failed_link else 0.0)
+        kind: WorkloadKind = "hashed" if request.affinity_key else "balanced"
+        if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
+            kind = "committed"
+        max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > REFUSAL_DEADLINE_S / 3
+        workload = Workload(token_count, kind, request.choice_count, request.is_flex, max_delay_s, is_far)
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
         self._unreported_count += request.choice_count
@@ -88,16 +93,6 @@ class ReplicaLoad:
         # Half of the agent's limit, so that the queue may grow while the Start is in flight.
         is_idle = self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
         return is_idle or self.prefill_wait_s + token_count / self._prefill_tokens_per_s <= max_wait_s
-
-    def _choose_kind(self, stream: "Stream") -> WorkloadKind:
-        if stream.is_resume:
-            return "committed"
-        if (
-            stream.failed_link
-            and time.monotonic() - stream.admitted_at + self._round_trip_s > REFUSAL_DEADLINE_S
-        ):
-            return "committed"
-        return "hashed" if stream.request.affinity_key else "balanced"
 
     def _update_cost(self) -> None:
         """Estimate, in seconds, what a request loses here.
