@@ -7,11 +7,12 @@ import random
 from collections import Counter
 
 from spotmesh.agent.capacity import Capacity
-from spotmesh.protocol.bounds import derive_replica_bounds
+from spotmesh.protocol.bounds import TARGET_UTILIZATION, derive_replica_bounds
 from spotmesh.protocol.load import Status, Workload
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.cells import Cell
 from spotmesh.router.replica_load import ReplicaLoad
+from spotmesh.router.shedding import LoadShedder, Tenant
 from spotmesh.sim.prefill_queue import PrefixCache
 
 MAX_ATTEMPTS = 4
@@ -185,7 +186,7 @@ class Link:
             else None
         )
         if link is None:
-            self._worker.balancer.handle_end(stream)
+            self._worker.remove_stream(stream)
             is_late = self._worker.clock.now - stream.admitted_at > 0.2
             self._worker.fleet.totals["late_refusals" if is_late else "refused"] += 1
         else:
@@ -198,7 +199,7 @@ class Worker:
         self.geography = fleet.config.regions[fleet.config.routers[router_name].region].geography
         self.balancer = Balancer(fleet.config, derive_replica_bounds(fleet.config))
         self._cell = Cell(fleet.config, router_name)
-        self._links = {}
+        self._links, self._shedder = {}, LoadShedder()
         self._salt = random.random()
 
     def update_links(self, demand):
@@ -221,17 +222,29 @@ class Worker:
 
     def run_tick(self):
         self.balancer.set_links(list(self._links.values()))
+        utilization, occupancy = self.balancer.get_utilization()
+        counts = self.balancer.count_free_and_total_streams()
+        self._shedder.update_fleet(REPORT_INTERVAL_S, utilization / TARGET_UTILIZATION, occupancy, *counts)
         for stream in self.balancer.list_early_handovers(REPORT_INTERVAL_S):
             stream.link.replica.hand_over_stream(stream)
 
     def handle_request(self, request):
         stream = Stream(self, request, self.clock.now)
         self.fleet.totals["requests"] += 1
-        if link := self.balancer.choose_for_request(request):
+        tenant = Tenant(0, request.user)
+        if self._shedder.is_over_fair_share(tenant, self._shedder.get_pressure()):
+            self.fleet.totals.update(refused=1, shed=1)
+        elif link := self.balancer.choose_for_request(request):
+            self._shedder.add_stream(tenant)
             self.balancer.handle_admission(stream)
             link.start_stream(stream)
         else:
+            self._shedder.record_capacity_refusal(tenant)
             self.fleet.totals["refused"] += 1
+
+    def remove_stream(self, stream):
+        self._shedder.remove_stream(Tenant(0, stream.request.user))
+        self.balancer.handle_end(stream)
 
     def resume_stream(self, stream):
         if link := self.balancer.choose_for_resume(stream):
@@ -240,7 +253,7 @@ class Worker:
             self.clock.call_later(0.1, self.resume_stream, stream)
 
     def finish_stream(self, stream):
-        self.balancer.handle_end(stream)
+        self.remove_stream(stream)
         target_s = self.fleet.config.ttft_target_s
         deadline_s = target_s + stream.request.max_tokens / self.fleet.config.replica.tokens_per_s + 2
         if stream.first_token_at - stream.admitted_at > target_s:

@@ -2,7 +2,7 @@
 
 python -m experiments.routing.simulate SCENARIO --fleet-scale 0.1 --replicas 68 [--variant NAME] [--seed N]
 
-Clients do not retry, and no tenant is shed. Replicas are spread evenly over the geographies.
+Clients do not retry. Replicas are spread evenly over the geographies.
 """
 
 import argparse
@@ -47,7 +47,7 @@ def iterate_requests(scenario, regions):
         request = CompletionRequest(
             endpoint="chat",
             body=prompt,
-            user="",
+            user=str(arrival.tenant),
             prompt_token_count=arrival.prompt_tokens,
             max_tokens=arrival.output_tokens,
             is_streaming=True,
@@ -135,7 +135,7 @@ def simulate(scenario, options):
         "simulated_s": round(run.clock.now),
         "bad_per_million": round(1e6 * sum(totals[cause] for cause in BAD_CAUSES) / totals["requests"]),
         "cached_token_share": round(totals["cached_tokens"] / totals["prompt_tokens"], 3),
-    } | {name: totals[name] for name in ("requests", "rejections", "warm", *BAD_CAUSES)}
+    } | {name: totals[name] for name in ("requests", "shed", "rejections", "warm", *BAD_CAUSES)}
 
 
 def create_parser(description):

@@ -1,5 +1,6 @@
 """Admission follows what the engine does, not what the rated figures predict."""
 
+import itertools
 import random
 
 import pytest
@@ -105,21 +106,26 @@ def test_fixed_latency_of_short_prompts_does_not_lower_the_rate(driver):
 def test_repeated_prefix_is_free_only_if_the_engine_has_shown_a_cache(driver, cached_token_count, is_cached):
     prompt = create_prompt(1)
     driver.serve(prompt, 0)
-    driver.now += 10
     driver.serve(prompt + b"second turn.", cached_token_count)
     assert (driver.predict_prefill_s(prompt + b"third turn..") < 0.3) == is_cached
     assert driver.predict_prefill_s(create_prompt(2)) > 1
 
 
-def test_misses_teach_when_the_engine_evicts(driver):
-    for seed, (age_s, cached_token_count) in enumerate([(500, 2000), (100, 0)]):
-        driver.serve(create_prompt(seed), 0)
-        driver.now += age_s
-        driver.serve(create_prompt(seed), cached_token_count)
-    driver.now += 10
-    assert driver.predict_prefill_s(create_prompt(1)) < 0.3
-    driver.now += 100
-    assert driver.predict_prefill_s(create_prompt(1)) > 1
+def test_hits_and_misses_teach_how_much_new_text_evicts_a_prefix(driver):
+    other_prompts = map(create_prompt, itertools.count(100))
+
+    def serve_after_others(prompt, other_count, cached_token_count):
+        driver.serve(prompt, 0)
+        for other_prompt in itertools.islice(other_prompts, other_count):
+            driver.serve(other_prompt, 0)
+        is_predicted = driver.predict_prefill_s(prompt) < 0.3
+        driver.serve(prompt, cached_token_count)
+        return is_predicted
+
+    assert not serve_after_others(create_prompt(1), 10, 2000)
+    assert serve_after_others(create_prompt(2), 8, 0)
+    assert not serve_after_others(create_prompt(3), 8, 0)
+    assert serve_after_others(create_prompt(4), 4, 2000)
 
 
 def test_choices_count_as_streams_and_any_number_runs_alone(driver):

@@ -56,7 +56,7 @@ class Capacity:
         self, key: Hashable, workload: Workload, prompt: bytes, account: WorkerAccount, now: float
     ) -> bool:
         """Charge the account, and return whether the stream was admitted."""
-        match = self.index.match_prompt(prompt, workload.prompt_token_count * BYTES_PER_TOKEN, now)
+        match = self.index.match_prompt(prompt, workload.prompt_token_count * BYTES_PER_TOKEN)
         token_count = math.ceil(workload.prompt_token_count * (1 - match.cached_share))
         has_room = self._has_stream_room(workload, account) and self._has_prefill_room(
             workload, token_count, account, now
@@ -83,7 +83,7 @@ class Capacity:
         self.prefill.record_first_token(key, now)
         if (admission := self._admissions.get(key)) is None:
             return
-        self.index.add_prompt(admission.match, now)
+        self.index.add_prompt(admission.match, admission.workload.prompt_token_count)
         if admission.workload.is_flex:
             self._evictable[key] = None
             self._evictable_count += admission.workload.stream_count
@@ -124,6 +124,7 @@ class Capacity:
             received_token_count=account.prompt_tokens.used,
             stream_limit=self._stream_credit.grant_credit(account.streams, free_stream_count),
             token_limit=self._prompt_credit.grant_credit(account.prompt_tokens, free_token_count),
+            queued_stream_count=self.prefill.count_queued_prompts(now),
         )
 
     def _has_stream_room(self, workload: Workload, account: WorkerAccount) -> bool:

@@ -47,6 +47,9 @@ class PrefillQueue:
             return max(0.0, self._ends_at - now + 2 * max(0.0, overdue_s))
         return 0.0
 
+    def count_queued_prompts(self, now: float) -> int:
+        return sum([prompt.ends_at > now for prompt in self._prompts.values()])
+
     def add_prompt(self, key: Hashable, token_count: int, now: float) -> None:
         self._ends_at = max(now, self._ends_at) + token_count / self.tokens_per_s
         self._prompts[key] = _Prompt(token_count, now, self._ends_at)

@@ -17,20 +17,22 @@ class PrefixMatch(NamedTuple):
     block_hashes: list[int]
     matched_share: float
     """The part of the prompt that began an earlier prompt."""
-    age_s: float
-    """The time since that part was last sent to the engine."""
+    age: float
+    """The tokens that the engine has prefilled since it last used that part."""
     cached_share: float
     """The part that the engine has probably not evicted."""
 
 
 class PrefixIndex:
     def __init__(self) -> None:
-        self._retention_s = 0.0
-        """How long the engine keeps an unused prefix. No cache is assumed until the engine has shown one."""
+        self._clock = 1.0
+        """The tokens prefilled so far. New prompts evict old ones, and time alone does not."""
+        self._retention = -math.inf
+        """The age up to which the engine keeps a prefix. No cache is assumed until it has shown one."""
         self._used_at: dict[int, float] = {}
         self._previous_used_at: dict[int, float] = {}
 
-    def match_prompt(self, prompt: bytes, byte_count: int, now: float) -> PrefixMatch:
+    def match_prompt(self, prompt: bytes, byte_count: int) -> PrefixMatch:
         """byte_count also counts what follows the prompt: the answer so far, if the request is resumed."""
         view, sizes, hashes = memoryview(prompt), [], []
         start, end, checksum = 0, MIN_BLOCK_BYTES, 0
@@ -40,31 +42,32 @@ class PrefixIndex:
             hashes.append(checksum)
             # If this is the last block that matches, the prompts differ somewhere in the next one.
             sizes.append((start + min(end, len(prompt))) // 2)
-        matched_share, matched_age_s = 0.0, math.inf
+        matched_share, matched_age = 0.0, math.inf
         for checksum, size in zip(reversed(hashes), reversed(sizes), strict=True):
             used_at = self._used_at.get(checksum) or self._previous_used_at.get(checksum)
             if used_at is not None:
                 share = size / max(len(prompt), byte_count)
                 if not matched_share:
-                    matched_share, matched_age_s = share, now - used_at
-                if now - used_at < self._retention_s:
-                    return PrefixMatch(hashes, matched_share, matched_age_s, share)
-        return PrefixMatch(hashes, matched_share, matched_age_s, 0.0)
+                    matched_share, matched_age = share, self._clock - used_at
+                if self._clock - used_at <= self._retention:
+                    return PrefixMatch(hashes, matched_share, matched_age, share)
+        return PrefixMatch(hashes, matched_share, matched_age, 0.0)
 
-    def add_prompt(self, match: PrefixMatch, now: float) -> None:
+    def add_prompt(self, match: PrefixMatch, token_count: int) -> None:
         """Call once the engine has prefilled the prompt."""
         if len(self._used_at) >= MAX_GENERATION_BLOCKS:
             self._previous_used_at, self._used_at = self._used_at, {}
-        self._used_at.update(dict.fromkeys(match.block_hashes, now))
+        self._clock += token_count * (1 - match.cached_share)
+        self._used_at.update(dict.fromkeys(match.block_hashes, self._clock))
 
     def record_usage(self, match: PrefixMatch, cached_share: float | None) -> None:
         """Learn the retention. An engine that reports no cached tokens is assumed to cache, as most do."""
         if not match.matched_share:
             return
         if cached_share is None or cached_share > match.matched_share / 2:
-            self._retention_s = max(self._retention_s, match.age_s)
+            self._retention = max(self._retention, match.age)
         else:
-            self._retention_s = min(self._retention_s, RETENTION_AFTER_MISS * match.age_s)
+            self._retention = min(self._retention, RETENTION_AFTER_MISS * match.age - 1)
 
     def clear(self) -> None:
         """Call when the engine restarts."""

@@ -44,6 +44,8 @@ class Load(msgspec.Struct, array_like=True, gc=False):
     stream_limit: int
     """Credit: the agent accepts requests until the link's total of streams reaches this number."""
     token_limit: int
+    queued_stream_count: int = 0
+    """Of stream_count, the requests whose prefill has not ended."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False):

@@ -11,6 +11,11 @@ from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.affinity import ConversationKeys
 from spotmesh.router.cells import CellPlan
+from spotmesh.router.fleet_load import (
+    compute_prefill_occupancy,
+    compute_stream_utilization,
+    update_relative_speeds,
+)
 from spotmesh.router.ranking import LinkRanking
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import NO_NOTICE, REFUSAL_DEADLINE_S
@@ -20,20 +25,18 @@ from spotmesh.router.succession import Succession
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
 HASHED_CHOICE_COUNT = 2
-MAX_LOSS_PER_SAVED_S = 100
+MAX_LOSS_PER_SAVED_S = 200
 """For its cache, a request accepts queueing and congestion of this many times its whole prefill time.
-So short prompts, whose misses cost little, are the first to leave a busy replica."""
-QW = 0.1
-RISK = 1.0
+Only very short prompts leave: each miss lengthens the queues that caused it (journal/routing.md)."""
 NEGLIGIBLE_LOSS_S = 0.025
 REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
 MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
+MAX_FAR_PREFILL_OCCUPANCY = 0.7
+"""Above this, a conversation that a far replica rejects might find no other in time."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
-SLOW_RELATIVE_SPEED = 0.8
-"""Above this share of the fast replicas' speed, a difference may be noise."""
 MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, and others only as a last resort."""
 
@@ -51,7 +54,7 @@ class Balancer:
         self._max_tokens = config.limits.max_tokens
         self._ranking = LinkRanking(CellPlan({}, 1, True), [])
         self._succession = Succession(config, bounds)
-        self._prefill_utilization = 0.0
+        self._prefill_occupancy = 0.0
 
     def set_cell(self, plan: CellPlan) -> None:
         self.keys.cell_worker_count = plan.worker_count
@@ -61,39 +64,19 @@ class Balancer:
         """Call on every tick, and when a link opens or closes."""
         if links != self.links:
             self.links, self._ranking = links, LinkRanking(self._ranking.plan, links)
-        loads = [link.load for link in links]
-        if not loads:
-            self._prefill_utilization = 0.0
-            return
-        fast_speed = min(1.0, sorted([load.speed for load in loads])[len(loads) * 9 // 10])
-        for load in loads:
-            is_slow = load.speed < SLOW_RELATIVE_SPEED * fast_speed
-            load.relative_speed = max(0.01, load.speed / fast_speed) if is_slow else 1.0
-        wait_s = sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
-        # Conversations stay with their caches in long queues, which least-loaded placement would never build.
-        min_wait_s = self._bounds.target_prefill_wait_s if self.keys.has_reuse else 0.0
-        self._prefill_utilization = max(0.0, wait_s - min_wait_s) / self._bounds.target_prefill_wait_s
+        self._prefill_occupancy = 0.0
+        if loads := [link.load for link in links]:
+            update_relative_speeds(loads)
+            self._prefill_occupancy = compute_prefill_occupancy(
+                loads, self._bounds, has_reuse=self.keys.has_reuse
+            )
 
     def get_utilization(self) -> tuple[float, float]:
-        """Return standard streams over usable streams, and the prefill wait over its target.
-
-        The wait is the lower quartile's: while some replicas are free, long queues on others are no shortage.
-        """
+        """Return standard streams over usable streams, and the occupancy of the prefill queues."""
         loads = [link.load for link in self.links]
-        loads = [load for load in loads if load.remaining_s > 60] or loads
-        if not loads:
-            return 0.0, 0.0
-        max_count = self._bounds.target_streams
-        stream_count = sum(
-            [
-                min(load.stream_count, max_count * load.relative_speed)
-                for load in loads
-                if load.relative_speed < 1
-            ]
-            + [load.stream_count for load in loads if load.relative_speed == 1]
-        )
-        usable_count = self._bounds.rated_streams * sum([load.relative_speed for load in loads])
-        return stream_count / usable_count, self._prefill_utilization
+        return compute_stream_utilization(
+            loads, self._bounds, has_reuse=self.keys.has_reuse
+        ), self._prefill_occupancy
 
     def count_free_and_total_streams(self) -> tuple[int, int]:
         """Count up to the target, as a new request does."""
@@ -154,8 +137,8 @@ class Balancer:
             for link in self._list_hashed_links(request, duration_s, failed_link):
                 max_wait_s = self._bounds.max_delay_s - elapsed_s - link.round_trip_s
                 if failed_link and elapsed_s + link.round_trip_s > REFUSAL_DEADLINE_S:
-                    # That agent will accept the request even if it is not cached.
-                    max_wait_s -= prefill_s
+                    # That agent will accept the request even if it is not cached, and no attempt can follow.
+                    max_wait_s -= prefill_s + elapsed_s
                 if (
                     link.load.reported_prefill_wait_s <= min(max_wait_s, max_loss_s - link.load.congestion_s)
                     and self._has_room(link, request, duration_s)
@@ -188,11 +171,12 @@ class Balancer:
     def _choose_with_slack(self, stream: Stream) -> ReplicaLink | None:
         request, bounds = stream.request, self._bounds
         duration_s = self._estimate_duration_s(request, stream.token_count)
+        max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else bounds.max_delay_s
 
         def is_candidate(link: ReplicaLink) -> bool:
             return (
                 link.load.has_stream_room(request.choice_count, bounds.max_streams)
-                and link.load.prefill_wait_s <= (bounds.max_prefill_wait_s if stream.is_resume else bounds.max_delay_s)
+                and link.load.prefill_wait_s <= max_wait_s
                 and self._can_finish(link, request, duration_s)
                 and (link.revision == stream.revision or not stream.token_count)
             )
@@ -250,7 +234,7 @@ class Balancer:
             return False
         if request.is_flex:
             return load.has_flex_room(request.choice_count)
-        max_count = self._bounds.target_streams * (1 + QW * load.reported_prefill_wait_s * bool(request.affinity_key))
+        max_count = self._bounds.target_streams + (load.queued_stream_count if request.affinity_key else 0)
         return load.has_stream_room(request.choice_count, max_count) and (
             load.relative_speed == 1 or duration_s * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S
         )
@@ -266,8 +250,12 @@ class Balancer:
         """Return whether the link has a short queue, and credit for the request or no need of it."""
         load, token_count = link.load, request.prompt_token_count
         if request.affinity_key:
-            has_room = load.has_prefill_room(token_count, min(self._bounds.max_prefill_wait_s, self._bounds.max_delay_s - elapsed_s - link.round_trip_s))
-            return has_room and self._can_risk_rejection(link, elapsed_s)
+            delay_s = self._bounds.max_delay_s - elapsed_s - link.round_trip_s
+            return (
+                load.has_prefill_room(token_count, min(self._bounds.max_prefill_wait_s, delay_s))
+                and self._can_risk_rejection(link, elapsed_s)
+                and (load.stream_credit > 0 or link.round_trip_s <= REJECTION_DEADLINE_S)
+            )
         return (
             load.prefill_wait_s < self._bounds.target_prefill_wait_s
             and load.stream_credit >= request.choice_count
@@ -276,9 +264,8 @@ class Balancer:
 
     def _can_risk_rejection(self, link: ReplicaLink, elapsed_s: float) -> bool:
         """A rejection must leave time for a refusal, or else find another replica that serves the request."""
-        return elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S or (
-            link.load.stream_credit > 0 and self._prefill_utilization < RISK
-        )
+        is_near = elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S
+        return is_near or self._prefill_occupancy < MAX_FAR_PREFILL_OCCUPANCY
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
         """Return how long a replica under notice must still live to be given this request."""

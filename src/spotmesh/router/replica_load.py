@@ -29,6 +29,8 @@ class ReplicaLoad:
         self.prefill_wait_s = 0.0
         self.reported_prefill_wait_s = 0.0
         """Without the unreported Starts, of which only the agent knows how much is cached."""
+        self.queued_stream_count = 0
+        """Streams that wait for prefill. They are gone from the count as soon as the queue is."""
         self.stream_credit = 0
         self.prompt_credit = 0
         self.total_stream_count = 0.0
@@ -73,6 +75,7 @@ class ReplicaLoad:
         self.stream_count = load.stream_count + self._unreported_count
         self.flex_stream_count = load.flex_stream_count
         self.reported_prefill_wait_s = load.prefill_wait_s
+        self.queued_stream_count = load.queued_stream_count
         unreported_token_count = self._sent_token_count - load.received_token_count
         self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s
         self.stream_credit = load.stream_limit - self._sent_stream_count

@@ -1,0 +1,41 @@
+"""How full a worker's replicas are as a whole. No I/O."""
+
+from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.router.replica_load import ReplicaLoad
+
+SLOW_RELATIVE_SPEED = 0.8
+"""Above this share of the fast replicas' speed, a difference may be noise."""
+LASTING_S = 60.0
+"""A replica with less time left is not counted as capacity."""
+
+
+def update_relative_speeds(loads: list[ReplicaLoad]) -> None:
+    """Compare with the fast replicas, so that a wrong rated figure makes none look slow."""
+    fast_speed = min(1.0, sorted([load.speed for load in loads])[len(loads) * 9 // 10])
+    for load in loads:
+        is_slow = load.speed < SLOW_RELATIVE_SPEED * fast_speed
+        load.relative_speed = max(0.01, load.speed / fast_speed) if is_slow else 1.0
+
+
+def compute_prefill_occupancy(loads: list[ReplicaLoad], bounds: ReplicaBounds, *, has_reuse: bool) -> float:
+    """Return 1 where new requests find no queue that takes them.
+
+    It follows the lower quartile: while some replicas are free, long queues on others are no shortage.
+    """
+    wait_s = sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
+    if not has_reuse:
+        return wait_s / bounds.target_prefill_wait_s
+    # Conversations wait for their caches, so queues are long well before any request must be refused.
+    return max(0.0, 1 - 4 * (1 - wait_s / bounds.max_prefill_wait_s))
+
+
+def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds, *, has_reuse: bool) -> float:
+    """Return standard streams over rated streams. A slow replica counts in proportion to its speed."""
+    stream_count = usable_count = 0.0
+    for load in [load for load in loads if load.remaining_s > LASTING_S] or loads:
+        count: float = load.stream_count - load.queued_stream_count if has_reuse else load.stream_count
+        if load.relative_speed < 1:
+            count = min(count, bounds.target_streams * load.relative_speed)
+        stream_count += count
+        usable_count += bounds.rated_streams * load.relative_speed
+    return stream_count / usable_count if usable_count else 0.0
