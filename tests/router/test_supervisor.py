@@ -1,19 +1,21 @@
 import asyncio
 import contextlib
 import json
+import logging
 import os
 import signal
 
+import aiohttp
 import msgspec
 import pytest
 
-from spotmesh.config.base import ConfigError
+from spotmesh.config.base import ConfigError, split_address
 from spotmesh.protocol.control import ControllerInput
 from spotmesh.router.supervisor import REPORT_INTERVAL_S, serve_router
-from spotmesh.runtime.admin import call_admin
+from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
-from tests.support.data_plane import create_config, wait_until
+from tests.support.data_plane import API_KEY, MODEL, OTHER_API_KEY, create_config, wait_until
 from tests.support.etcd import reserve_address
 
 
@@ -67,3 +69,85 @@ async def test_unavailable_worker_cpu_is_a_configuration_error(tmp_path):
     config = create_config(tmp_path, router={"worker_count": 1, "worker_cpus": [8191]})
     with pytest.raises(ConfigError, match="worker_cpus: CPU 8191 is not available"):
         await serve_router(config, "router")
+
+
+@contextlib.asynccontextmanager
+async def run_router(config):
+    """Yield the router's task once its worker listens. It has no replica and no ledger."""
+    router = asyncio.create_task(serve_router(config, "router"))
+    try:
+        await poll_until(lambda: get_status_code(config), 503)
+        yield router
+    finally:
+        router.cancel()
+        await asyncio.wait([router])
+
+
+async def poll_until(fetch, expected):
+    async with asyncio.timeout(60):
+        while await fetch() != expected:
+            await asyncio.sleep(0.05)
+
+
+async def get_status_code(config, key=API_KEY):
+    headers = {"Authorization": f"Bearer {key}", "Idempotency-Key": "id-1", "X-Request-Id": "trace-1"}
+    url, body = f"http://{config.routers['router'].address}/v1/completions", {"model": MODEL, "prompt": "secret"}
+    with contextlib.suppress(aiohttp.ClientError):
+        async with aiohttp.request("POST", url, json=body, headers=headers) as response:
+            return response.status
+
+
+async def fetch_admin_text(config, path):
+    return (await call_admin(config.routers["router"].admin_address, config.security, path, timeout_s=30)).decode()
+
+
+async def test_every_edit_of_the_keys_file_revokes_the_keys_that_it_removes(tmp_path):
+    config, keys_file = create_config(tmp_path), tmp_path / "keys"
+    async with run_router(config):
+        for content in ("", f"# {API_KEY}\n", f"{OTHER_API_KEY} # rotated\n", f"{OTHER_API_KEY}\nbad line\n"):
+            keys_file.write_text(API_KEY)
+            await poll_until(lambda: get_status_code(config), 503)
+            keys_file.write_text(content)
+            await poll_until(lambda: get_status_code(config), 401)
+            assert await get_status_code(config, OTHER_API_KEY) == (503 if OTHER_API_KEY in content else 401)
+        assert "line 2" in await fetch_admin_text(config, "/status")
+
+
+async def test_outage_reaches_the_log_status_controllers_and_load_balancer(tmp_path, caplog):
+    caplog.set_level(logging.INFO)
+    address, reports, weight_address = reserve_address(), [], split_address(reserve_address())
+    controllers = {"controller": {"address": address, "admin_address": reserve_address()}}
+    config = create_config(tmp_path, router={"weight_port": weight_address[1]}, controllers=controllers)
+    async with (
+        await accept_links(address, load_credentials(config.security), lambda: ControllerEnd(reports)),
+        run_router(config),
+    ):
+        (report,) = await wait_until(lambda: [report for report in reports if report.refused_count])
+        assert report.refusal_counts == {"ledger_unavailable": 1}
+        assert report.ledger_error and "replica" in report.unready_reason
+        assert "ledger" in await fetch_admin_text(config, "/status")
+        reader, writer = await asyncio.open_connection(*weight_address)
+        assert await reader.read() == b"drain\n"
+        writer.close()
+    (record,) = [record for record in caplog.records if getattr(record, "request_id", "") == "id-1"]
+    assert (record.outcome, record.cause, record.trace_id) == ("refused", "ledger_unavailable", "trace-1")
+    assert API_KEY not in str(vars(record)) and "secret" not in str(vars(record))
+
+
+async def test_metrics_stay_open_during_a_drain_until_a_successor_listens(tmp_path):
+    config = create_config(tmp_path)
+    address = split_address(config.routers["router"].address)
+    async with run_router(config) as router:
+        reader, writer = await asyncio.open_connection(*address)
+        writer.write(b"GET /healthz HTTP/1.1\r\n\r\nGET /heal")
+        await reader.readuntil(b"}")
+        router.cancel()
+        await poll_until(lambda: get_status_code(config), None)
+        await asyncio.sleep(1)
+        assert "spotmesh_router_draining 1.0" in await fetch_admin_text(config, "/metrics")
+        async with await asyncio.start_server(lambda _, peer: peer.close(), *address, reuse_port=True):
+            with pytest.raises(AdminError, match="unreachable"):
+                await poll_until(lambda: fetch_admin_text(config, "/metrics"), None)
+        assert not router.done()
+        writer.close()
+        await asyncio.wait([router])
