@@ -83,6 +83,7 @@ def test_refusals_count_and_blind_retries_count_once(routers, admitted):
     estimates = routers.report_for(300, admitted=admitted, retries=4)
     assert estimates == pytest.approx([OFFERED_STREAMS] * 300, rel=0.02)
     assert routers.estimator.demand.prompt_tokens_per_s == pytest.approx(2 * RATE * 100, rel=0.02)
+    assert 0.005 < routers.estimator.demand.relative_error < 0.05
 
 
 def test_streams_that_wait_on_an_outage_do_not_raise_demand(routers):
@@ -196,6 +197,7 @@ def test_start_of_constant_traffic_is_measured_without_bias(seed):
 
 
 def test_ramp_is_forecast_within_90_seconds():
-    true_demand, estimate, forecast = forecast_traffic(np.linspace(15_000, 16_500, 90), seed=0)[-1]
+    samples = [forecast_traffic(np.linspace(15_000, 16_500, 90), seed)[-1] for seed in range(7)]
+    true_demand, estimate, forecast = np.median(samples, axis=0)
     assert estimate == pytest.approx(true_demand, rel=0.02)
     assert forecast > 1.1 * true_demand

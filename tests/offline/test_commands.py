@@ -37,6 +37,13 @@ def test_simulate_names_an_availability_target_out_of_range(tmp_path):
     assert "availability_target" in process.stderr
 
 
+def test_simulate_refuses_a_headroom_share_that_the_policy_would_ignore(tmp_path):
+    options = ["--policy", "spothedge", "--min-headroom-share", 0.35]
+    process = run_command("simulate", SCENARIO_FILE, "--run-dir", tmp_path, *options)
+    assert process.returncode == 2
+    assert "min_headroom_share needs the `risk` policy" in process.stderr
+
+
 def test_what_if_plots_every_policy_above_the_clairvoyant_bound(tmp_path):
     process = run_command("what-if", SCENARIO_FILE, "--run-dir", tmp_path, "--processes", 1)
     assert process.returncode == 0, process.stderr
@@ -44,4 +51,7 @@ def test_what_if_plots_every_policy_above_the_clairvoyant_bound(tmp_path):
     names = {point["policy"].get("name", "risk") for point in frontier["points"]}
     assert names == {"risk", "spothedge", "even-spread", "on-demand"}
     assert all(point["relative_cost"] > frontier["clairvoyant_cost"] for point in frontier["points"])
+    largest = max(frontier["points"], key=lambda point: point["policy"].get("min_headroom_share", 0))
+    assert largest["relative_cost"] > largest["served_cost_with_flex"]
+    assert "min_headroom_share: 0.35" in process.stdout
     assert (tmp_path / "frontier.png").read_bytes().startswith(b"\x89PNG")

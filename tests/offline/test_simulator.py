@@ -39,6 +39,7 @@ def test_scores_match_a_calculation_by_hand():
     # Five replicas get a notice at 100 s, stop counting at 122 s and are billed until 130 s.
     assert report.unserved_per_million == pytest.approx(1e6 * 5 * 878 / 10_000)
     assert report.relative_cost == pytest.approx((5 * 1000 + 5 * 130) / 10_000 / 3)
+    assert report.served_cost_with_flex == pytest.approx((5 * 1000 + 5 * 130) / (5 * 1000 + 5 * 122) / 3)
     assert report.below_floor_s == 878
 
 

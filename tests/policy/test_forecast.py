@@ -91,3 +91,20 @@ def test_prefill_demand_is_the_uncached_work_with_a_reserve_for_cache_misses():
     assert (uncached.replicas, uncached.loss_factor) == pytest.approx((1000, 1))
     assert 0.6 < 100 / cached.replicas < 0.7
     assert cached.loss_factor > 1
+
+
+def test_drift_in_the_stream_duration_is_followed_but_not_extrapolated():
+    forecaster = DemandForecaster(CONFIG)
+    for now in range(700):
+        duration_s = 8 * (1 + 0.05 * min(max(now - 500, 0) / 100, 1))
+        forecast = forecaster.update_forecast(now, Demand(5000 * duration_s, 0, {}, 0, duration_s))
+        assert forecast.replicas < 106
+    assert forecast.replicas > 104
+
+
+def test_sampling_error_in_a_shortage_is_not_taken_for_growth():
+    forecaster, generator = DemandForecaster(CONFIG), random.Random(1)
+    for now in range(0, 1900, 10):
+        error = 0.04 if now > 1400 else 0.0
+        demand = Demand(40_000 * generator.gauss(1, error), 0, {}, relative_error=error)
+        assert forecaster.update_forecast(now, demand).replicas < 105

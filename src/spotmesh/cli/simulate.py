@@ -1,5 +1,6 @@
 """The commands that run placement policies in simulated time."""
 
+import math
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -27,6 +28,9 @@ def simulate_policy(
     availability_target: Annotated[
         float, typer.Option(help="The share of demand that the risk policy aims to cover.")
     ] = PolicyConfig().availability_target,
+    min_headroom_share: Annotated[
+        float, typer.Option(help="The least headroom of the risk policy, as a share of demand.")
+    ] = PolicyConfig().min_headroom_share,
     fleet_scale: FleetScaleOption = 1.0,
     stream_scale: StreamScaleOption = 1.0,
     seed: SeedOption = None,
@@ -36,7 +40,12 @@ def simulate_policy(
     from spotmesh.sim.offline.output import write_result
     from spotmesh.sim.offline.simulator import create_scenario_policy, simulate_scenario
 
-    settings = {"name": policy, "availability_target": availability_target, "extra_replicas": extra_replicas}
+    settings = {
+        "name": policy,
+        "availability_target": availability_target,
+        "extra_replicas": extra_replicas,
+        "min_headroom_share": min_headroom_share,
+    }
     policy_config = convert_document(settings, PolicyConfig, "the command line")
     scenario = _prepare_run(scenario_file, run_directory, fleet_scale, stream_scale, seed)
     with _create_progress() as progress:
@@ -67,7 +76,12 @@ def compare_policies(
 ) -> None:
     """Plot cost against unserved demand for each policy. Writes D/frontier.png and D/frontier.json."""
     from spotmesh.sim.offline.bound import compute_clairvoyant_cost
-    from spotmesh.sim.offline.frontier import iterate_frontier, list_policy_settings, plot_frontier
+    from spotmesh.sim.offline.frontier import (
+        describe_setting,
+        iterate_frontier,
+        list_policy_settings,
+        plot_frontier,
+    )
     from spotmesh.sim.offline.output import describe_scenario
     from spotmesh.sim.records import write_json
 
@@ -80,17 +94,16 @@ def compare_policies(
     results = {"clairvoyant_cost": clairvoyant_cost, "points": points}
     write_json(run_directory / "frontier.json", describe_scenario(scenario) | results)
     plot_frontier(scenario.name, points, clairvoyant_cost, run_directory / "frontier.png")
-    typer.echo(f"{'policy':13}{'setting':30}{'relative cost':>14}{'unserved per million':>22}")
+    typer.echo(
+        f"{'policy':13}{'setting':30}{'relative cost':>14}{'unserved per million':>22}{'with flex':>11}"
+    )
     for point in points:
-        setting = (
-            "" if point.policy.extra_replicas is None else f"extra_replicas: {point.policy.extra_replicas}"
-        )
-        if point.policy.name == "risk":
-            setting = f"availability_target: {point.policy.availability_target}"
         typer.echo(
-            f"{point.policy.name:13}{setting:30}{point.relative_cost:14.4f}{point.unserved_per_million:22.1f}"
+            f"{point.policy.name:13}{describe_setting(point.policy):30}{point.relative_cost:14.4f}"
+            f"{point.unserved_per_million:22.1f}{point.served_cost_with_flex or math.nan:11.4f}"
         )
     typer.echo(f"{'clairvoyant':13}{'lower bound':30}{clairvoyant_cost:14.4f}")
+    typer.echo("with flex: the cost of all work done, if enough flex requests use the spare replicas")
     typer.echo(f"Wrote frontier.png and frontier.json in {run_directory}")
 
 

@@ -65,6 +65,15 @@ class _Totals:
         rate = min(self.attempts * first_share, self.admitted + self.refused)
         return rate if self.sampled_attempts * WINDOW_S >= MIN_SAMPLED_ATTEMPTS else max(rate, self.admitted)
 
+    def estimate_relative_error(self) -> float:
+        """Return the standard error of the share of first attempts, relative to that share."""
+        if not self.sampled_first_attempts:
+            return 0.0
+        attempts_per_id = self.sampled_attempts / self.sampled_first_attempts
+        # Retries come in runs, so their count per ID has about twice the variance of a Poisson count.
+        variance = 2 * max(attempts_per_id - 1, 0.0)
+        return math.sqrt(variance / (self.sampled_first_attempts * WINDOW_S)) / attempts_per_id
+
 
 @dataclass(slots=True)
 class _RouterWindow:
@@ -234,4 +243,6 @@ class DemandEstimator:
             totals.prompt_tokens / totals.attempts * unique_rate,
             {name: rate / totals.attempts for name, rate in totals.attempts_by_geography.items()},
             self._cached_share.estimate_share(),
+            duration_s,
+            totals.estimate_relative_error(),
         )

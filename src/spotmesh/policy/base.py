@@ -30,6 +30,10 @@ class Demand(msgspec.Struct, frozen=True):
     geography_shares: Mapping[str, float]
     cached_token_share: float = 0.0
     """The share of prompt_tokens_per_s that engines find in their prefix caches when those are warm."""
+    stream_duration_s: float = 1.0
+    """The mean that stream_count is computed from. Only its changes matter to a policy."""
+    relative_error: float = 0.0
+    """The standard error that sampling adds to both figures, as a share of them."""
 
 
 class MarketEvent(msgspec.Struct, frozen=True):

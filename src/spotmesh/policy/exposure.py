@@ -14,23 +14,26 @@ MIN_WINDOW_SHARE = 0.25
 """Even a notice longer than the load time leaves this share of it exposed: notices can be missed."""
 
 
+def get_exposed_time_s(config: FleetConfig, warning_s: float) -> float:
+    """Return how long a replica is missing if its successor is launched `warning_s` before its death."""
+    load_time_s = config.replica.load_time_s
+    return max(load_time_s - warning_s, MIN_WINDOW_SHARE * load_time_s) + REACTION_TIME_S
+
+
 class Exposure:
     """Loss probabilities at one moment. Each is partly the zone's own, and partly shared by its region."""
 
     def __init__(self, config: FleetConfig, topology: Topology, hazard: HazardModel) -> None:
         self._topology = topology
         self._total_loss_share, self._partial_loss_fraction = hazard.get_severity()
-        load_time_s = config.replica.load_time_s
         # Successors are launched near the start of a drop, on average this long before the notices.
         lead_s = hazard.get_drop_duration_s() / 2
         self.probabilities = [0.0] * topology.zone_count
         self._correlations = [hazard.get_correlation(region) for region in range(len(topology.regions))]
         for region, zones in zip(topology.regions, topology.zones_by_region, strict=True):
-            window_s = max(load_time_s - region.notice_s - lead_s, MIN_WINDOW_SHARE * load_time_s)
+            exposed_s = get_exposed_time_s(config, region.notice_s + lead_s)
             for zone in zones:
-                self.probabilities[zone] = -math.expm1(
-                    -hazard.rates_per_s[zone] * (window_s + REACTION_TIME_S)
-                )
+                self.probabilities[zone] = -math.expm1(-hazard.rates_per_s[zone] * exposed_s)
         self._mean_severity = (
             self._total_loss_share + (1 - self._total_loss_share) * self._partial_loss_fraction
         )

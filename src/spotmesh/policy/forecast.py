@@ -26,6 +26,7 @@ PRIOR_NOISE_SHARE = 0.009
 """The least noise that is assumed until there are MIN_BUCKETS_FOR_NOISE buckets to estimate it from."""
 CORRELATION_FACTOR = 1.3
 """Adjacent buckets share streams, so their differences understate the noise."""
+ERROR_DECAY_PER_BUCKET = 0.95
 AGREEMENT_STANDARD_ERRORS = 3.5
 MAX_GROWTH = 0.2
 """Bounds the extrapolation, because a line through a step in demand overshoots several times."""
@@ -80,6 +81,9 @@ class DemandForecaster:
             config.initial_replicas, self._get_prior_deviation(config.initial_replicas)
         )
         self._samples: list[tuple[float, float]] = []
+        self._work_factor = False, 0.0
+        self._relative_error = 0.0
+        """The highest of the recent samples."""
 
     @property
     def has_measurement(self) -> bool:
@@ -88,17 +92,36 @@ class DemandForecaster:
     def update_forecast(self, now: float, demand: Demand | None) -> Forecast:
         """Add a sample and return the forecast. Without a sample, the last forecast stands."""
         if demand is not None:
-            stream_replicas = demand.stream_count / self._replica.rated_streams
-            cached_share = demand.cached_token_share
-            prefill_replicas = (demand.prompt_tokens_per_s * (1 - cached_share)) / (
-                self._replica.prefill_tokens_per_s * (1 - PREFILL_RESERVE_PER_CACHED_SHARE * cached_share)
-            )
-            replicas = max(stream_replicas, prefill_replicas)
-            if replicas:
-                cold_load = COLD_LOAD_PER_CACHED_SHARE * cached_share * prefill_replicas / replicas
-                self.state.loss_factor = 1 + cold_load
-            self._add_sample(now, replicas)
+            self._add_demand(now, demand)
         return Forecast(self.state.replicas, self.state.deviation, self.state.loss_factor)
+
+    def _add_demand(self, now: float, demand: Demand) -> None:
+        cached_share = demand.cached_token_share
+        prefill_factor = (1 - cached_share) / (1 - PREFILL_RESERVE_PER_CACHED_SHARE * cached_share)
+        prefill_replicas = prefill_factor * demand.prompt_tokens_per_s / self._replica.prefill_tokens_per_s
+        stream_replicas = demand.stream_count / self._replica.rated_streams
+        replicas = max(stream_replicas, prefill_replicas)
+        if replicas:
+            cold_load = COLD_LOAD_PER_CACHED_SHARE * cached_share * prefill_replicas / replicas
+            self.state.loss_factor = 1 + cold_load
+        is_prefill_bound = prefill_replicas > stream_replicas
+        self._rescale_history(
+            is_prefill_bound, prefill_factor if is_prefill_bound else demand.stream_duration_s
+        )
+        self._relative_error = max(self._relative_error, demand.relative_error)
+        self._add_sample(now, replicas)
+
+    def _rescale_history(self, is_prefill_bound: bool, work_factor: float) -> None:
+        """Restate past demand at today's work per request, so that only the request rate has a trend.
+
+        The stream duration and the cached share drift for minutes after a shortage or a reclaim.
+        """
+        was_prefill_bound, previous_factor = self._work_factor
+        self._work_factor = is_prefill_bound, work_factor
+        if is_prefill_bound == was_prefill_bound and work_factor != previous_factor > 0:
+            ratio = work_factor / previous_factor
+            self.state.bucket_demands = [ratio * demand for demand in self.state.bucket_demands]
+            self._samples = [(time, ratio * demand) for time, demand in self._samples]
 
     def _add_sample(self, now: float, replicas: float) -> None:
         state = self.state
@@ -124,6 +147,7 @@ class DemandForecaster:
             if not state.bucket_times:
                 return
         self._apply_estimate(now, self._estimate_demand(now))
+        self._relative_error *= ERROR_DECAY_PER_BUCKET
 
     def _estimate_demand(self, now: float) -> float:
         ages = now - np.array(self.state.bucket_times)
@@ -137,7 +161,9 @@ class DemandForecaster:
         noise = float(differences[len(differences) // 2]) / 1.65 * CORRELATION_FACTOR
         if len(demands) < MIN_BUCKETS_FOR_NOISE:
             noise = max(noise, PRIOR_NOISE_SHARE * latest)
-        noise = max(noise, self._get_arrival_noise(latest))
+        demand_noise = max(noise, self._get_arrival_noise(latest))
+        # A shortage makes samples noisy at once, long before the median above shows it.
+        noise = max(demand_noise, CORRELATION_FACTOR * self._relative_error * latest)
         fits: list[_Fit] = []
         for timescales in WINDOW_TIMESCALES:
             count = max(
@@ -152,7 +178,7 @@ class DemandForecaster:
                 break
             fits.append(fit)
         projection_error = min(noise * fits[-1].error_factor, self._trend_deviation * latest)
-        self.state.deviation = math.hypot(noise, projection_error)
+        self.state.deviation = math.hypot(demand_noise, projection_error)
         level = min(max(fits[-1].level, latest - 4 * noise), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
         # The posterior mean of the growth: a few noisy buckets cannot buy many replicas.
         prior_variance = (GROWTH_PRIOR_FACTOR * self._trend_deviation * latest) ** 2

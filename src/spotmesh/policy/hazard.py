@@ -39,6 +39,8 @@ MIN_INFORMATIVE_COUNT = 4
 TOTAL_LOSS_FRACTION = 0.9
 MIN_PREDICTION_S = 3.0
 """Losses within a shorter time are one simultaneous event, and have no rate to extrapolate."""
+STORM_DROP_PROBABILITY = 0.5
+"""A drop that starts while a storm is this probable is the storm's, and says nothing about its zone."""
 ACCOUNTING_INTERVAL_S = 20.0
 MAX_EXPOSURE_GAP_S = 120.0
 """No exposure is counted beyond this gap between passes, because its preemptions may have been missed."""
@@ -80,6 +82,7 @@ class Drop(msgspec.Struct):
     last_preemption_at: float
     held_count: int
     preempted_count: int = 0
+    is_in_storm: bool = False
     sibling_rates: dict[str, float] = {}
     """For each sibling zone in use, the chance that it drops too if the two were fully correlated."""
 
@@ -116,7 +119,7 @@ class HazardModel:
             state.correlations.setdefault(offerings[zones[0]].region, Ratio())
             for zones in topology.zones_by_region
         ]
-        self._dropping_zones = {index for index, zone in enumerate(self._zones) if zone.drop}
+        self.dropping_zones = {index for index, zone in enumerate(self._zones) if zone.drop}
         for context in PRIOR_CONTEXT_FACTORS:
             state.context_factors.setdefault(context, Ratio())
         self._terms: list[tuple[tuple[Ratio, float], ...]] = []
@@ -125,7 +128,9 @@ class HazardModel:
         self.rates_per_s = [0.0] * topology.zone_count
         """Drops per second in each zone, as of the last call of observe_events()."""
 
-    def observe_events(self, now: float, events: Sequence[MarketEvent], held_counts: Sequence[int]) -> bool:
+    def observe_events(
+        self, now: float, events: Sequence[MarketEvent], held_counts: Sequence[int], storm_probability: float
+    ) -> bool:
         """Learn from one pass, and return True if `rates_per_s` changed."""
         has_changed = False
         if not self._terms:
@@ -144,8 +149,8 @@ class HazardModel:
             elif event.kind == "launched" and zone.stable_since is None:
                 zone.stable_since = now - self._get_age_s(zone, now)
         for index, times in preemption_times.items():
-            has_changed |= self._record_preemptions(index, times, held_counts)
-        for index in list(self._dropping_zones):
+            has_changed |= self._record_preemptions(index, times, held_counts, storm_probability)
+        for index in list(self.dropping_zones):
             drop = self._zones[index].drop
             if drop and now - drop.last_preemption_at > DROP_GAP_S:
                 self._finish_drop(index, drop)
@@ -174,7 +179,7 @@ class HazardModel:
     def predict_preemptions(self, now: float, held_counts: Sequence[int]) -> dict[int, int]:
         """Return, for each zone in a drop, how many more notices follow if its rate of notices continues."""
         predictions = {}
-        for index in self._dropping_zones:
+        for index in self.dropping_zones:
             drop = self._zones[index].drop
             assert drop is not None
             predictions[index] = 0
@@ -249,15 +254,19 @@ class HazardModel:
                 # A zone that is not in use may have dropped unseen.
                 zone.stable_since = max(zone.stable_since, now - UNKNOWN_AGE_S)
 
-    def _record_preemptions(self, index: int, times: list[float], held_counts: Sequence[int]) -> bool:
+    def _record_preemptions(
+        self, index: int, times: list[float], held_counts: Sequence[int], storm_probability: float
+    ) -> bool:
         """Return True if `times` start a drop."""
         zone = self._zones[index]
         is_new_drop = zone.drop is None
         if zone.drop is None:
             started_at = min(times)
             zone.drop = Drop(started_at, started_at, held_counts[index] + len(times))
+            self.dropping_zones.add(index)
+            zone.drop.is_in_storm = storm_probability >= STORM_DROP_PROBABILITY
+        if is_new_drop and not zone.drop.is_in_storm:
             zone.last_drop_at = started_at
-            self._dropping_zones.add(index)
             for ratio, _ in self._terms[index]:
                 ratio.observed += 1
             for sibling in self._topology.zones_by_region[self._topology.region_by_pool[index]]:
@@ -265,12 +274,14 @@ class HazardModel:
                     rate_ratio = self.rates_per_s[sibling] / self.rates_per_s[index]
                     zone.drop.sibling_rates[self._names[sibling]] = min(rate_ratio, 1.0)
         zone.drop.preempted_count += len(times)
-        zone.stable_since = zone.drop.last_preemption_at = max(zone.drop.last_preemption_at, *times)
+        zone.drop.last_preemption_at = max(zone.drop.last_preemption_at, *times)
+        if not zone.drop.is_in_storm or not held_counts[index]:
+            zone.stable_since = zone.drop.last_preemption_at
         return is_new_drop
 
     def _finish_drop(self, index: int, drop: Drop) -> None:
         self._zones[index].drop = None
-        self._dropping_zones.discard(index)
+        self.dropping_zones.discard(index)
         state = self.state
         if drop.held_count >= MIN_INFORMATIVE_COUNT:
             fraction = drop.preempted_count / drop.held_count

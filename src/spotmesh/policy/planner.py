@@ -23,6 +23,7 @@ from spotmesh.policy.floor import (
 )
 from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
 from spotmesh.policy.hazard import HazardState, Ratio
+from spotmesh.policy.storm import StormState
 from spotmesh.policy.topology import Topology
 from spotmesh.protocol.slots import Offering
 
@@ -41,6 +42,7 @@ class PolicyState(msgspec.Struct):
     refusing_offerings: list[Offering]
     hazard: HazardState | None = None
     shortfall_share: Ratio | None = None
+    storm: StormState | None = None
 
 
 class FleetSize(NamedTuple):

@@ -13,6 +13,8 @@ from spotmesh.policy.hazard import HazardModel
 from spotmesh.policy.locality import Locality
 from spotmesh.policy.planner import FleetSize, Planner, PolicyState
 from spotmesh.policy.sizing import HeadroomSizer
+from spotmesh.policy.storm import StormDetector
+from spotmesh.protocol.slots import CapacityType
 
 MAX_SIZING_ROUNDS = 4
 RESIZE_CHANGE_SHARE = 0.01
@@ -28,6 +30,8 @@ MIN_MOVE_SAVING = 0.2
 MAX_MOVE_SHARE = 0.03
 MAX_MOVES_PER_PASS = 20
 DROPPING_ZONE_COST = 1e30
+WAVE_GAP_S = 45.0
+"""A wave is in progress until no replica has been preempted for this long."""
 
 
 class RiskPolicy(Planner):
@@ -35,6 +39,7 @@ class RiskPolicy(Planner):
         super().__init__(config)
         topology = self._topology
         self._hazard = HazardModel(topology)
+        self._storm = StormDetector(topology)
         self._exposure = Exposure(config, topology, self._hazard)
         self._locality = Locality(config)
         self._churn_backoff = ChurnBackoff(config.replica.load_time_s)
@@ -44,21 +49,25 @@ class RiskPolicy(Planner):
             pool for pool, price in enumerate(topology.prices) if price >= on_demand_price
         ]
         mean_spot_price = sum(topology.prices[: topology.zone_count]) / topology.zone_count
-        self._sizer = HeadroomSizer(config, on_demand_price / mean_spot_price)
+        self._sizer = HeadroomSizer(config, topology, on_demand_price / mean_spot_price)
         self._sized_counts: list[int] | None = None
         self._predicted_preemptions: dict[int, int] = {}
         self._price_factors = [1.0] * len(topology.regions)
         self._peak_sizes: deque[tuple[float, float]] = deque()
         self._tolerated_size = 0
+        self._preempted_at = -math.inf
+        self._surplus_since: dict[CapacityType, float] = {}
 
     def _get_state(self) -> PolicyState:
         state = super()._get_state()
         state.hazard, state.shortfall_share = self._hazard.state, self._sizer.shortfall_share
+        state.storm = self._storm.state
         return state
 
     def _set_state(self, state: PolicyState) -> None:
         super()._set_state(state)
         self._hazard = HazardModel(self._topology, state.hazard)
+        self._storm = StormDetector(self._topology, state.storm)
         self._sizer.shortfall_share = state.shortfall_share or self._sizer.shortfall_share
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
@@ -66,10 +75,15 @@ class RiskPolicy(Planner):
             pool = self._topology.pool_by_offering[event.offering]
             if event.kind == "launched":
                 self._churn_backoff.record_launch(pool)
-            elif event.kind == "preempted" and self._topology.is_spot(pool) and not draft.ready.by_pool[pool]:
-                self._churn_backoff.record_total_loss(pool, snapshot.now)
+            elif event.kind == "preempted" and self._topology.is_spot(pool):
+                self._preempted_at = snapshot.now
+                if not draft.ready.by_pool[pool]:
+                    self._churn_backoff.record_total_loss(pool, snapshot.now)
         draft.close_pools(self._churn_backoff.get_closed_zones(snapshot.now))
-        if self._hazard.observe_events(snapshot.now, snapshot.events, draft.held.by_pool):
+        self._storm.observe_events(snapshot.now, snapshot.events, self._hazard, draft.held.spot_by_region)
+        if self._hazard.observe_events(
+            snapshot.now, snapshot.events, draft.held.by_pool, self._storm.state.probability
+        ):
             self._exposure = Exposure(self._config, self._topology, self._hazard)
             self._sized_counts = None
         # Replicas whose notices are still to come are replaced now.
@@ -91,7 +105,7 @@ class RiskPolicy(Planner):
 
     def _get_cost(self, draft: FleetDraft, zone: int, extra_count: int) -> float:
         """Return the price, with the headroom that it needs, of the last replica after `extra_count` more."""
-        headroom = self._sizer.get_headroom_per_replica(self._exposure, zone, draft.held.by_pool, extra_count)
+        headroom = self._sizer.get_headroom_per_replica(self._exposure, zone, draft.held, extra_count)
         if extra_count and zone in self._predicted_preemptions:
             headroom += DROPPING_ZONE_COST
         price_factor = self._price_factors[self._topology.region_by_pool[zone]]
@@ -134,7 +148,7 @@ class RiskPolicy(Planner):
             if change <= RESIZE_CHANGE_SHARE * draft.held.spot:
                 return
         self._sized_counts = counts
-        self._sizer.update_headroom(draft.now, self._exposure, counts, forecast)
+        self._sizer.update_headroom(draft.now, self._exposure, self._storm, counts, forecast)
 
     def _update_tolerated_size(self, now: float, size: float, deviation: float) -> None:
         """Tolerate the largest recent `size` plus a margin, so that noise does not restart replicas."""
@@ -179,10 +193,15 @@ class RiskPolicy(Planner):
         held, ready = draft.held, draft.ready
         if held.on_demand:
             self._release_on_demand(draft, size)
+        else:
+            self._surplus_since.pop("on-demand", None)
         reason = f"above the target of {size.target} replicas"
-        if ready.spot < size.minimum:
+        # Otherwise the loading replicas above the target are the successors of moves.
+        if ready.spot < size.minimum or self._storm.get_remaining_share(draft.now):
             self._cancel_newest(draft, held.spot - self._tolerated_size, self._topology.spot_pools, reason)
         surplus = min(held.spot - self._tolerated_size, ready.spot - size.target)
+        if self._should_keep_surplus("spot", surplus, draft.now):
+            return
         zones = [zone for zone in self._topology.spot_pools if zone not in self._predicted_preemptions]
         self._retire_worst(draft, surplus, zones, lambda zone: self._get_cost(draft, zone, 0), reason)
 
@@ -196,6 +215,14 @@ class RiskPolicy(Planner):
         self._cancel_newest(
             draft, held.total - minimum, pools, reason, math.inf if ready.total >= minimum else max_age_s
         )
-        self._retire_worst(
-            draft, min(ready.total, held.total) - minimum, pools, self._get_rank(draft), reason
-        )
+        surplus = min(ready.total, held.total) - minimum
+        if not self._should_keep_surplus("on-demand", surplus, draft.now):
+            self._retire_worst(draft, surplus, pools, self._get_rank(draft), reason)
+
+    def _should_keep_surplus(self, capacity_type: CapacityType, surplus: int, now: float) -> bool:
+        """Keep ready replicas during a wave, unless they have been surplus for a whole load time."""
+        if surplus <= 0:
+            self._surplus_since.pop(capacity_type, None)
+            return True
+        duration_s = now - self._surplus_since.setdefault(capacity_type, now)
+        return now - self._preempted_at < WAVE_GAP_S and duration_s < self._config.replica.load_time_s

@@ -4,10 +4,14 @@ import math
 from collections.abc import Sequence
 
 from spotmesh.config.service import FleetConfig
+from spotmesh.policy.draft import Counts
 from spotmesh.policy.exposure import Exposure
 from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.hazard import Ratio
 from spotmesh.policy.headroom import compute_expected_shortfalls, compute_loss_distribution, find_headroom
+from spotmesh.policy.storm import StormDetector
+from spotmesh.policy.storm_reserve import StormReserve
+from spotmesh.policy.topology import Topology
 
 MODEL_PESSIMISM = 1.25
 """Predicted over actual unserved demand, on average over traces (journal/risk-policy.md)."""
@@ -17,10 +21,14 @@ SHORTFALL_MEMORY_S = 86400.0
 TILT = 9.0
 """The tilt of Exposure.get_risk_odds() times the headroom: near ln(1 / probability of a shortfall)."""
 NORMALIZATION_ROUNDS = 4
+SURGE_SHARE = 0.6
+"""When a storm begins, this share of its reserve is launched on top, for the waves that are still to come."""
+STORM_WEIGHT_EXPONENT = 8.0
+"""How quickly the learned hazards stop mattering to placement as their headroom falls below the reserve."""
 
 
 class HeadroomSizer:
-    def __init__(self, config: FleetConfig, on_demand_price_ratio: float) -> None:
+    def __init__(self, config: FleetConfig, topology: Topology, on_demand_price_ratio: float) -> None:
         self.headroom = 0
         self.fallback_headroom = 0
         """Smaller than `headroom`: the part that is worth buying at the on-demand price."""
@@ -31,9 +39,13 @@ class HeadroomSizer:
         self._updated_at = -math.inf
         self._tilt = 0.0
         self._odds_scale = 1.0
+        self._storm_reserve = StormReserve(config, topology)
+        self._storm_weight = 0.0
+        """How far placement follows the risk of storms, and not the learned hazards."""
+        self._fleet_size = 1.0
 
     def update_headroom(
-        self, now: float, exposure: Exposure, counts: Sequence[int], forecast: Forecast
+        self, now: float, exposure: Exposure, storm: StormDetector, counts: Sequence[int], forecast: Forecast
     ) -> None:
         """`counts` are the spot replicas in each zone."""
         extra_count = self._config.policy.extra_replicas
@@ -45,12 +57,37 @@ class HeadroomSizer:
         spare_count = max(self.headroom, 0.1 * sum(counts), 1.0)
         self._tilt = TILT / spare_count
         self._normalize_odds(exposure, counts, min(spare_count, 0.5 * sum(counts)))
+        if extra_count is None and forecast.replicas > 0:
+            self._add_storm_reserve(now, storm, forecast)
+        self._fleet_size = max(sum(counts), forecast.replicas, 1.0)
 
     def get_headroom_per_replica(
-        self, exposure: Exposure, zone: int, counts: Sequence[int], extra_count: int
+        self, exposure: Exposure, zone: int, held: Counts, extra_count: int
     ) -> float:
         """Return the headroom that one more replica of demand needs if it runs in `zone`."""
-        return self._odds_scale * exposure.get_risk_odds(zone, counts, extra_count, self._tilt)
+        headroom = self._odds_scale * exposure.get_risk_odds(zone, held.by_pool, extra_count, self._tilt)
+        if not self._storm_weight:
+            return headroom
+        reserve = self._storm_reserve.get_headroom_per_replica(
+            zone, held.spot_by_region, extra_count, self._fleet_size
+        )
+        return headroom + self._storm_weight * (reserve - headroom)
+
+    def _add_storm_reserve(self, now: float, storm: StormDetector, forecast: Forecast) -> None:
+        """Raise the headroom to what storms need, since both kinds of loss draw on the same replicas."""
+        policy, needed = self._config.policy, forecast.replicas
+        unserved_share = (1 - policy.availability_target) / storm.get_time_share()
+        spot_share, fallback_share = (
+            min(forecast.loss_factor * self._storm_reserve.find_share(share), MAX_HEADROOM_SHARE)
+            for share in (unserved_share, unserved_share * self._price_ratio)
+        )
+        reserve = max(spot_share, policy.min_headroom_share) * needed
+        self._storm_weight = (
+            1 - (self.headroom / reserve) ** STORM_WEIGHT_EXPONENT if reserve > self.headroom else 0.0
+        )
+        surge = SURGE_SHARE * reserve * storm.get_remaining_share(now)
+        self.headroom = max(self.headroom, math.ceil(reserve + surge))
+        self.fallback_headroom = max(self.fallback_headroom, round(fallback_share * needed))
 
     def _size_by_risk(
         self, now: float, exposure: Exposure, counts: Sequence[int], forecast: Forecast
@@ -78,7 +115,6 @@ class HeadroomSizer:
         )
         self.headroom = min(max(spot_count, 1), math.ceil(MAX_HEADROOM_SHARE * needed))
         self.fallback_headroom = min(fallback_count, self.headroom)
-        self.headroom = max(self.headroom, math.ceil(self._config.policy.min_headroom_share * needed))
 
     def _normalize_odds(self, exposure: Exposure, counts: Sequence[int], spare_count: float) -> None:
         """Scale the odds to add up to `spare_count` over all replicas, so that they compare with prices."""

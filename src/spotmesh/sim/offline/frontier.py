@@ -17,6 +17,7 @@ from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.scenario.demand import compute_offered_load
 
 AVAILABILITY_TARGETS = (0.99, 0.997, 0.999, 0.9997, 0.9999, 0.99997, 0.99999)
+MIN_HEADROOM_SHARES = (0.2, 0.275, 0.35, 0.45)
 SPOTHEDGE_EXTRA_SHARES = (0.04, 0.08, 0.12, 0.16, 0.2, 0.26, 0.33, 0.42)
 EVEN_SPREAD_EXTRA_SHARES = (0.5, 1.0, 1.5, 2.2)
 """Extra replicas, as shares of the mean need."""
@@ -28,6 +29,7 @@ class FrontierPoint(msgspec.Struct, frozen=True):
     policy: PolicyConfig
     relative_cost: float
     unserved_per_million: float
+    served_cost_with_flex: float | None
 
 
 def list_policy_settings(scenario: Scenario) -> list[PolicyConfig]:
@@ -38,15 +40,26 @@ def list_policy_settings(scenario: Scenario) -> list[PolicyConfig]:
 
     return [
         *(PolicyConfig("risk", availability_target=target) for target in AVAILABILITY_TARGETS),
+        *(PolicyConfig("risk", min_headroom_share=share) for share in MIN_HEADROOM_SHARES),
         *(PolicyConfig("spothedge", extra_replicas=n) for n in list_extra_counts(SPOTHEDGE_EXTRA_SHARES)),
         *(PolicyConfig("even-spread", extra_replicas=n) for n in list_extra_counts(EVEN_SPREAD_EXTRA_SHARES)),
         PolicyConfig("on-demand"),
     ]
 
 
+def describe_setting(policy: PolicyConfig) -> str:
+    if policy.min_headroom_share:
+        return f"min_headroom_share: {policy.min_headroom_share}"
+    if policy.extra_replicas is not None:
+        return f"extra_replicas: {policy.extra_replicas}"
+    return f"availability_target: {policy.availability_target}" if policy.name == "risk" else ""
+
+
 def simulate_point(scenario: Scenario, policy: PolicyConfig) -> FrontierPoint:
     report = simulate_scenario(scenario, create_scenario_policy(scenario, policy)).report
-    return FrontierPoint(policy, report.relative_cost, report.unserved_per_million)
+    return FrontierPoint(
+        policy, report.relative_cost, report.unserved_per_million, report.served_cost_with_flex
+    )
 
 
 def iterate_frontier(
@@ -59,10 +72,19 @@ def iterate_frontier(
 def plot_frontier(title: str, points: Sequence[FrontierPoint], clairvoyant_cost: float, path: Path) -> None:
     figure = Figure(figsize=(7, 4.2), layout="constrained")
     axes = figure.subplots()
-    for name in dict.fromkeys(point.policy.name for point in points):
-        series = [point for point in points if point.policy.name == name]
+    series_by_label: dict[str, list[FrontierPoint]] = {}
+    for point in points:
+        label: str = "risk, min_headroom_share" if point.policy.min_headroom_share else point.policy.name
+        series_by_label.setdefault(label, []).append(point)
+    for label, series in series_by_label.items():
         unserved = np.maximum([point.unserved_per_million for point in series], MIN_PLOTTED_UNSERVED)
-        axes.plot([point.relative_cost for point in series], unserved, "o-", markersize=4, label=name)
+        (line,) = axes.plot(
+            [point.relative_cost for point in series], unserved, "o-", markersize=4, label=label
+        )
+        if series[0].policy.min_headroom_share:
+            costs = [point.served_cost_with_flex or math.nan for point in series]
+            flex_label = "the same, with flex in the headroom"
+            axes.plot(costs, unserved, "o:", color=line.get_color(), fillstyle="none", label=flex_label)
     axes.axvline(clairvoyant_cost, color="gray", linestyle="--", label="clairvoyant lower bound")
     axes.set_xscale("log")
     ticks = [0.2, 0.25, 0.3, 0.35, 0.4, 0.45, 0.5, 0.6, 0.7, 0.8, 1.0, 1.2, 1.5]

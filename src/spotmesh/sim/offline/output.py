@@ -31,6 +31,7 @@ def write_result(scenario: Scenario, policy: PolicyConfig, result: Result, run_d
         "policy": policy.name,
         "availability_target": policy.availability_target,
         "extra_replicas": policy.extra_replicas,
+        "min_headroom_share": policy.min_headroom_share,
     }
     report = describe_scenario(scenario) | settings | msgspec.structs.asdict(result.report)
     write_json(RunDirectory(run_directory).report_file, report)

@@ -12,6 +12,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.policy.base import Demand, Policy, Snapshot
 from spotmesh.policy.factory import create_policy
+from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.sim.offline.fleet import SimulatedFleet
 from spotmesh.sim.scenario import Scenario, derive_fleet_config
 from spotmesh.sim.scenario.demand import OfferedLoad, compute_offered_load, compute_reference_bill
@@ -31,6 +32,8 @@ DRAIN_STREAM_DURATIONS = 3
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     unserved_per_million: float
     relative_cost: float
+    served_cost_with_flex: float | None
+    """The bill over the on-demand bill for the work done, if flex requests take all that they may."""
     shortfall_time_share: float
     """Share of the seconds with fewer replicas ready than needed."""
     min_ready_share: float
@@ -154,9 +157,13 @@ def _score_run(scenario: Scenario, load: OfferedLoad, fleet: SimulatedFleet) -> 
     on_demand = _count_per_second(on_demand_intervals, len(needed))
     floor = scenario.service.min_ready_replicas
     is_below_floor = (ready < floor) | (region_counts < min(scenario.service.min_regions, floor))
+    bounds = derive_replica_bounds(derive_fleet_config(scenario))
+    served = np.maximum(np.minimum(needed, ready), ready * bounds.flex_streams / bounds.rated_streams)
+    served_bill = compute_reference_bill(scenario, served)
     report = Report(
         unserved_per_million=float(1e6 * np.maximum(needed - ready, 0).sum() / needed.sum()),
         relative_cost=bill / compute_reference_bill(scenario, needed),
+        served_cost_with_flex=bill / served_bill if served_bill else None,
         shortfall_time_share=float(np.mean(ready < needed)),
         min_ready_share=float(np.min(ready[needed > 0] / needed[needed > 0])),
         below_floor_s=int(is_below_floor.sum()),

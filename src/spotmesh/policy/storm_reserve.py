@@ -1,0 +1,54 @@
+"""The headroom that storms need, and what each region adds to that need.
+
+A storm takes most of its replicas before the first replacement has loaded, so the reserve must be ready
+beforehand. Storms are too rare to learn their shape, so the loss follows from the configuration alone: the
+number of regions, their notices and the load time.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.policy.exposure import get_exposed_time_s
+from spotmesh.policy.headroom import compute_loss_distribution, find_headroom
+from spotmesh.policy.storm import WAVE_INTERVAL_S
+from spotmesh.policy.topology import Topology
+
+WAVE_FIFTHS = (1, 2, 3, 4)
+"""A wave takes this many fifths of its region's spot replicas, each number equally often."""
+RESERVE_SHARES = np.linspace(0, 1, 501)
+HEADROOM_PER_REPLICA = 0.2
+"""In a region of mean size and notice. It is the share of that region that is lost in a storm's shortfall."""
+
+
+class StormReserve:
+    def __init__(self, config: FleetConfig, topology: Topology) -> None:
+        self._topology = topology
+        probabilities = [
+            -math.expm1(-get_exposed_time_s(config, region.notice_s) / WAVE_INTERVAL_S)
+            for region in topology.regions
+        ]
+        self._region_weights = [
+            HEADROOM_PER_REPLICA * len(probabilities) ** 2 * probability / sum(probabilities)
+            for probability in probabilities
+        ]
+        sources = [[(item / len(WAVE_FIFTHS), fifths) for fifths in WAVE_FIFTHS] for item in probabilities]
+        distribution = compute_loss_distribution(sources, 5 * len(sources))
+        remaining_shares = np.linspace(1, 0, len(distribution))
+        self._unserved_shares = (
+            np.maximum(1 - np.outer(1 + RESERVE_SHARES, remaining_shares), 0) @ distribution
+        )
+
+    def find_share(self, unserved_share: float) -> float:
+        """Return the headroom, as a share of demand, with which a storm leaves `unserved_share` unserved."""
+        index = find_headroom(self._unserved_shares, unserved_share)
+        return float(RESERVE_SHARES[min(index, len(RESERVE_SHARES) - 1)])
+
+    def get_headroom_per_replica(
+        self, zone: int, counts_by_region: Sequence[int], extra_count: int, fleet_size: float
+    ) -> float:
+        """Return the reserve that one more replica of demand needs if it runs in `zone`."""
+        region = self._topology.region_by_pool[zone]
+        return self._region_weights[region] * (counts_by_region[region] + extra_count) / fleet_size

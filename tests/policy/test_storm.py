@@ -1,0 +1,86 @@
+"""The risk policy in overlapping waves, on 12 zones in 6 regions."""
+
+import pytest
+from msgspec.structs import replace
+
+from spotmesh.config.policy import PolicyConfig
+from spotmesh.policy.base import Demand, MarketEvent, Replica, Snapshot
+from spotmesh.policy.storm_reserve import StormReserve
+from spotmesh.policy.topology import Topology
+from spotmesh.sim.offline.simulator import create_scenario_policy
+from spotmesh.sim.scenario import derive_fleet_config
+from tests.support.policy import build_reclaim, build_regions, build_scenario, run_policy
+
+STORM = [
+    build_reclaim(at_s, [region], fraction=0.7, over_s=2, for_s=400)
+    for at_s, region in ((600, "gcp-east"), (750, "aws-west"), (860, "azure-east"), (930, "gcp-west"))
+]
+
+
+def build_storm_scenario(events=STORM):
+    regions = build_regions(spot_capacity=100)
+    return build_scenario(200, regions=regions, events=events, load_time_s=360, duration_s=2400, rate_noise=0)
+
+
+def get_target(policy, time_s):
+    return next(plan.target_replicas for snapshot, plan in policy.passes if snapshot.now >= time_s)
+
+
+@pytest.fixture(scope="module")
+def storm_run():
+    return run_policy(build_storm_scenario(), min_headroom_share=0.5)
+
+
+def test_first_wave_launches_replicas_for_the_next_ones(storm_run):
+    result, policy = storm_run
+    fixed_result, _ = run_policy(build_storm_scenario(), extra_replicas=100)
+    assert get_target(policy, 610) > get_target(policy, 590) + 20
+    assert result.ready_replicas[1000:1250].min() > fixed_result.ready_replicas[1000:1250].min() + 10
+
+
+def test_fleet_returns_to_its_earlier_size_after_a_storm(storm_run):
+    result, _ = storm_run
+    assert result.ready_replicas[-1] == pytest.approx(result.ready_replicas[590], abs=10)
+
+
+def test_launches_for_a_storm_that_does_not_come_are_cancelled_while_loading():
+    result, policy = run_policy(build_storm_scenario(STORM[:1]), min_headroom_share=0.5)
+    assert result.ready_replicas.max() < get_target(policy, 610) - 15
+    assert result.report.counts.get("on-demand_launches", 0) == 0
+
+
+def test_next_leader_continues_a_storm(storm_run):
+    scenario = build_storm_scenario()
+    leader, successor = (
+        create_scenario_policy(scenario, PolicyConfig(min_headroom_share=0.5)) for _ in range(2)
+    )
+    for snapshot, _ in storm_run[1].passes:
+        if snapshot.now < 640:
+            plan, last_snapshot = leader.plan(snapshot), snapshot
+    successor.restore_state(leader.export_state())
+    next_plan = successor.plan(replace(last_snapshot, now=last_snapshot.now + 3, events=[]))
+    assert next_plan.target_replicas == pytest.approx(plan.target_replicas, abs=3)
+
+
+def test_reserve_grows_with_the_load_time_and_shrinks_with_the_notice():
+    def find_share(load_time_s, notice_s):
+        scenario = build_scenario(regions=build_regions(notice_s=notice_s), load_time_s=load_time_s)
+        config = derive_fleet_config(scenario)
+        return StormReserve(config, Topology(config)).find_share(0.01)
+
+    assert find_share(360, 30) > find_share(360, 120) > find_share(120, 30) > find_share(3, 30) == 0
+
+
+@pytest.mark.parametrize("capacity_type", ["spot", "on-demand"])
+def test_ready_surplus_is_kept_during_a_wave_but_not_for_ever(capacity_type):
+    scenario = build_scenario(24, load_time_s=120)
+    offerings = Topology(derive_fleet_config(scenario)).offerings
+    pools = [offering for offering in offerings if offering.capacity_type == capacity_type]
+    replicas = [Replica(str(index), pools[index % 12], "ready", 0) for index in range(60)]
+    policy = create_scenario_policy(scenario, PolicyConfig(extra_replicas=6))
+    retirement_times = []
+    for now in range(1000, 1200, 10):
+        events = [MarketEvent(now, offerings[0], "preempted")]
+        if policy.plan(Snapshot(now, replicas, Demand(24 * 400, 0, {}), events, set(), 0)).retirements:
+            retirement_times.append(now)
+    assert retirement_times[0] == 1120
