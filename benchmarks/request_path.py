@@ -89,5 +89,8 @@ async def measure_requests(directory, batch_size):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as directory, asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner,
+    ):
         runner.run(measure_requests(Path(directory), int(sys.argv[1]) if sys.argv[1:] else 1))

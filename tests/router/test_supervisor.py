@@ -91,14 +91,19 @@ async def poll_until(fetch, expected):
 
 async def get_status_code(config, key=API_KEY):
     headers = {"Authorization": f"Bearer {key}", "Idempotency-Key": "id-1", "X-Request-Id": "trace-1"}
-    url, body = f"http://{config.routers['router'].address}/v1/completions", {"model": MODEL, "prompt": "secret"}
+    url, body = (
+        f"http://{config.routers['router'].address}/v1/completions",
+        {"model": MODEL, "prompt": "secret"},
+    )
     with contextlib.suppress(aiohttp.ClientError):
         async with aiohttp.request("POST", url, json=body, headers=headers) as response:
             return response.status
 
 
 async def fetch_admin_text(config, path):
-    return (await call_admin(config.routers["router"].admin_address, config.security, path, timeout_s=30)).decode()
+    return (
+        await call_admin(config.routers["router"].admin_address, config.security, path, timeout_s=30)
+    ).decode()
 
 
 async def test_every_edit_of_the_keys_file_revokes_the_keys_that_it_removes(tmp_path):
