@@ -87,20 +87,19 @@ class Resumer:
     def evacuate_link(self, link: ReplicaLink) -> None:
         """Move the streams of a replica that is stalled or slow."""
         health = link.health
+        has_target = any(map(self._has_spare_speed, self._balancer.links))
         for stream in list(link.streams.values()):
             # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
             if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
                 self.handle_stall(stream, link, health.stalled_s)
-            elif (
-                health.requires_evacuation
-                and stream.is_resumable
-                and not self._move_stream(stream, link, "slow")
-            ):
-                return
+            elif health.requires_evacuation and has_target:
+                self._move_stream(stream, link, "slow")
 
     def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
         """Leave a replica that may yet recover, but only if a better one can take the stream now."""
-        has_attempts = stream.failures is None or stream.failures.weight < MAX_FAILURES
+        # A move that only saves time leaves an attempt for a real failure.
+        max_weight = MAX_FAILURES - (cause == "slow")
+        has_attempts = stream.failures is None or stream.failures.weight < max_weight
         if self._budget < 1 or not has_attempts or not stream.is_resumable:
             return False
         link.update_transcripts()
