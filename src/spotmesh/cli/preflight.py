@@ -12,6 +12,7 @@ from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.policy.base import Snapshot
 from spotmesh.policy.factory import create_policy
 from spotmesh.providers.base import load_provider_module
+from spotmesh.router.api_keys import load_api_keys
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 
 
@@ -24,7 +25,7 @@ def check_service(config: ServiceConfig) -> None:
     """Raise ConfigError if a shared secret or a provider's options are unusable. Makes no network call."""
     load_credentials(config.security)
     read_secrets(config.security.admin_token_file)
-    read_secrets(config.security.api_keys_file)
+    load_api_keys(config.security.api_keys_file)
     asyncio.run(_check_provider_options(config))
 
 

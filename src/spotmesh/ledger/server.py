@@ -1,5 +1,6 @@
 """The ledger process."""
 
+import asyncio
 import contextlib
 import functools
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from spotmesh.protocol.ledger import ServerState
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import accept_links
+from spotmesh.runtime.memory import collect_cycles
 from spotmesh.store.base import Store
 from spotmesh.store.factory import open_store
 
@@ -70,6 +72,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
         )
         listener = await accept_links(shard.servers[name].address, credentials, service.create_session)
         stack.callback(listener.close)
+        stack.callback(asyncio.create_task(collect_cycles()).cancel)
         try:
             await service.run()
         except LogFormatError as error:

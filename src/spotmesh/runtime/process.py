@@ -12,6 +12,8 @@ from typing import Any
 
 import uvloop
 
+from spotmesh.runtime.memory import release_free_pages
+
 LoopFactory = Callable[[], asyncio.AbstractEventLoop]
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
@@ -46,6 +48,7 @@ def run_process(
 
     async def serve_until_signal() -> None:
         task = asyncio.create_task(serve())
+        releaser = asyncio.create_task(release_free_pages())
         is_stopping = False
 
         def cancel_once() -> None:
@@ -60,6 +63,7 @@ def run_process(
             asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
         with contextlib.suppress(asyncio.CancelledError):
             await task
+        releaser.cancel()
 
     with asyncio.Runner(loop_factory=loop_factory) as runner:
         runner.run(serve_until_signal())
