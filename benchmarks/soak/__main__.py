@@ -9,6 +9,7 @@ retention and then trimmed. check.py has the limits.
 
 import argparse
 import asyncio
+import os
 import sys
 import tempfile
 import time
@@ -35,16 +36,23 @@ async def wait_for_manifest(directory, process):
 
 
 async def run_soak(directory, seed, duration_s):
-    with tempfile.NamedTemporaryFile("w", suffix=".yaml") as scenario_file:
+    with (
+        tempfile.NamedTemporaryFile("w", suffix=".yaml") as scenario_file,
+        tempfile.TemporaryDirectory() as heap_directory,
+    ):
+        python_path = os.pathsep.join([str(Path(__file__).with_name("site")), *sys.path])
         yaml.safe_dump(create_scenario(seed, duration_s), scenario_file)
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "spotmesh", "run", scenario_file.name, "--run-dir", directory),
             *("--store", "etcd", "--set", f"ledger.retention_s={RETENTION_S}", "--set", "harness.tls=true"),
+            env=os.environ | {"PYTHONPATH": python_path, "SOAK_HEAP_DIRECTORY": heap_directory},
         )
         try:
             manifest = await wait_for_manifest(directory, process)
             await asyncio.sleep(manifest.start_time - time.time())
-            records = await probe_cluster(directory, manifest, seed, duration_s, process)
+            records = await probe_cluster(
+                directory, Path(heap_directory), manifest, seed, duration_s, process
+            )
             (directory / RECORDS_FILE).write_bytes(msgspec.json.encode(records))
         except BaseException:
             if process.returncode is None:

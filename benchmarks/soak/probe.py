@@ -23,9 +23,13 @@ from spotmesh.config.loader import load_config
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.sim.cluster.state import StateDirectory
 from spotmesh.sim.traffic.requests import create_request_id
+from spotmesh.store.base import Put, StoreUnavailableError
+from spotmesh.store.factory import open_store
 
 SAMPLE_INTERVAL_S = 5
 REPLAY_INTERVAL_S = 2
+FILLER_INTERVAL_S = 0.1
+FILLER_WRITER_COUNT = 10
 STORE_ROLES = ("store", "ledger_store")
 METRICS = {
     "spotmesh_ledger_ids": ("indexed IDs", 1),
@@ -47,13 +51,15 @@ def iterate_processes(role, process):
                 yield f"{role} worker", child
 
 
-def measure_processes(entry, pid):
+def measure_processes(entry, pid, heap_directory):
     # Processes exit during the scan.
     with contextlib.suppress(psutil.Error):
         for role, process in iterate_processes(entry.role, psutil.Process(pid)):
             memory, instance = process.memory_info(), f"{entry.name}/{process.pid}"
             yield role, "memory MB", instance, (memory.rss - memory.shared) / 1e6
             yield role, "descriptors", instance, process.num_fds()
+            if (heap_file := heap_directory / str(process.pid)).exists():
+                yield role, "allocated MB", instance, int(heap_file.read_text()) / 1e6
 
 
 async def fetch_metrics(entry, security):
@@ -65,9 +71,9 @@ async def fetch_metrics(entry, security):
     return {sample.name: sample.value for family in families for sample in family.samples}
 
 
-async def measure_instance(directory, security, entry, pid):
+async def measure_instance(directory, heap_directory, security, entry, pid):
     metrics = await fetch_metrics(entry, security) if entry.role in (*STORE_ROLES, "ledger", "router") else {}
-    values, instance = list(measure_processes(entry, pid)), f"{entry.name}/{pid}"
+    values, instance = list(measure_processes(entry, pid, heap_directory)), f"{entry.name}/{pid}"
     values += [
         (entry.role, measure, instance, metrics[name] / unit)
         for name, (measure, unit) in METRICS.items()
@@ -88,14 +94,29 @@ async def measure_instance(directory, security, entry, pid):
     return values
 
 
-async def sample_resources(directory, manifest, samples):
-    security = load_config(manifest.config_file).security
+async def write_filler(store_config, security):
+    """Fill the 5,100 entries that etcd keeps in memory within a member's warm-up, instead of in hours."""
+    store = open_store(store_config, security)
+
+    async def write_repeatedly():
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await store.commit([], [Put("soak/filler", b"")])
+            await asyncio.sleep(FILLER_INTERVAL_S)
+
+    try:
+        await asyncio.gather(*(write_repeatedly() for _ in range(FILLER_WRITER_COUNT)))
+    finally:
+        await store.close()
+
+
+async def sample_resources(directory, heap_directory, security, manifest, samples):
     entries = {entry.name: entry for entry in manifest.processes}
     while True:
         time_s = time.time() - manifest.start_time
         for name, pid in StateDirectory.from_run_path(directory).read_state().pids.items():
             if name in entries:
-                values = await measure_instance(directory, security, entries[name], pid)
+                values = await measure_instance(directory, heap_directory, security, entries[name], pid)
                 samples += [Sample(round(time_s, 1), *value) for value in values]
         await asyncio.sleep(SAMPLE_INTERVAL_S)
 
@@ -131,15 +152,20 @@ async def probe_request_id(session, manifest, rng, id_histories):
     id_histories.append(IdHistory(request_id, is_uuid7, replays))
 
 
-async def probe_cluster(directory, manifest, seed, duration_s, process):
+async def probe_cluster(directory, heap_directory, manifest, seed, duration_s, process):
     """Probe one new ID per second. Return at duration_s, or when the cluster's process has exited."""
     records, rng = Records(), random.Random(seed)
     session = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=5))
     async with session, asyncio.TaskGroup() as tasks:
-        sampler = tasks.create_task(sample_resources(directory, manifest, records.samples))
+        config = load_config(manifest.config_file)
+        sampler = sample_resources(directory, heap_directory, config.security, manifest, records.samples)
+        background = [tasks.create_task(sampler)]
+        for store_config in (config.control_store, config.ledger.shards[0].store):
+            background.append(tasks.create_task(write_filler(store_config, config.security)))
         while process.returncode is None and (time_s := time.time() - manifest.start_time) < duration_s:
             if time_s < duration_s - MAX_ID_LIFETIME_S:
                 tasks.create_task(probe_request_id(session, manifest, rng, records.id_histories))
             await asyncio.sleep(1)
-        sampler.cancel()
+        for task in background:
+            task.cancel()
     return records
