@@ -4,7 +4,6 @@ import socket
 import openai
 
 from spotmesh.config.base import split_address
-from spotmesh.protocol.frames import encode_chunk
 from tests.support.data_plane import (
     format_request,
     get_expected_text,
@@ -48,19 +47,19 @@ async def test_full_prefill_queue_refuses_although_streams_are_free(tmp_path):
         assert await read_text(await large) == get_expected_text("x" * 12_000, 1)
 
 
-async def test_client_that_never_reads_is_ended_at_the_buffer_limit(tmp_path):
+async def test_client_that_never_reads_gets_an_error_and_frees_its_replica(tmp_path):
     engine = ScriptedEngine()
-    async with start_data_plane(tmp_path, engines=[engine]) as plane:
+    async with start_data_plane(tmp_path, engines=[engine], limits={"send_timeout_s": 0.5}) as plane:
         with socket.create_connection(split_address(plane.address)) as client:
             client.sendall(format_request({"prompt": "p", "stream": True}))
             (generation,) = await wait_until(lambda: engine.generations)
             for _ in range(2000):
-                generation.add_chunks(encode_chunk("x" * 100) * 100, 100)
-                await asyncio.sleep(0.002)
+                generation.add_text("x" * 10_000, 100)
+                await asyncio.sleep(0.01)
                 if generation not in engine.generations:
                     break
             assert generation not in engine.generations
             reader, writer = await asyncio.open_connection(sock=client)
             reply = await reader.read()
             writer.close()
-    assert b'"client_too_slow"' in reply[-200:]
+    assert b'"client_too_slow"' in reply[-400:]

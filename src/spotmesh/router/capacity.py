@@ -27,6 +27,8 @@ MAX_FLUSH_INTERVAL_S = 1.0
 RATED_STREAMS = 3000
 """The least baseline, and the load that docs/scaling.md sizes a worker for. A worker that starts on a slow
 machine has no history by which to tell this load from a surge."""
+RATED_REQUESTS_PER_S = 500
+"""The rate of that load, with its room. Up to it, only measured delays refuse a request."""
 
 
 class CapacityModel:
@@ -80,7 +82,8 @@ class CapacityModel:
         # The baseline demand may also use half of the reserve.
         max_cpu_share = MAX_UTILIZATION if self.is_surge else (1 + MAX_UTILIZATION) / 2
         spare_rate = (max_cpu_share - cpu_share) * requests_per_cpu_s
-        self.max_admission_rate = max(0.0, costs.admission_rate + spare_rate)
+        min_rate = 0 if self.is_surge else RATED_REQUESTS_PER_S
+        self.max_admission_rate = max(min_rate, costs.admission_rate + spare_rate)
 
     def _predict_utilization(self, costs: Costs, interval_s: float) -> float:
         send_cpu_share = costs.round_cpu_s / max(interval_s, self._token_interval_s)

@@ -6,10 +6,9 @@ import contextlib
 import socket
 import ssl
 from collections.abc import Callable
-from typing import cast
 
 from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.tls_handshake import advance_handshake
+from spotmesh.router.tls_handshake import start_handshake
 from spotmesh.runtime.buffers import RECEIVE_BUFFER
 
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -20,7 +19,6 @@ class ClientSocket:
 
     __slots__ = (
         "_handle_readable",
-        "_handshake_step",
         "_is_handshaking",
         "_loop",
         "_poller",
@@ -44,15 +42,18 @@ class ClientSocket:
         self._socket = accepted
         self.descriptor = accepted.fileno()
         self._loop = asyncio.get_running_loop()
-        self._is_handshaking = tls_context is not None
-        self._handshake_step: asyncio.Future[type[OSError] | None] | None = None
-        """While it is set, another thread uses the socket."""
+        self._is_handshaking = False
+        """Another thread uses the socket."""
 
     def start_reading(self, poller: ClientPoller, handle_readable: Callable[[], None]) -> None:
         """handle_readable must call receive() or close()."""
         self._poller = poller
         self._handle_readable = handle_readable
-        self.resume_reading()
+        if isinstance(self._socket, ssl.SSLSocket):
+            self._is_handshaking = True
+            start_handshake(self._socket, self._handle_handshake_end)
+        else:
+            self.resume_reading()
 
     def handle_data(self, data: bytes) -> None:
         raise NotImplementedError
@@ -107,17 +108,17 @@ class ClientSocket:
             self.is_closed = self.is_closing = True
             self._poller.remove_reader(self.descriptor)
             del self._handle_readable  # It refers to this object, which is a reference cycle.
-            if self.unsent or self._is_handshaking:
+            if self.unsent:
                 self._loop.remove_writer(self.descriptor)
-            if self._handshake_step is None:
+            if self._is_handshaking:
+                with contextlib.suppress(OSError):
+                    socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+            else:
                 self._socket.close()
             self.handle_close()
 
     def receive(self) -> None:
-        if self.is_closed:
-            return
-        if self._is_handshaking:
-            self._start_handshake_step()
+        if self.is_closed or self._is_handshaking:
             return
         try:
             size = self._socket.recv_into(RECEIVE_BUFFER.view)
@@ -131,20 +132,11 @@ class ClientSocket:
         elif not self.is_closing:
             self.handle_data(RECEIVE_BUFFER.view[:size].tobytes())
 
-    def _start_handshake_step(self) -> None:
-        self.pause_reading()
-        self._loop.remove_writer(self.descriptor)
-        self._handshake_step = advance_handshake(cast(ssl.SSLSocket, self._socket))
-        self._handshake_step.add_done_callback(self._finish_handshake_step)
-
-    def _finish_handshake_step(self, step: asyncio.Future[type[OSError] | None]) -> None:
-        self._handshake_step, error_type = None, step.result()
+    def _handle_handshake_end(self, is_complete: bool) -> None:
+        self._is_handshaking = False
         if self.is_closed:
             self._socket.close()
-        elif error_type is ssl.SSLWantWriteError:
-            self._loop.add_writer(self.descriptor, self._start_handshake_step)
-        elif error_type in (None, ssl.SSLWantReadError):
-            self._is_handshaking = error_type is not None
+        elif is_complete:
             self.resume_reading()
         else:
             self.close()

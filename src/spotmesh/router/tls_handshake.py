@@ -1,13 +1,19 @@
 """Runs clients' TLS handshakes in a thread, so that a storm of reconnects does not pause open streams."""
 
 import asyncio
+import contextlib
+import functools
+import os
+import select
 import ssl
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Callable
 
 from spotmesh.config.security import CertificateConfig
 from spotmesh.runtime.credentials import create_tls_context
 
-_executor = ThreadPoolExecutor(1, thread_name_prefix="tls-handshake")
+NICENESS_INCREMENT = 5
+"""On a core that the event loop saturates, handshakes get a quarter of the time."""
 
 
 def create_client_tls_context(config: CertificateConfig) -> ssl.SSLContext:
@@ -18,17 +24,53 @@ def create_client_tls_context(config: CertificateConfig) -> ssl.SSLContext:
     return context
 
 
-def _run_step(tls_socket: ssl.SSLSocket) -> type[OSError] | None:
-    try:
-        tls_socket.do_handshake()
-    except OSError as error:
-        return type(error)
-    return None
+class _HandshakeThread(threading.Thread):
+    """Continues handshakes before it starts new ones. Otherwise all those of a storm would end together."""
+
+    def __init__(self) -> None:
+        super().__init__(name="tls-handshake", daemon=True)
+        self._new, self._continuing = select.epoll(), select.epoll()
+        self._new.register(self._continuing, select.EPOLLIN)
+        self._handshakes: dict[int, tuple[ssl.SSLSocket, Callable[[bool], object]]] = {}
+        self.start()
+
+    def add_socket(self, tls_socket: ssl.SSLSocket, on_end: Callable[[bool], object]) -> None:
+        self._handshakes[tls_socket.fileno()] = (tls_socket, on_end)
+        self._new.register(tls_socket, select.EPOLLIN)
+
+    def run(self) -> None:
+        os.nice(NICENESS_INCREMENT)  # On Linux, this applies to the calling thread.
+        while True:
+            for epoll, timeout_s in ((self._continuing, 0), (self._new, None)):
+                events = epoll.poll(timeout_s, 1)
+                if events and (descriptor := events[0][0]) in self._handshakes:
+                    epoll.unregister(descriptor)
+                    self._advance_handshake(descriptor)
+                    break
+
+    def _advance_handshake(self, descriptor: int) -> None:
+        try:
+            self._handshakes[descriptor][0].do_handshake()
+        except ssl.SSLWantReadError:
+            self._continuing.register(descriptor, select.EPOLLIN)
+        except ssl.SSLWantWriteError:
+            self._continuing.register(descriptor, select.EPOLLOUT)
+        except OSError:
+            self._end_handshake(descriptor, is_complete=False)
+        else:
+            self._end_handshake(descriptor, is_complete=True)
+
+    def _end_handshake(self, descriptor: int, *, is_complete: bool) -> None:
+        with contextlib.suppress(RuntimeError):  # The event loop has been closed.
+            self._handshakes.pop(descriptor)[1](is_complete)
 
 
-def advance_handshake(tls_socket: ssl.SSLSocket) -> asyncio.Future[type[OSError] | None]:
-    """Process what has arrived. The result is None once the handshake is complete, or else why it stopped.
+_get_thread = functools.cache(_HandshakeThread)
 
-    The caller must neither use nor close the non-blocking tls_socket until then.
+
+def start_handshake(tls_socket: ssl.SSLSocket, on_end: Callable[[bool], None]) -> None:
+    """The event loop calls on_end(is_complete). Until then, the only allowed use of tls_socket is to shut
+    down its transport, which ends the handshake.
     """
-    return asyncio.get_running_loop().run_in_executor(_executor, _run_step, tls_socket)
+    loop = asyncio.get_running_loop()
+    _get_thread().add_socket(tls_socket, functools.partial(loop.call_soon_threadsafe, on_end))
