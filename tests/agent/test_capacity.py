@@ -111,6 +111,12 @@ def test_repeated_prefix_is_free_only_if_the_engine_has_shown_a_cache(driver, ca
     assert driver.predict_prefill_s(create_prompt(2)) > 1
 
 
+def test_hit_that_was_not_predicted_does_not_raise_the_rate(driver):
+    driver.serve(create_prompt(1), 0)
+    driver.serve(create_prompt(1), 2000)
+    assert driver.capacity.prefill.tokens_per_s == pytest.approx(1000)
+
+
 def test_hits_and_misses_teach_how_much_new_text_evicts_a_prefix(driver):
     other_prompts = map(create_prompt, itertools.count(100))
 

@@ -25,6 +25,7 @@ class _Prompt:
     """Predicted to be uncached."""
     arrived_at: float
     ends_at: float
+    is_sampled: bool
 
 
 class PrefillQueue:
@@ -50,9 +51,10 @@ class PrefillQueue:
     def count_queued_prompts(self, now: float) -> int:
         return sum([prompt.ends_at > now for prompt in self._prompts.values()])
 
-    def add_prompt(self, key: Hashable, token_count: int, now: float) -> None:
+    def add_prompt(self, key: Hashable, token_count: int, now: float, *, is_sampled: bool = True) -> None:
+        """Pass is_sampled=False if token_count is too uncertain to measure the rate."""
         self._ends_at = max(now, self._ends_at) + token_count / self.tokens_per_s
-        self._prompts[key] = _Prompt(token_count, now, self._ends_at)
+        self._prompts[key] = _Prompt(token_count, now, self._ends_at, is_sampled)
 
     def record_first_token(self, key: Hashable, now: float) -> None:
         is_oldest = next(iter(self._prompts), None) is key
@@ -61,7 +63,8 @@ class PrefillQueue:
         self._progressed_at = now
         if is_oldest:
             ended_at = max(now - self._first_token_s, prompt.arrived_at, self._free_at)
-            self._sample_rate(prompt, ended_at)
+            if prompt.is_sampled:
+                self._sample_rate(prompt, ended_at)
             self._free_at = ended_at
         self._update_end_times()
 

@@ -29,6 +29,7 @@ class PrefixIndex:
         """The tokens prefilled so far. New prompts evict old ones, and time alone does not."""
         self._retention = -math.inf
         """The age up to which the engine keeps a prefix. No cache is assumed until it has shown one."""
+        self._shortest_miss_age = math.inf
         self._used_at: dict[int, float] = {}
         self._previous_used_at: dict[int, float] = {}
 
@@ -53,6 +54,10 @@ class PrefixIndex:
                     return PrefixMatch(hashes, matched_share, matched_age, share)
         return PrefixMatch(hashes, matched_share, matched_age, 0.0)
 
+    def is_uncertain(self, match: PrefixMatch) -> bool:
+        """Return whether much of the prompt has an age at which the engine has neither hit nor missed."""
+        return match.matched_share - match.cached_share > 0.25 and match.age < self._shortest_miss_age
+
     def add_prompt(self, match: PrefixMatch, token_count: int) -> None:
         """Call once the engine has prefilled the prompt."""
         if len(self._used_at) >= MAX_GENERATION_BLOCKS:
@@ -66,7 +71,10 @@ class PrefixIndex:
             return
         if cached_share is None or cached_share > match.matched_share / 2:
             self._retention = max(self._retention, match.age)
+            if match.age >= self._shortest_miss_age:
+                self._shortest_miss_age = math.inf
         else:
+            self._shortest_miss_age = min(self._shortest_miss_age, match.age)
             self._retention = min(self._retention, RETENTION_AFTER_MISS * match.age - 1)
 
     def clear(self) -> None:
