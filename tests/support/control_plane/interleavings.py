@@ -43,10 +43,10 @@ def run_interleaving(seed, *, requires_record_before_launch=True, **world_option
             if not is_crash:
                 controller.pause(duration_s)
             else:
-                victims = world.controllers.values() if rng.random() < 0.25 else [controller]
-                for victim in victims:
-                    if victim.is_alive:
-                        victim.crash(duration_s)
+                targets = world.controllers.values() if rng.random() < 0.25 else [controller]
+                for target in targets:
+                    if target.is_alive:
+                        target.crash(duration_s)
             trace.fault_end_time = max(trace.fault_end_time, world.now + duration_s)
             trace.events.append((world.now, controller.name, "crash" if is_crash else "pause", duration_s))
 
