@@ -23,6 +23,7 @@ from spotmesh.providers.base import load_provider_module
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import accept_links
+from spotmesh.runtime.memory import collect_cycles
 from spotmesh.store.factory import open_store
 
 
@@ -78,6 +79,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(observer.run())
             tasks.create_task(candidate.run())
+            tasks.create_task(collect_cycles())
             while True:
                 await asyncio.sleep(SAMPLE_INTERVAL_S)
                 if observer.has_agent_reports():
