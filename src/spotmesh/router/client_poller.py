@@ -21,6 +21,7 @@ class ClientPoller:
     def __init__(self) -> None:
         self.backlogged_since = math.inf
         """Since this time, every time slice has left readable sockets waiting."""
+        self.batch_count = 0
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], None]] = {}
         self._loop = asyncio.get_running_loop()
@@ -39,6 +40,7 @@ class ClientPoller:
                 self._loop.remove_reader(self._epoll.fileno())
 
     def _read_batch(self) -> None:
+        self.batch_count += 1
         deadline = math.inf
         while True:
             events = self._epoll.poll(0, _EVENTS_PER_POLL)

@@ -36,11 +36,11 @@ class SendQueue:
 
     def __init__(self, token_interval_s: float) -> None:
         self.flush_interval_s = 0.0
+        self.is_scheduled = False
         self._token_interval_s = token_interval_s
         self._heap: list[tuple[float, int, float, Sender]] = []
         self._serial_numbers = itertools.count()
         self._times = SendTimes()
-        self._is_scheduled = False
         self._yielded_at: tuple[float, float] | None = None
         """The wall clock and the CPU clock at the end of a batch that left senders in the queue."""
         self._loop = asyncio.get_running_loop()
@@ -48,8 +48,8 @@ class SendQueue:
     def add_sender(self, sender: Sender) -> None:
         """Add a sender at most once until its send_chunks() runs."""
         heapq.heappush(self._heap, (sender.sent_at, next(self._serial_numbers), time.monotonic(), sender))
-        if not self._is_scheduled:
-            self._is_scheduled = True
+        if not self.is_scheduled:
+            self.is_scheduled = True
             self._loop.call_soon(self._send_batch)
 
     def get_longest_wait_s(self, now: float) -> float:
@@ -76,7 +76,7 @@ class SendQueue:
         finally:
             times.busy_wall_s += now - busy_since
             times.busy_cpu_s += cpu_s - busy_since_cpu_s
-            self._is_scheduled = bool(heap)
+            self.is_scheduled = bool(heap)
             self._yielded_at = (now, cpu_s) if heap else None
             if heap:
                 self._loop.call_soon(self._send_batch)

@@ -73,4 +73,4 @@ def start_handshake(tls_socket: ssl.SSLSocket, on_end: Callable[[bool], None]) -
     down its transport, which ends the handshake.
     """
     loop = asyncio.get_running_loop()
-    _get_thread().add_socket(tls_socket, functools.partial(loop.call_soon_threadsafe, on_end))
+    _get_thread().add_socket(tls_socket, lambda is_complete: loop.call_soon_threadsafe(on_end, is_complete))

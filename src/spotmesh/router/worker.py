@@ -17,6 +17,7 @@ from spotmesh.router.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
+from spotmesh.router.poll_pacer import PollPacer
 from spotmesh.router.siblings import SiblingGroup
 from spotmesh.router.subset import LinkSubset
 from spotmesh.router.tls_handshake import create_client_tls_context
@@ -176,7 +177,10 @@ def run_worker(
     loop_factory: LoopFactory,
 ) -> None:
     async def serve_worker() -> None:
-        await Worker(config, name, index, group).run(supervisor_socket)
+        worker = Worker(config, name, index, group)
+        # It blocks the event loop, so it is only for a worker that has the process to itself.
+        PollPacer(worker.dispatcher.admission.poller, worker.dispatcher.send_queue)
+        await worker.run(supervisor_socket)
 
     # A collection delays every stream, so the young generations stay small. Streams and connections break
     # their own reference cycles, so full collections can be rare.
