@@ -1,4 +1,4 @@
-"""Replays a finished `spotmesh run` in the offline simulator, and plots both runs' ready replicas."""
+"""Replays the reclaims and stockouts of a finished `spotmesh run` offline, and plots the ready replicas."""
 
 import argparse
 import math
@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 from matplotlib.figure import Figure
+from msgspec.structs import replace
 
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.sim.check.fleet import build_machines, count_ready, read_engine_logs
@@ -13,6 +14,7 @@ from spotmesh.sim.check.fleet_scores import score_cost
 from spotmesh.sim.check.run import load_run
 from spotmesh.sim.offline.simulator import create_scenario_policy, simulate_scenario
 from spotmesh.sim.scenario.demand import compute_offered_load
+from spotmesh.sim.scenario.events import ReclaimEvent, StockoutEvent
 
 MAX_COST_DIFFERENCE = 0.02
 
@@ -21,6 +23,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directories", type=Path, nargs="+", help="of one live run: one per host")
     parser.add_argument("--plot", type=Path, default=Path("simulator-agreement.png"))
+    parser.add_argument("--min-headroom-share", type=float, default=0.0, help="as in the live run")
     arguments = parser.parse_args()
 
     run = load_run(arguments.run_directories)
@@ -29,10 +32,12 @@ def main():
     machines = build_machines(run)
     for _ in read_engine_logs(run, machines):
         pass
-    live_cost = score_cost(run, machines, compute_offered_load(run.scenario))["relative_cost"]
-    result = simulate_scenario(
-        run.scenario, create_scenario_policy(run.scenario, PolicyConfig(run.metadata.policy))
-    )
+    load = compute_offered_load(run.scenario)
+    live_cost = score_cost(run, machines, load, served_stream_s=0.0)["relative_cost"]
+    events = [event for event in run.scenario.events if isinstance(event, ReclaimEvent | StockoutEvent)]
+    scenario = replace(run.scenario, events=events)
+    policy = PolicyConfig(run.metadata.policy, min_headroom_share=arguments.min_headroom_share)
+    result = simulate_scenario(scenario, create_scenario_policy(scenario, policy))
     offline_cost = result.report.relative_cost
     live_ready = count_ready(machines, run.end_s)[: len(result.ready_replicas)]
 

@@ -30,7 +30,7 @@ ERROR_DECAY_PER_BUCKET = 0.95
 AGREEMENT_STANDARD_ERRORS = 3.5
 MAX_GROWTH = 0.2
 """Bounds the extrapolation, because a line through a step in demand overshoots several times."""
-TREND_PRIOR_DEVIATION = 0.055
+TREND_PRIOR_DEVIATION = 0.06
 """Standard deviation of the growth within one timescale, until there are samples to estimate it from."""
 GROWTH_PRIOR_FACTOR = 2.5
 """Widens that prior when a fitted trend is weighed against it, because steep trends are not that rare."""

@@ -47,7 +47,7 @@ MAX_EXPOSURE_GAP_S = 120.0
 UNKNOWN_AGE_S = 4 * 3600.0
 """Assumed for a zone that has capacity when it is first tried, since such a zone is mostly in a long run."""
 PRIOR_CORRELATION = 0.25
-PRIOR_TOTAL_LOSS_SHARE = 0.7
+PRIOR_TOTAL_LOSS_SHARE = 0.5
 PRIOR_PARTIAL_LOSS_FRACTION = 0.4
 PRIOR_DROP_DURATION_S = 90.0
 

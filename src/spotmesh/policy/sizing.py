@@ -23,7 +23,7 @@ TILT = 9.0
 NORMALIZATION_ROUNDS = 4
 SURGE_SHARE = 0.6
 """When a storm begins, this share of its reserve is launched on top, for the waves that are still to come."""
-STORM_WEIGHT_EXPONENT = 8.0
+STORM_WEIGHT_EXPONENT = 40.0
 """How quickly the learned hazards stop mattering to placement as their headroom falls below the reserve."""
 
 
@@ -85,7 +85,7 @@ class HeadroomSizer:
         self._storm_weight = (
             1 - (self.headroom / reserve) ** STORM_WEIGHT_EXPONENT if reserve > self.headroom else 0.0
         )
-        surge = SURGE_SHARE * reserve * storm.get_remaining_share(now)
+        surge = SURGE_SHARE * min(reserve, MAX_HEADROOM_SHARE * needed) * storm.get_remaining_share(now)
         self.headroom = max(self.headroom, math.ceil(reserve + surge))
         self.fallback_headroom = max(self.fallback_headroom, round(fallback_share * needed))
 

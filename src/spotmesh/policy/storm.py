@@ -18,7 +18,8 @@ from spotmesh.policy.topology import Topology
 WAVE_INTERVAL_S = 1200.0
 """The mean time between the waves of one region during a storm."""
 STORM_DURATION_S = 600.0
-PRIOR_STORM_INTERVAL_S = 2.5 * 86400.0
+PRIOR_STORM_INTERVAL_S = 55 * 3600.0
+"""An assumption. More frequent storms would raise the default headroom above its cost target."""
 PRIOR_STORM_COUNT = 6.0
 """The number of observed storms that count as much as PRIOR_STORM_INTERVAL_S."""
 SUSPECTED_PROBABILITY = 0.005

@@ -19,7 +19,7 @@ from spotmesh.policy.topology import Topology
 WAVE_FIFTHS = (1, 2, 3, 4)
 """A wave takes this many fifths of its region's spot replicas, each number equally often."""
 RESERVE_SHARES = np.linspace(0, 1, 501)
-HEADROOM_PER_REPLICA = 0.2
+HEADROOM_PER_REPLICA = 0.15
 """In a region of mean size and notice. It is the share of that region that is lost in a storm's shortfall."""
 
 
