@@ -29,7 +29,6 @@ class Capacity:
     def __init__(self, config: FleetConfig) -> None:
         self.bounds = derive_replica_bounds(config)
         self.prefill = PrefillQueue(config.replica)
-        self._first_token_s = config.replica.first_token_s
         self.index = PrefixIndex()
         self.stream_count = 0
         """Sequences in the engine: a request with n choices counts n times."""
@@ -157,7 +156,7 @@ class Capacity:
                 own_s > max_wait_s and wait_s <= bounds.target_prefill_wait_s
             )
         if workload.kind == "committed":
-            return wait_s <= max(max_wait_s, workload.max_delay_s + self._first_token_s)
+            return wait_s <= max(max_wait_s, bounds.max_delay_s)
         if token_count <= account.prompt_tokens.get_reserved():
             return wait_s <= max_wait_s
         reserved_count = self._prompt_credit.get_reserved_by_others(account.prompt_tokens)

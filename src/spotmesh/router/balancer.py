@@ -164,7 +164,7 @@ class Balancer:
         if not links and not request.is_flex:
             links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
         candidates = [link for link in links if self._is_assured(link, request, elapsed_s)]
-        if not candidates:
+        if not candidates and not (request.affinity_key and elapsed_s):
             candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
         return min(candidates, key=_get_cost, default=None)
 
@@ -190,11 +190,13 @@ class Balancer:
                 and is_candidate(link)
             ):
                 return link
-        return min(
-            filter(is_candidate, self.links),
-            key=lambda link: (link is stream.failed_link, link.load.cost),
-            default=None,
-        )
+
+        def get_cost(link: ReplicaLink) -> tuple[bool, float]:
+            # A request without a first token has used its time for round trips. Only its delay counts.
+            delay_s = link.round_trip_s + link.load.prefill_wait_s
+            return link is stream.failed_link, link.load.cost if stream.is_resume else delay_s
+
+        return min(filter(is_candidate, self.links), key=get_cost, default=None)
 
     def _list_hashed_links(
         self, request: CompletionRequest, duration_s: float, failed_link: StreamLink | None
