@@ -79,6 +79,12 @@ async def test_right_answers_are_good(directory, reuses_connections):
     assert (progress.good_count, progress.bad_count, progress.is_finished) == (len(attempts), 0, True)
 
 
+async def test_generator_connects_from_an_address_of_its_own(directory):
+    async with ScriptedRouter() as router:
+        await play_traffic(directory, {"east": router.url}, {"has_client_addresses": True})
+    assert {call.writer.get_extra_info("peername")[0] for call in router.calls} == {"127.255.0.1"}
+
+
 async def test_each_kind_is_sent_and_verified(directory):
     kinds = {"text": 1, "stop": 1, "tools": 1, "reasoning": 1}
     async with ScriptedRouter() as router:

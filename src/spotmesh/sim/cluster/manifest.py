@@ -69,6 +69,7 @@ def write_run_metadata(plan: RunPlan, time_zero: float) -> None:
         store=plan.options.store,
         ca_file=plan.secrets.ca_file if plan.settings.client_tls else None,
         has_emulated_delays=plan.settings.emulate_delays,
+        has_client_addresses=True,
     )
     _write_private_json(plan.directory.metadata_file, metadata)
 

@@ -39,6 +39,8 @@ class RunMetadata(Record, frozen=True, kw_only=True):
     """Verifies routers whose url is https."""
     has_emulated_delays: bool = True
     """False if the network itself has the round trips, so that clients add none."""
+    has_client_addresses: bool = False
+    """Whether each generator connects to its own host's routers from a loopback address of its own."""
     is_streaming: bool = True
     """False, for benchmarks: clients make non-streaming calls, which have only the end deadline."""
     reuses_connections: bool = True

@@ -6,9 +6,10 @@ import random
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from ipaddress import IPv4Address
 from time import monotonic
 
-from spotmesh.sim.records import RunMetadata
+from spotmesh.sim.records import RouterEndpoint, RunMetadata
 from spotmesh.sim.records.engine_log import compute_request_key
 from spotmesh.sim.records.history import WRONG_FLAGS, AttemptRecord, Flag, HistoryWriter, Outcome
 from spotmesh.sim.scenario import Scenario
@@ -23,6 +24,7 @@ from spotmesh.sim.traffic.requests import RequestEncoder, create_request_id
 from spotmesh.sim.traffic.retries import compute_retry_delay, parse_retry_after
 
 READ_TIMEOUT_S = 10.0
+FIRST_SOURCE_ADDRESS = IPv4Address("127.255.0.1")
 _ROUTER_FAILURES = (Outcome.BROKEN, Outcome.TIMEOUT, Outcome.CONNECT_FAILED)
 
 
@@ -48,6 +50,13 @@ class _Attempt:
     round_trip_s: float
 
 
+def _select_source_address(metadata: RunMetadata, router: RouterEndpoint, generator_index: int) -> str:
+    """One address has too few ephemeral ports for all the clients that a stalled router keeps waiting."""
+    if metadata.has_client_addresses and router.host == metadata.host:
+        return str(FIRST_SOURCE_ADDRESS + generator_index)
+    return ""
+
+
 class Clients:
     """zero_time is time 0 on the monotonic clock."""
 
@@ -58,6 +67,7 @@ class Clients:
         arrivals: Iterator[Arrival],
         history: HistoryWriter,
         zero_time: float,
+        generator_index: int,
     ) -> None:
         self._scenario = scenario
         self._metadata = metadata
@@ -66,7 +76,12 @@ class Clients:
         self._loop = asyncio.get_running_loop()
         self._encoder = RequestEncoder(scenario, metadata)
         self._pools = [
-            ConnectionPool(router.url, metadata.ca_file, reuses_connections=metadata.reuses_connections)
+            ConnectionPool(
+                router.url,
+                metadata.ca_file,
+                reuses_connections=metadata.reuses_connections,
+                source_address=_select_source_address(metadata, router, generator_index),
+            )
             for router in metadata.routers
         ]
         self._geographies = [scenario.regions[router.region].geography for router in metadata.routers]

@@ -54,7 +54,9 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     share = GeneratorShare(scenario, metadata, generator_index)
     zero_time = monotonic() + metadata.start_time - time.time()
     history = HistoryWriter(directory.get_history_file(generator_index))
-    clients = Clients(scenario, metadata, schedule.iterate_arrivals(share), history, zero_time)
+    clients = Clients(
+        scenario, metadata, schedule.iterate_arrivals(share), history, zero_time, generator_index
+    )
     poller = LoopPoller(lambda: clients.open_stream_count)
     gc.freeze()
     start_cpu_s = time.process_time()

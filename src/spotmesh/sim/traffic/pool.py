@@ -1,7 +1,9 @@
 """Keep-alive connections to one router."""
 
 import asyncio
+import contextlib
 import errno
+import socket
 import ssl
 from time import monotonic
 from urllib.parse import urlsplit
@@ -11,6 +13,7 @@ from spotmesh.sim.traffic.exchange import Exchange
 
 IDLE_TIMEOUT_S = 30.0
 """Below a router's own idle timeout, so that no request races with the router's close."""
+IP_BIND_ADDRESS_NO_PORT = 24
 _LOCAL_ERRORS = frozenset({errno.EMFILE, errno.ENFILE, errno.EADDRNOTAVAIL, errno.ENOBUFS, errno.ENOMEM})
 
 
@@ -27,7 +30,9 @@ class _IdleProtocol(asyncio.Protocol):
 
 
 class ConnectionPool:
-    def __init__(self, url: str, ca_file: str | None, *, reuses_connections: bool) -> None:
+    def __init__(
+        self, url: str, ca_file: str | None, *, reuses_connections: bool, source_address: str
+    ) -> None:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname or not parts.port:
             raise ValueError(f"router url {url!r} is not http(s)://HOST:PORT")
@@ -35,6 +40,7 @@ class ConnectionPool:
         self.local_error_count = 0
         self._host = parts.hostname
         self._port = parts.port
+        self._source_address = source_address
         self._tls_context = ssl.create_default_context(cafile=ca_file) if parts.scheme == "https" else None
         self._reuses_connections = reuses_connections
         self._idle: dict[asyncio.Transport, float] = {}
@@ -73,10 +79,22 @@ class ConnectionPool:
             transport.abort()
 
     async def _connect(self, exchange: Exchange) -> None:
+        loop = asyncio.get_running_loop()
         try:
-            await asyncio.get_running_loop().create_connection(
-                lambda: exchange, self._host, self._port, ssl=self._tls_context
-            )
+            with contextlib.ExitStack() as stack:
+                client_socket = stack.enter_context(socket.socket())
+                client_socket.setblocking(False)
+                # Otherwise bind() would take a port away from every other source address.
+                client_socket.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
+                client_socket.bind((self._source_address, 0))
+                await loop.sock_connect(client_socket, (self._host, self._port))
+                await loop.create_connection(
+                    lambda: exchange,
+                    sock=client_socket,
+                    ssl=self._tls_context,
+                    server_hostname=self._host if self._tls_context else None,
+                )
+                stack.pop_all()
         except OSError as error:
             self.local_error_count += error.errno in _LOCAL_ERRORS
             exchange.end(Outcome.CONNECT_FAILED)
