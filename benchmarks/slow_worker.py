@@ -1,55 +1,65 @@
-"""Plays scenarios/slow-worker.yaml while one of the router's three workers loses most of its CPU time.
+"""Plays peak load on one router while some of its workers get only a share of their CPU time.
 
-Needs 7 cores, or 12 with --client-tls. docs/performance.md has the results.
+Needs 3 cores and one per worker. docs/performance.md has the results.
 """
 
 import argparse
 import json
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-import psutil
+BASE_SCENARIO_FILE = Path(__file__).with_name("scenarios") / "one-worker.yaml"
+THROTTLE_START_S = 25
+THROTTLE_DURATION_S = 35
+REPLICAS_PER_WORKER = 36
+"""A worker's links at full scale."""
+REPORT_FIELDS = ("valid", "requests", "bad_per_million", "bad_by_cause", "ttft_p99_s", "long_gap_share")
 
-from benchmarks.steal import steal_cpu_time
 
-SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
-STEAL_START_S = 60
-"""By then a worker has learned its usual load."""
-STEAL_DURATION_S = 50
-MEAN_STOP_S = 0.005
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.slow_worker", description=__doc__)
+    parser.add_argument("run_directory", type=Path, help="must not exist")
+    parser.add_argument("--cpu-share", type=float, default=0.3)
+    parser.add_argument("--workers", type=int, default=1)
+    parser.add_argument("--slow-workers", type=int, default=1)
+    parser.add_argument("--requests-per-s", type=float, default=390, help="per worker")
+    parser.add_argument("--client-tls", action="store_true")
+    return parser.parse_args()
+
+
+def build_scenario(arguments):
+    rate = arguments.workers * arguments.requests_per_s
+    throttle = {"type": "throttle", "role": "router", "count": 1, "cpu_share": arguments.cpu_share}
+    throttle |= {"workers": arguments.slow_workers, "at_s": THROTTLE_START_S, "for_s": THROTTLE_DURATION_S}
+    return {
+        "extends": str(BASE_SCENARIO_FILE),
+        "name": "slow-worker",
+        "duration_s": THROTTLE_START_S + THROTTLE_DURATION_S + 10,
+        "service": {"max_replicas": REPLICAS_PER_WORKER * arguments.workers, "min_regions": 1},
+        "regions": {"gcp-virginia": None, "azure-virginia": None},
+        "traffic": {"requests_per_s": [[0, rate]]},
+        "events": [throttle],
+    }
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.slow_worker", description=__doc__)
-    parser.add_argument("run_directory", type=Path, help="must not exist")
-    parser.add_argument("--steal-share", type=float, default=0.68)
-    parser.add_argument("--all-workers", action="store_true", help="slow down all three workers")
-    parser.add_argument("--client-tls", action="store_true")
-    arguments = parser.parse_args()
+    arguments = parse_arguments()
     arguments.run_directory.mkdir(parents=True)
-    scenario_file = SCENARIO_DIRECTORY / f"slow-worker{'-tls' if arguments.client_tls else ''}.yaml"
+    scenario_file, output_directory = (
+        arguments.run_directory / "scenario.yaml",
+        arguments.run_directory / "run",
+    )
+    scenario_file.write_text(json.dumps(build_scenario(arguments)))
     command = [
-        *(sys.executable, "-m", "spotmesh", "run", scenario_file, "--run-dir", arguments.run_directory),
+        *(sys.executable, "-m", "spotmesh", "run", scenario_file, "--run-dir", output_directory),
         *("--policy", "on-demand", "--set", "policy.extra_replicas=10000", "--set", "harness.pin_cpus=true"),
-        *("--set", f"harness.client_tls={arguments.client_tls}", "--set", "routers.*.worker_count=3"),
+        *("--set", "harness.tls=true", "--set", f"harness.client_tls={arguments.client_tls}"),
+        *("--set", f"routers.*.worker_count={arguments.workers}"),
     ]
-    manifest_file = arguments.run_directory / "cluster.json"
-    with subprocess.Popen(command, stdout=sys.stderr) as run:
-        while not manifest_file.exists():
-            if run.poll() is not None:
-                sys.exit(f"spotmesh run exited with status {run.returncode} before time 0")
-            time.sleep(0.1)
-        time.sleep(STEAL_START_S)
-        (router,) = json.loads(manifest_file.read_text())["routers"]
-        # The router's other processes are not pinned.
-        workers = [each for each in map(psutil.Process, router["pids"]) if len(each.cpu_affinity()) == 1]
-        slow_workers = workers if arguments.all_workers else workers[:1]
-        steal_cpu_time(slow_workers, arguments.steal_share, MEAN_STOP_S, STEAL_DURATION_S)
-    report = json.loads((arguments.run_directory / "report.json").read_text())
-    fields = ("valid", "requests", "bad_per_million", "long_gap_share", "refusal_s", "routers", "promises")
-    print(json.dumps({field: report[field] for field in fields}))
+    subprocess.run(command, stdout=sys.stderr, check=False)
+    report = json.loads((output_directory / "report.json").read_text())
+    print(json.dumps({field: report[field] for field in (*REPORT_FIELDS, "refusal_s", "promises")}))
 
 
 if __name__ == "__main__":

@@ -26,7 +26,6 @@ from benchmarks.router.model import (
     compute_quantile_ms,
 )
 from benchmarks.router.proxies import FIRST_REPLICA_PORT, Deployment, fetch_json
-from benchmarks.steal import stop_processes
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
@@ -109,6 +108,16 @@ def collect_totals(generators):
         for name, values in json.loads(generator.communicate()[0]).items():
             totals[name].update(values)
     return totals
+
+
+def stop_processes(processes, duration_s):
+    for process in processes:
+        process.suspend()
+    try:
+        time.sleep(duration_s)
+    finally:
+        for process in processes:
+            process.resume()
 
 
 def disturb_proxy(case, deployment, proxy_processes, window_start):

@@ -69,10 +69,21 @@ async def test_flex_is_refused_before_any_standard_request_when_the_fleet_fills(
 async def test_slow_worker_refuses_only_flex_and_lowers_its_weight(admission):
     assert admission.get_weight() == 1
     admission.capacity.load = 2.0
-    admission.run_tick(400, 0.0)
+    for _ in range(50):
+        admission.run_tick(400, 0.0)
     assert choose_link(admission, is_flex=True) is errors.ROUTER_OVERLOADED
     assert choose_link(admission, HEAVY_TENANT) is LINK
     assert 0 < admission.get_weight() < 0.5
+
+
+async def test_weight_follows_a_lasting_loop_lag_and_recovers_gradually(admission):
+    for _ in range(50):
+        admission.run_tick(400, 0.1)
+    admission.run_tick(400, 0.0)
+    assert admission.get_weight() < 0.5
+    for _ in range(300):
+        admission.run_tick(400, 0.0)
+    assert admission.get_weight() == 1
 
 
 async def test_worker_at_its_rate_refuses_the_heaviest_tenant_first(admission):

@@ -58,7 +58,7 @@ class SimulatedWorker:
             self._cpu_s += request_cpu_s + send_cpu_s
             sends = SendTimes(send_cpu_s, send_cpu_s * gap_s, send_cpu_s, send_cpu_s / cpu_share + stall_s)
             costs = self._meter.measure_costs(self.stream_count, admitted_count, sends)
-            self.model.update(costs, is_refusing=excess_count > 0)
+            self.model.update(costs, self.stream_count, is_refusing=excess_count > 0)
         return refused_count / (rate * duration_s)
 
 
@@ -110,12 +110,20 @@ def test_slow_machine_keeps_any_demand_that_the_worker_has_sustained(worker):
     assert worker.run(120, 0.7 * SATURATING_RATE, cost_factor=2) == 0
 
 
-def test_single_stall_changes_nothing(worker):
+def test_short_stall_changes_nothing(worker):
     worker.run(30, PEAK_RATE)
     interval_s = worker.model.flush_interval_s
-    worker.run(TICK_S, PEAK_RATE, stall_s=1)
+    worker.run(TICK_S, PEAK_RATE, stall_s=0.2)
     assert worker.run(1, PEAK_RATE) == 0
     assert max(worker.gaps_s) <= interval_s + TOKEN_INTERVAL_S
+
+
+def test_long_tick_lengthens_the_flush_interval_at_once_and_briefly(worker):
+    worker.run(30, PEAK_RATE)
+    worker.run(TICK_S, PEAK_RATE, stall_s=1)
+    assert worker.model.flush_interval_s > 2 * SMOOTH_INTERVAL_S
+    assert worker.run(1, PEAK_RATE) == 0
+    assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
 def test_max_flush_interval_of_zero_disables_batching_but_not_the_limit(monkeypatch):

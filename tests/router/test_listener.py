@@ -57,6 +57,11 @@ class Router:
             for listener, level in zip(self.listeners, levels, strict=True):
                 listener.run_tick(level, 1.0)
 
+    def stop_worker(self, index):
+        sibling = self.group.siblings[index]
+        for own_socket in (sibling.listening_socket, sibling.handoff_reader):
+            self.pollers[index].remove_reader(own_socket.fileno())
+
     def connect(self, path=None):
         client = self._stack.enter_context(socket.create_connection(self.address, timeout=30))
         if path:
@@ -78,11 +83,10 @@ def format_get(path):
 @contextlib.contextmanager
 def start_router(worker_count=1, tls_context=None):
     with contextlib.ExitStack() as stack:
-        router, loop = Router(stack, worker_count, tls_context), asyncio.get_running_loop()
+        router = Router(stack, worker_count, tls_context)
         yield router
-        for sibling in router.group.siblings:
-            loop.remove_reader(sibling.listening_socket.fileno())
-            loop.remove_reader(sibling.handoff_reader.fileno())
+        for index in range(worker_count):
+            router.stop_worker(index)
         for application in router.applications:
             for connection in list(application.connections):
                 connection.close()
@@ -158,9 +162,7 @@ async def test_partly_read_request_stays_with_its_worker():
 async def test_sibling_serves_what_waits_for_a_stopped_worker():
     with start_router(2) as router:
         router.set_levels(LoadLevel.HAS_ROOM, LoadLevel.BUSY)
-        stopped, loop = router.group.siblings[0], asyncio.get_running_loop()
-        loop.remove_reader(stopped.listening_socket.fileno())
-        loop.remove_reader(stopped.handoff_reader.fileno())
+        router.stop_worker(0)
         for _ in range(40):
             router.connect(b"/path")
         async with asyncio.timeout(30):

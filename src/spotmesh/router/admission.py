@@ -1,5 +1,6 @@
 """The decision on a new request: this worker's own capacity, then fairness, then a replica with room."""
 
+import math
 import time
 
 from spotmesh.config.service import ServiceConfig
@@ -31,6 +32,8 @@ class Admission:
         self.level = LoadLevel.HAS_ROOM
         self.prefers_sibling = False
         """Clients should reconnect, since their TLS connections cannot be passed to a sibling with room."""
+        self.mean_stream_count = math.inf
+        """Of the router's workers."""
         self.backlog_s = 0.0
         self.committing_count = 0
         """The streams that only wait for the ledger."""
@@ -42,6 +45,7 @@ class Admission:
         self._meter = CostMeter()
         self._max_backlog_s = MAX_BACKLOG_TTFT_SHARE * config.ttft_target_s
         self._late_send_tick_count = 0
+        self._mean_load = 0.0
 
     def is_overloaded(self) -> bool:
         """Return whether every new request must be refused. The caller need not parse it."""
@@ -73,8 +77,7 @@ class Admission:
 
     def get_weight(self) -> float:
         """Return 1 while the worker has room. A balancer that follows it settles near a load of 1."""
-        load = max(self.capacity.load, 1.0 if self.level is LoadLevel.REFUSING else BUSY_LOAD)
-        return (BUSY_LOAD / load) ** 2
+        return (BUSY_LOAD / max(BUSY_LOAD, self._mean_load)) ** 2
 
     def get_pressure(self) -> float:
         return max(self._credit.get_pressure(time.monotonic()), self.shedder.get_pressure())
@@ -86,7 +89,9 @@ class Admission:
             generating_count, self._admitted_count, self._send_queue.take_times()
         )
         self._admitted_count = 0
-        self.capacity.update(costs, is_refusing=self.level is LoadLevel.REFUSING)
+        self.capacity.update(
+            costs, min(generating_count, self.mean_stream_count), is_refusing=self.level is LoadLevel.REFUSING
+        )
         rate = self.capacity.max_admission_rate
         # Saved credit lets a surge overshoot, so it then covers little more than what a stall has delayed.
         stall_s = max(0.0, costs.duration_s - WINDOW_TICK_COUNT * TICK_INTERVAL_S)
@@ -99,10 +104,8 @@ class Admission:
             self._late_send_tick_count + 1 if send_wait_s > MAX_FLUSH_INTERVAL_S else 0
         )
         self.backlog_s = max(loop_lag_s, send_wait_s, now - self.poller.backlogged_since)
-        if self._credit.get_pressure(now) or self._is_missing_deadlines(now):
-            self.level = LoadLevel.REFUSING
-        else:
-            self.level = LoadLevel.BUSY if self.capacity.load > BUSY_LOAD else LoadLevel.HAS_ROOM
+        self.level = self._choose_level(now)
+        self._update_mean_load(loop_lag_s)
 
         stream_utilization, prefill_occupancy = self._balancer.get_utilization()
         self.shedder.update_fleet(
@@ -111,6 +114,25 @@ class Admission:
             prefill_occupancy,
             *self._balancer.count_free_and_total_streams(),
         )
+
+    def _choose_level(self, now: float) -> LoadLevel:
+        """Siblings must take over before the first refusal, so deadlines are judged two ticks ahead."""
+        if self._credit.get_pressure(now) or self._is_missing_deadlines(now + 2 * TICK_INTERVAL_S):
+            return LoadLevel.REFUSING
+        if self.capacity.load > 1 / BUSY_LOAD**2:
+            return LoadLevel.SLOW
+        return LoadLevel.BUSY if self.capacity.load > BUSY_LOAD else LoadLevel.HAS_ROOM
+
+    def _update_mean_load(self, loop_lag_s: float) -> None:
+        """Average over several of a balancer's polls, or the weight oscillates with the traffic.
+
+        A timer that is half a tick late counts as full load, since stops between sends escape the cost model.
+        """
+        load = max(self.capacity.load, self.level is LoadLevel.REFUSING, 2 * loop_lag_s / TICK_INTERVAL_S)
+        # Balancers take whole percents, so a higher load would only delay the recovery.
+        load = min(load, 10 * BUSY_LOAD)
+        decay = math.exp(-(1 + loop_lag_s / TICK_INTERVAL_S) / WINDOW_TICK_COUNT**2)
+        self._mean_load = load + (self._mean_load - load) * decay
 
     def _is_missing_deadlines(self, now: float) -> bool:
         """Only a backlog that lasts counts. After a single stall, the worker catches up."""

@@ -41,22 +41,23 @@ class CapacityModel:
         self.is_surge = False
         """The open streams exceed the baseline by more than a worker with room could take."""
         self._token_interval_s = token_interval_s
-        self._baseline_count = RATED_STREAMS
+        self._baseline_count: float = RATED_STREAMS
         """The fewest open streams in the last period of MEMORY_S that had no refusal."""
-        self._stream_counts: deque[int] = deque(maxlen=round(MEMORY_S / TICK_INTERVAL_S))
+        self._stream_counts: deque[float] = deque(maxlen=round(MEMORY_S / TICK_INTERVAL_S))
         self._mean_rate = self._mean_request_cpu_share = 0.0
         """Over the last few windows without a limit on the rate, and hence without the cost of refusals."""
         self._unchanged_tick_count = 0
 
-    def update(self, costs: Costs, is_refusing: bool) -> None:
+    def update(self, costs: Costs, demand_count: float, is_refusing: bool) -> None:
+        """demand_count is the open streams, without those that the worker took over from siblings."""
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
-        self._update_baseline(costs.stream_count, is_refusing)
+        self._update_baseline(demand_count, is_refusing)
         self._update_admission_rate(costs)
         interval_s = self._choose_flush_interval_s(costs) if self.smooth_interval_s else 0.0
         self._unchanged_tick_count = (self._unchanged_tick_count + 1) * (interval_s == self.flush_interval_s)
         self.flush_interval_s = interval_s
 
-    def _update_baseline(self, stream_count: int, is_refusing: bool) -> None:
+    def _update_baseline(self, stream_count: float, is_refusing: bool) -> None:
         if is_refusing:
             self._stream_counts.clear()
         self._stream_counts.append(stream_count)
@@ -100,6 +101,9 @@ class CapacityModel:
 
     def _choose_flush_interval_s(self, costs: Costs) -> float:
         """Lengthen the interval at once, and shorten it once per window, as its effect is measured."""
+        if costs.last_tick_s > MAX_FLUSH_INTERVAL_S / 2:
+            # Frames may arrive faster than they are read. The next tick would then come too late to act.
+            return MAX_FLUSH_INTERVAL_S
         current_s, step_s = self.flush_interval_s, self._token_interval_s
         target_utilization = BUSY_LOAD * MAX_UTILIZATION
         # Beyond the smooth interval only if a round takes that long anyway.

@@ -17,6 +17,7 @@ SCHEDULER_STATISTICS_FILE = Path("/proc/self/schedstat")
 
 class Costs(NamedTuple):
     duration_s: float
+    last_tick_s: float
     stream_count: int
     admission_rate: float
     """Requests per second."""
@@ -72,6 +73,7 @@ class CostMeter:
         growth = WINDOW_TICK_COUNT * stream_count / max(1, total.stream_count)
         return Costs(
             duration_s=total.duration_s,
+            last_tick_s=duration_s,
             stream_count=stream_count,
             admission_rate=total.admitted_count / total.duration_s,
             round_cpu_s=growth * total.interval_cpu_s2 / total.duration_s,

@@ -1,6 +1,5 @@
 """Accepts client connections for one worker, and exchanges them with its siblings."""
 
-import asyncio
 import contextlib
 import errno
 import logging
@@ -70,10 +69,9 @@ class Listener:
         listening_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
         disable_pacing(listening_socket)
         listening_socket.listen(ACCEPT_QUEUE_LENGTH)
-        self._loop = asyncio.get_running_loop()
         self._is_closed = False
         self._is_accepting = False
-        self._loop.add_reader(self._own.handoff_reader.fileno(), self._serve_handoffs, self._own)
+        poller.add_reader(self._own.handoff_reader.fileno(), partial(self._serve_handoffs, self._own))
         self.run_tick(LoadLevel.HAS_ROOM, 1.0)
 
     def run_tick(self, level: LoadLevel, weight: float) -> None:
@@ -82,7 +80,7 @@ class Listener:
             return
         if not self._is_accepting:
             self._is_accepting = True
-            self._loop.add_reader(self._own.listening_socket.fileno(), self.accept_connections)
+            self._poller.add_reader(self._own.listening_socket.fileno(), self.accept_connections)
         self._group.publish_state(self._index, level, weight)
         self.handoff_target = self._group.choose_handoff_target(level)
         self._serve_stopped_siblings()
@@ -93,8 +91,8 @@ class Listener:
         self._group.clear_state(self._index)
         self._serve_stopped_siblings()
         self._is_closed = True
-        self._loop.remove_reader(self._own.listening_socket.fileno())
-        self._loop.remove_reader(self._own.handoff_reader.fileno())
+        self._poller.remove_reader(self._own.listening_socket.fileno())
+        self._poller.remove_reader(self._own.handoff_reader.fileno())
         self._own.stop_listening()
         self._group.close()
 
@@ -108,7 +106,7 @@ class Listener:
                 # EINVAL is from a sibling that does not listen.
                 if error.errno not in (errno.EAGAIN, errno.EINVAL):
                     logger.warning("accept failed, and is paused until the next tick: %s", error)
-                    self._loop.remove_reader(self._own.listening_socket.fileno())
+                    self._poller.remove_reader(self._own.listening_socket.fileno())
                     self._is_accepting = False
                 break
             if _is_abandoned(accepted) or self._pass_descriptor(accepted.fileno()):

@@ -20,11 +20,18 @@ HEARTBEAT_TIMEOUT_S = 0.5
 class LoadLevel(enum.IntEnum):
     HAS_ROOM = 0
     BUSY = 1
-    REFUSING = 2
+    SLOW = 2
+    """Its streams have long gaps, and a further slowdown would make it refuse."""
+    REFUSING = 3
 
 
 class _WorkerState(ctypes.Structure):
-    _fields_ = (("updated_at", ctypes.c_double), ("level", ctypes.c_int), ("weight", ctypes.c_double))
+    _fields_ = (
+        ("updated_at", ctypes.c_double),
+        ("level", ctypes.c_int),
+        ("weight", ctypes.c_double),
+        ("stream_count", ctypes.c_int),
+    )
 
 
 def bind_socket(address: str) -> socket.socket:
@@ -83,6 +90,14 @@ class SiblingGroup:
     def publish_state(self, index: int, level: LoadLevel, weight: float) -> None:
         state = self._states[index]
         state.level, state.weight, state.updated_at = level, weight, time.monotonic()
+
+    def exchange_stream_count(self, index: int, stream_count: int) -> float:
+        """Publish one worker's open streams, and return the mean of all, which handoffs do not change."""
+        self._states[index].stream_count = stream_count
+        other_counts = [
+            state.stream_count for each, state in self._get_running_states().items() if each != index
+        ]
+        return float(stream_count + sum(other_counts)) / len(self.siblings)
 
     def clear_state(self, index: int) -> None:
         self._states[index].updated_at = 0.0

@@ -132,6 +132,8 @@ class Worker:
         admission, listener = self._admission, self._listener
         self.dispatcher.set_flush_interval(admission.capacity.flush_interval_s)
         if listener is not None:
+            stream_count = len(self.dispatcher.streams) - admission.committing_count
+            admission.mean_stream_count = self._group.exchange_stream_count(self._index, stream_count)
             listener.run_tick(admission.level, admission.get_weight())
             admission.prefers_sibling = self._tls_context is not None and listener.handoff_target is not None
             self.dispatcher.counters.totals["handoffs"] += listener.handoff_count
