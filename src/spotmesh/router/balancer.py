@@ -1,6 +1,7 @@
 """Chooses the replica for a stream, from what the worker knows locally. docs/routing.md has the rules."""
 
 import itertools
+import math
 import random
 import time
 from collections.abc import Iterator
@@ -171,7 +172,7 @@ class Balancer:
     def _choose_with_slack(self, stream: Stream) -> ReplicaLink | None:
         request, bounds = stream.request, self._bounds
         duration_s = self._estimate_duration_s(request, stream.token_count)
-        max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else bounds.max_delay_s
+        max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else math.inf
 
         def is_candidate(link: ReplicaLink) -> bool:
             return (
@@ -267,7 +268,8 @@ class Balancer:
     def _can_risk_rejection(self, link: ReplicaLink, elapsed_s: float) -> bool:
         """A rejection must leave time for a refusal, or else find another replica that serves the request."""
         is_near = elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S
-        return is_near or self._prefill_occupancy < MAX_FAR_PREFILL_OCCUPANCY
+        # After a second long round trip, no queue could still serve the request in time.
+        return is_near or self._prefill_occupancy <= (0.0 if elapsed_s else MAX_FAR_PREFILL_OCCUPANCY)
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
         """Return how long a replica under notice must still live to be given this request."""
