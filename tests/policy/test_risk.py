@@ -4,7 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.policy import PolicyConfig
+from spotmesh.policy.base import Demand, Replica, Snapshot
+from spotmesh.policy.topology import Topology
 from spotmesh.sim.offline.simulator import create_scenario_policy
+from spotmesh.sim.scenario import derive_fleet_config
 from spotmesh.sim.scenario.schema import ZoneSpec
 from tests.support.policy import (
     build_reclaim,
@@ -210,3 +213,17 @@ def test_single_zone_replaces_a_lost_replica_on_spot():
     result, _ = run_policy(build_scenario(3.5, regions=regions, events=events, load_time_s=5, duration_s=200))
     assert result.ready_replicas[-1] == result.ready_replicas[0] <= 7
     assert count_on_demand_launches(result) == 0
+
+
+@pytest.mark.parametrize("state", ["loading", "ready"])
+def test_only_replica_of_a_zone_is_not_retired_and_launched_again(state):
+    regions = build_regions()
+    regions["aws-east"] = replace(regions["aws-east"], spot_price=25)
+    scenario = build_scenario(60, regions=regions)
+    offerings = Topology(derive_fleet_config(scenario)).offerings[:12]
+    canaries = [Replica(f"canary-{index}", offerings[index], state, 999) for index in range(2)]
+    others = [Replica(str(index), offerings[2 + index % 10], state, 990) for index in range(80)]
+    policy = create_scenario_policy(scenario, PolicyConfig(extra_replicas=6))
+    plan = policy.plan(Snapshot(1000, canaries + others, Demand(60 * 400, 0, {}), [], set(), 0))
+    retired_ids = {retirement.slot_id for retirement in plan.retirements}
+    assert retired_ids and retired_ids.isdisjoint(replica.slot_id for replica in canaries)

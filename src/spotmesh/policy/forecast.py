@@ -161,9 +161,10 @@ class DemandForecaster:
         noise = float(differences[len(differences) // 2]) / 1.65 * CORRELATION_FACTOR
         if len(demands) < MIN_BUCKETS_FOR_NOISE:
             noise = max(noise, PRIOR_NOISE_SHARE * latest)
-        demand_noise = max(noise, self._get_arrival_noise(latest))
-        # A shortage makes samples noisy at once, long before the median above shows it.
-        noise = max(demand_noise, CORRELATION_FACTOR * self._relative_error * latest)
+        # A shortage adds sampling noise at once, long before the median above shows it. It needs no headroom.
+        sampling_noise = CORRELATION_FACTOR * self._relative_error * latest
+        demand_noise = max(math.sqrt(max(noise**2 - sampling_noise**2, 0)), self._get_arrival_noise(latest))
+        noise = max(noise, demand_noise, sampling_noise)
         fits: list[_Fit] = []
         for timescales in WINDOW_TIMESCALES:
             count = max(

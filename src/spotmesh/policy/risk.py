@@ -55,6 +55,7 @@ class RiskPolicy(Planner):
         self._price_factors = [1.0] * len(topology.regions)
         self._peak_sizes: deque[tuple[float, float]] = deque()
         self._tolerated_size = 0
+        self._keeps_canaries = False
         self._preempted_at = -math.inf
         self._surplus_since: dict[CapacityType, float] = {}
 
@@ -113,7 +114,8 @@ class RiskPolicy(Planner):
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         held, rank, needed = draft.held, self._get_rank(draft), forecast.replicas
-        if needed >= CANARY_MIN_DEMAND_PER_ZONE * self._topology.zone_count:
+        self._keeps_canaries = needed >= CANARY_MIN_DEMAND_PER_ZONE * self._topology.zone_count
+        if self._keeps_canaries:
             for zone in self._spot_pools:
                 if not held.by_pool[zone] and draft.is_open(zone) and zone not in self._predicted_preemptions:
                     draft.launch_replica(zone, "one replica in each zone measures its reclaim hazard")
@@ -134,6 +136,10 @@ class RiskPolicy(Planner):
         self._update_tolerated_size(draft.now, needed + headroom, forecast.deviation)
         self._move_replicas(draft, target)
         return FleetSize(target, minimum)
+
+    def _can_release(self, draft: FleetDraft, pool: int) -> bool:
+        is_canary = self._keeps_canaries and draft.held.by_pool[pool] == 1 and pool in self._spot_pools
+        return not is_canary and super()._can_release(draft, pool)
 
     def _update_headroom(self, draft: FleetDraft, forecast: Forecast) -> None:
         counts = draft.held.by_pool[: self._topology.zone_count]
@@ -174,7 +180,7 @@ class RiskPolicy(Planner):
         open_zones = self._spot_pools
         moved_zones: list[int] = []
         while len(moved_zones) < max_count:
-            used_zones = [zone for zone in used_zones if held.by_pool[zone] > 0]
+            used_zones = [zone for zone in used_zones if held.by_pool[zone] > int(self._keeps_canaries)]
             open_zones = [zone for zone in open_zones if draft.is_open(zone)]
             if not used_zones or not open_zones:
                 break
