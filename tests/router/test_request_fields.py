@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from spotmesh.protocol.openai import ApiKey, parse_request
+from spotmesh.protocol.openai import ApiError, ApiKey, parse_request
 
 QUESTION = {"role": "user", "content": "question"}
 IMAGE = {"type": "image", "source": {"data": "A" * 100_000}}
@@ -67,3 +67,16 @@ def test_tenant_tier_and_choice_count():
     assert parse_fields("messages", messages=[QUESTION], metadata={"user_id": "u"}).user == "u"
     assert parse_fields("responses", input="a", service_tier="flex").is_flex
     assert parse_fields("completions", ApiKey(is_flex=True), prompt="a", service_tier="priority").is_flex
+
+
+@pytest.mark.parametrize(
+    ("messages", "cause"),
+    [
+        ([{"content": [{}] * 100}] * 100, "not text"),
+        ([{"content": [{"text": ""}] * 200}] * 200, "content parts"),
+        ([{}] * 600_000, "commas"),
+    ],
+)
+def test_body_that_would_expand_or_block_the_worker_is_refused(messages, cause):
+    with pytest.raises(ApiError, match=cause):
+        parse_fields("chat", messages=messages)

@@ -10,6 +10,8 @@ from spotmesh.protocol.request_bodies import BYTES_PER_TOKEN as BYTES_PER_TOKEN
 from spotmesh.protocol.request_bodies import MAX_ITEMS, Body, ChatBody, MessagesBody, ResponsesBody, TextBody
 
 MAX_CHOICES = 16
+MAX_COMMAS = 500_000
+"""Bounds the values in a body before it is decoded. Millions would block the worker for a second."""
 
 _DECODERS: dict[str, msgspec.json.Decoder[Body]] = {
     "chat": msgspec.json.Decoder(ChatBody),
@@ -118,6 +120,8 @@ def parse_request(
     endpoint: Endpoint, body: bytes, model: str, max_tokens_limit: int, api_key: ApiKey = DEFAULT_API_KEY
 ) -> CompletionRequest:
     """Raise ApiError unless the body is a valid request for model."""
+    if len(body) > 2 * MAX_COMMAS and body.count(b",") > MAX_COMMAS:
+        raise ApiError(413, "body_too_large", f"The request body has over {MAX_COMMAS} commas.")
     try:
         fields = _DECODERS[endpoint].decode(body)
     except _DECODE_ERRORS:
@@ -149,9 +153,8 @@ def parse_request(
         raise ApiError(400, "invalid_value", message, "n")
     try:
         segments, opening_count = fields.get_segments()
-    except (TypeError, RecursionError):
-        message = f"{name} mixes token IDs with other values, or is nested too deeply."
-        raise ApiError(400, "invalid_value", message, name) from None
+    except (ValueError, TypeError, RecursionError) as error:
+        raise ApiError(400, "invalid_value", f"{name} is invalid: {error}.", name) from None
     return CompletionRequest(
         endpoint=endpoint,
         body=body,

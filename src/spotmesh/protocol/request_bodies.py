@@ -15,6 +15,7 @@ MEDIA_PART_BYTES = 4096
 """An image or audio part costs the engine about as much as this much text, whatever its encoded size."""
 MAX_ITEMS = 20_000
 """Bounds the time for which one request's messages and parts can block a worker."""
+MAX_MEDIA_PARTS = 1000
 _MEDIA_PLACEHOLDER = bytes(MEDIA_PART_BYTES)
 _NULL_SIZE = len(b"null")
 _BILLING_PREFIX = "x-anthropic-billing-header:"
@@ -41,23 +42,37 @@ class _Part(msgspec.Struct, gc=False):
 _Parts = Annotated[list[_Part], _Bounded]
 
 
-def _encode_content(content: str | list[_Part] | _Part | None) -> bytes:
-    if isinstance(content, str):
-        return content.encode()
-    if content is None:
-        return b""
-    if isinstance(content, list):
-        return b"".join([_encode_content(part) for part in content])
-    if content.text is not None:
-        return b"" if content.text.startswith(_BILLING_PREFIX) else content.text.encode()
-    nested = content.content or content.thinking or content.output or content.summary
-    call = content.tool_calls or content.arguments or content.input
-    if len(call) > _NULL_SIZE:
-        return _encode_content(nested) + bytes(call)
-    has_text = call or any(
-        each is not None for each in (content.role, content.content, content.output, content.summary)
-    )
-    return _encode_content(nested) if nested or has_text else _MEDIA_PLACEHOLDER
+class _ContentEncoder:
+    """Counts the parts of one request, since each costs time and a media part expands."""
+
+    __slots__ = ("_media_count", "_part_count")
+
+    def __init__(self) -> None:
+        self._part_count = self._media_count = 0
+
+    def encode_content(self, content: str | list[_Part] | _Part | None) -> bytes:
+        if isinstance(content, str):
+            return content.encode()
+        if isinstance(content, list):
+            return b"".join([self._encode_part(part) for part in content])
+        return b"" if content is None else self._encode_part(content)
+
+    def _encode_part(self, part: _Part) -> bytes:
+        self._part_count += 1
+        if self._part_count > MAX_ITEMS or self._media_count > MAX_MEDIA_PARTS:
+            raise ValueError(
+                f"it has over {MAX_ITEMS} content parts, or over {MAX_MEDIA_PARTS} that are not text"
+            )
+        if part.text is not None:
+            return b"" if part.text.startswith(_BILLING_PREFIX) else part.text.encode()
+        text = self.encode_content(part.content or part.thinking or part.output or part.summary)
+        call = part.tool_calls or part.arguments or part.input
+        if len(call) > _NULL_SIZE:
+            return text + bytes(call)
+        if text or call or (part.role, part.content, part.output, part.summary) != (None,) * 4:
+            return text
+        self._media_count += 1
+        return _MEDIA_PLACEHOLDER
 
 
 class Body(msgspec.Struct, gc=False):
@@ -87,7 +102,10 @@ class Body(msgspec.Struct, gc=False):
         return True
 
     def get_segments(self) -> tuple[list[bytes], int]:
-        """Return the segments, and their number up to and including the first user message."""
+        """Return the segments, and their number up to and including the first user message.
+
+        Raise ValueError or TypeError if the prompt is too complex or malformed.
+        """
         raise NotImplementedError
 
     def _get_conversation_segments(
@@ -96,13 +114,16 @@ class Body(msgspec.Struct, gc=False):
         segments = [self.cache_salt.encode()] if self.cache_salt else []
         if len(self.tools) > _NULL_SIZE:
             segments.append(bytes(self.tools))
+        encoder = _ContentEncoder()
         if system:
-            segments.append(_encode_content(system))
+            segments.append(encoder.encode_content(system))
         opening_count = 0
         for message in messages:
             content = message.content
-            is_text = isinstance(content, str) and not message.tool_calls
-            segments.append(_encode_content(content if is_text else message))
+            if isinstance(content, str) and not message.tool_calls:
+                segments.append(content.encode())
+            else:
+                segments.append(encoder.encode_content(message))
             if not opening_count and message.role == "user":
                 opening_count = len(segments)
         return segments, opening_count or len(segments)
@@ -155,7 +176,6 @@ class TextBody(_CompletionBody, gc=False):
         return isinstance(self.prompt, str) and super().can_continue()
 
     def get_segments(self) -> tuple[list[bytes], int]:
-        """Raise TypeError if a list of token IDs contains anything else."""
         prompt: Any = self.prompt
         prompts = [prompt] if isinstance(prompt, str) or isinstance(prompt[0], int) else prompt
         text = b"".join(

@@ -43,6 +43,8 @@ class Api:
         self._keyless_connections: dict[HttpConnection, None] = {}
         """Oldest first."""
         self._keys: dict[bytes, ApiKey] = {}
+        self._secrets_by_header: dict[bytes, bytes] = {}
+        """The common spelling of Authorization needs no parsing."""
         self._id_headers = [
             b"idempotency-key",
             *(name.lower().encode() for name in self.limits.request_id_headers),
@@ -58,6 +60,7 @@ class Api:
         self._keys = {
             secret: describe_key(secret, is_flex=secret in message.flex_keys) for secret in message.keys
         }
+        self._secrets_by_header = {b"Bearer " + secret: secret for secret in message.keys}
 
     def get_unready_reason(self) -> str | None:
         """A ledger outage is not a reason: requests without an ID are still served."""
@@ -89,23 +92,25 @@ class Api:
 
     def check_head(self, connection: HttpConnection, request: HttpRequest) -> None:
         path, headers, method = request.target, request.headers, request.method
-        if path not in routes.ENDPOINTS:
+        if (endpoint := routes.ENDPOINTS.get(path)) is None:
             path = routes.normalize_path(path)
-        request.path, request.endpoint = path, routes.ENDPOINTS.get(path, "")
-        for secret in routes.get_secrets(headers):
-            if api_key := self._keys.get(secret):
-                request.secret, request.api_key = secret, api_key
-                if self._keyless_connections:
-                    self._keyless_connections.pop(connection, None)
-                break
-        else:
-            if method != b"OPTIONS" and path not in routes.PROBE_PATHS:
-                message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
-                raise ApiError(401, "invalid_api_key", message)
-            if headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
-                raise ApiError(400, "invalid_http", "A request without an API key may not have a body.")
-        if method not in (allowed_methods := routes.get_allowed_methods(path)):
-            raise ApiError(405, "method_not_allowed", f"This path takes only {allowed_methods[0].decode()}.")
+            endpoint = routes.ENDPOINTS.get(path, "")
+        request.path, request.endpoint = path, endpoint
+        secret = self._secrets_by_header.get(headers.get(b"authorization", b"")) or next(
+            filter(self._keys.__contains__, routes.get_secrets(headers)), None
+        )
+        if secret is not None:
+            request.secret, request.api_key = secret, self._keys[secret]
+            self._keyless_connections.pop(connection, None)
+        elif method != b"OPTIONS" and path not in routes.PROBE_PATHS:
+            message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
+            raise ApiError(401, "invalid_api_key", message)
+        elif headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
+            raise ApiError(400, "invalid_http", "A request without an API key may not have a body.")
+        if not (endpoint and method == b"POST") and method not in (
+            allowed := routes.get_allowed_methods(path)
+        ):
+            raise ApiError(405, "method_not_allowed", f"This path takes only {allowed[0].decode()}.")
         if (encoding := headers.get(b"content-encoding")) and encoding.strip().lower() != b"identity":
             message = "A compressed body is not supported. Send it without Content-Encoding."
             raise ApiError(415, "unsupported_content_encoding", message)
@@ -117,7 +122,7 @@ class Api:
             client_id = routes.get_idempotency_key(headers, self._id_headers)
         except ApiError as id_error:
             error = error or id_error.with_traceback(None)
-        trace_id = routes.get_trace_id(headers)
+        trace_id = routes.get_trace_id(headers) if b"x-request-id" in headers else b""
         request.request_id = client_id or trace_id or b"%b%x" % (routes.MINTED_ID_PREFIX, serial_number)
         if b"origin" in headers:
             request.response_headers = CORS_HEADERS
