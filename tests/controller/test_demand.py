@@ -105,7 +105,7 @@ def test_longer_answers_raise_demand_while_the_fleet_is_saturated(routers):
     assert estimates[-1] == pytest.approx(2 * OFFERED_STREAMS)
 
 
-@pytest.mark.parametrize(("stream_counts", "expected_share"), [((125, 125), 0.8), ((100, 75), 1.0)])
+@pytest.mark.parametrize(("stream_counts", "expected_share"), [((125, 125), 0.8), ((125, 75), 1.0)])
 def test_demand_is_scaled_by_the_slowdown_of_streams_on_ready_replicas(
     start_world, stream_counts, expected_share
 ):

@@ -13,7 +13,7 @@ import math
 import operator
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from spotmesh.config.service import FleetConfig
@@ -92,16 +92,18 @@ class _Recovery:
     window_before_gap: _RouterWindow
 
 
-def compute_stream_slowdown(loads: Iterable[tuple[int, float]], rated_streams: int) -> float:
+def compute_stream_slowdown(loads: Sequence[tuple[int, float]], rated_streams: int) -> float:
     """Return how many times longer streams last than at rated speed.
 
     `loads` has (stream_count, capacity) for each ready replica, with capacity as in `Replica`.
     """
-    open_count, rated_speed_count = 0, 0.0
-    for stream_count, capacity in loads:
-        open_count += stream_count
-        rated_speed_count += min(stream_count, rated_streams) * capacity
-    return open_count / rated_speed_count if rated_speed_count else 1.0
+    open_count = sum(stream_count for stream_count, _ in loads)
+    rated_speed_count = sum(stream_count * capacity for stream_count, capacity in loads)
+    if not rated_speed_count:
+        return 1.0
+    # The mean, and not each replica's own utilization: uneven load must not lower the demand.
+    utilization = open_count / (len(loads) * rated_streams)
+    return max(utilization, 1.0) * open_count / rated_speed_count
 
 
 class DemandEstimator:
