@@ -87,7 +87,7 @@ async def test_weight_follows_a_lasting_loop_lag_and_recovers_gradually(admissio
 
 
 async def test_worker_at_its_rate_refuses_the_heaviest_tenant_first(admission):
-    admission.capacity.max_admission_rate = 100
+    admission.capacity.is_surge, admission.capacity.max_admission_rate = True, 100
     admission.run_tick(400, 0.0)
     while (refusal := choose_link(admission, HEAVY_TENANT)) is LINK:
         pass

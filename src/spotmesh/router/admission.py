@@ -93,10 +93,10 @@ class Admission:
             costs, min(generating_count, self.mean_stream_count), is_refusing=self.level is LoadLevel.REFUSING
         )
         rate = self.capacity.max_admission_rate
-        # Saved credit lets a surge overshoot, so it then covers little more than what a stall has delayed.
+        # Saved credit lets a surge overshoot. It covers what a stall has delayed, and a rated burst.
         stall_s = max(0.0, costs.duration_s - WINDOW_TICK_COUNT * TICK_INTERVAL_S)
-        burst_s = 2 * TICK_INTERVAL_S + stall_s if self.capacity.is_surge else costs.duration_s
-        self._credit.set_rate(rate, burst_s * rate, now)
+        burst_count = costs.duration_s * self.capacity.min_admission_rate
+        self._credit.set_rate(rate, (2 * TICK_INTERVAL_S + stall_s) * rate + burst_count, now)
         self._send_queue.flush_interval_s = self.capacity.flush_interval_s
 
         send_wait_s = self._send_queue.get_longest_wait_s(now)

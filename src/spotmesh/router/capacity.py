@@ -48,6 +48,10 @@ class CapacityModel:
         """Over the last few windows without a limit on the rate, and hence without the cost of refusals."""
         self._unchanged_tick_count = 0
 
+    @property
+    def min_admission_rate(self) -> float:
+        return 0 if self.is_surge else RATED_REQUESTS_PER_S
+
     def update(self, costs: Costs, demand_count: float, is_refusing: bool) -> None:
         """demand_count is the open streams, without those that the worker took over from siblings."""
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
@@ -83,8 +87,9 @@ class CapacityModel:
         # The baseline demand may also use half of the reserve.
         max_cpu_share = MAX_UTILIZATION if self.is_surge else (1 + MAX_UTILIZATION) / 2
         spare_rate = (max_cpu_share - cpu_share) * requests_per_cpu_s
-        min_rate = 0 if self.is_surge else RATED_REQUESTS_PER_S
-        self.max_admission_rate = max(min_rate, costs.admission_rate + spare_rate)
+        # A saturated core does not show how far demand exceeds it, so decreases add up from tick to tick.
+        rate = costs.admission_rate if spare_rate > 0 else min(costs.admission_rate, self.max_admission_rate)
+        self.max_admission_rate = max(self.min_admission_rate, rate + spare_rate)
 
     def _predict_utilization(self, costs: Costs, interval_s: float) -> float:
         send_cpu_share = costs.round_cpu_s / max(interval_s, self._token_interval_s)
@@ -107,9 +112,10 @@ class CapacityModel:
         current_s, step_s = self.flush_interval_s, self._token_interval_s
         target_utilization = BUSY_LOAD * MAX_UTILIZATION
         # Beyond the smooth interval only if a round takes that long anyway.
+        is_saturated = self.load * MAX_UTILIZATION > 1 and not self.is_surge
         required_s = max(
             min(self.smooth_interval_s, self._find_interval_s(costs, target_utilization)),
-            self._find_interval_s(costs, 1.0) if self.load * MAX_UTILIZATION > 1 else 0.0,
+            self._find_interval_s(costs, 1.0) if is_saturated else 0.0,
         )
         if required_s >= current_s or self._unchanged_tick_count < WINDOW_TICK_COUNT:
             return max(required_s, current_s)

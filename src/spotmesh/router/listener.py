@@ -16,8 +16,8 @@ from spotmesh.router.responses import format_error_headers, format_response
 from spotmesh.router.siblings import LoadLevel, Sibling, SiblingGroup
 from spotmesh.runtime.sockets import disable_pacing
 
-ACCEPT_QUEUE_LENGTH = 512
-"""About 100 ms of work. After a pause, more stale requests would delay every new one."""
+ACCEPT_QUEUE_LENGTH = 1024
+"""About 200 ms of work. After a pause, more stale requests would delay every new one."""
 MIN_ABANDONED_AGE_MS = 1000
 """A client may close its side right after its request, as `nc` does, and still read the response."""
 KERNEL_UNSENT_BYTES = 64 << 10
