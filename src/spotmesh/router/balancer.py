@@ -14,6 +14,7 @@ from spotmesh.router.affinity import ConversationKeys
 from spotmesh.router.cells import CellPlan
 from spotmesh.router.fleet_load import (
     compute_prefill_occupancy,
+    compute_quartile_wait_s,
     compute_stream_utilization,
     update_relative_speeds,
 )
@@ -56,6 +57,7 @@ class Balancer:
         self._ranking = LinkRanking(CellPlan({}, 1, True), [])
         self._succession = Succession(config, bounds)
         self._prefill_occupancy = 0.0
+        self._has_spare_prefill = True
 
     def set_cell(self, plan: CellPlan) -> None:
         self.keys.cell_worker_count = plan.worker_count
@@ -68,8 +70,10 @@ class Balancer:
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
             update_relative_speeds(loads)
+            wait_s = compute_quartile_wait_s(loads)
+            self._has_spare_prefill = wait_s < NEGLIGIBLE_LOSS_S
             self._prefill_occupancy = compute_prefill_occupancy(
-                loads, self._bounds, has_reuse=self.keys.has_reuse
+                wait_s, self._bounds, has_reuse=self.keys.has_reuse
             )
 
     def get_utilization(self) -> tuple[float, float]:
@@ -144,6 +148,8 @@ class Balancer:
                     link.load.reported_prefill_wait_s <= min(max_wait_s, max_loss_s - link.load.congestion_s)
                     and self._has_room(link, request, duration_s)
                     and self._can_risk_rejection(link, elapsed_s)
+                    # Streams above the rated figure make long answers late. A miss is better if it is free.
+                    and not (self._has_spare_prefill and link.load.stream_count >= self._bounds.rated_streams)
                 ):
                     return link
         return self._choose_by_load(request, duration_s, elapsed_s)

@@ -17,12 +17,13 @@ def update_relative_speeds(loads: list[ReplicaLoad]) -> None:
         load.relative_speed = max(0.01, load.speed / fast_speed) if is_slow else 1.0
 
 
-def compute_prefill_occupancy(loads: list[ReplicaLoad], bounds: ReplicaBounds, *, has_reuse: bool) -> float:
-    """Return 1 where new requests find no queue that takes them.
+def compute_quartile_wait_s(loads: list[ReplicaLoad]) -> float:
+    """Return the lower quartile: while some replicas are free, long queues on others are no shortage."""
+    return sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
 
-    It follows the lower quartile: while some replicas are free, long queues on others are no shortage.
-    """
-    wait_s = sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
+
+def compute_prefill_occupancy(wait_s: float, bounds: ReplicaBounds, *, has_reuse: bool) -> float:
+    """Return 1 at the quartile's wait_s at which new requests find no queue that takes them."""
     if not has_reuse:
         return wait_s / bounds.target_prefill_wait_s
     # Conversations wait for their caches, so queues are long well before any request must be refused.
