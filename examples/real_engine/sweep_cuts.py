@@ -1,6 +1,6 @@
 """Cuts a real model's answers at many events, through spotmesh, and checks what the OpenAI SDK assembles.
 
-Usage: python sweep_cuts.py SERVER_URL [--cuts N] [--temperature T]
+Usage: python sweep_cuts.py SERVER_URL [--cuts N] [--concurrency N] [--temperature T]
 
 The server must serve, as `coder`, a model that reasons and calls tools (docs/engines.md). Two replicas reach
 it through a proxy. For each cut, the proxy replays the start of the uncut answer and resets the connection.
@@ -23,11 +23,11 @@ from aiohttp import web
 from service import MODEL, PORT, Service
 from sweep_requests import REQUESTS, find_defect
 
-CONCURRENCY = 4
+END_OF_TURN = "<|im_end|>"
 MIN_CONTINUED_SHARE = 0.98
 SLOW_REPLICA = {
     "load_time_s": 120,
-    "rated_streams": 8,
+    "rated_streams": 32,
     "tokens_per_s": 0.1,
     "first_token_s": 60,
     "prefill_tokens_per_s": 200,
@@ -40,12 +40,15 @@ class CuttingProxy:
 
     def __init__(self, server_url):
         self.events_by_kind = {}
+        self.last_exchanges = {}
+        """The fields of the last request of each `user`, and the server's events."""
         self._server_url = server_url
         self._seen_users = set()
 
     async def handle_request(self, request):
         body = await request.read()
-        user = json.loads(body or "{}").get("user", "")
+        fields = json.loads(body or "{}")
+        user = fields.get("user", "")
         kind, _, cut = user.partition("/")
         is_first_attempt = user not in self._seen_users
         self._seen_users.add(user)
@@ -64,10 +67,55 @@ class CuttingProxy:
             await response.prepare(request)
             async for data in reply.content.iter_any():
                 reply_body += data
+                events = [event + b"\n\n" for event in reply_body.split(b"\n\n")[:-1]]
+                self.last_exchanges[user] = fields, events
                 if cut == "uncut":
-                    self.events_by_kind[kind] = [event + b"\n\n" for event in reply_body.split(b"\n\n")[:-1]]
+                    self.events_by_kind[kind] = events
                 await response.write(data)
         return response
+
+
+def add_delta(message, delta):
+    for call in delta.get("tool_calls") or ():
+        calls = message.setdefault("tool_calls", [])
+        if call["index"] == len(calls):
+            calls.append({"name": "", "arguments": ""})
+        for name in ("name", "arguments"):
+            calls[call["index"]][name] += call["function"].get(name) or ""
+    for name, text in delta.items():
+        if text and isinstance(text, str):
+            message[name] = message.get(name, "") + text
+
+
+def parse_choices(events):
+    replies = [json.loads(event[6:]) for event in events if event.startswith(b"data: {")]
+    return [choice for reply in replies for choice in reply["choices"]]
+
+
+def build_expected_message(proxy, kind, cut):
+    """Return the prefix that the server was given, followed by what it then generated."""
+    request, (fields, events) = REQUESTS[kind], proxy.last_exchanges[f"{kind}/{cut}"]
+    message = {}
+    if token_ids := fields.get("kv_transfer_params", {}).get("prompt_token_ids"):
+        uncut_events = proxy.events_by_kind[kind]
+        given_ids = json.loads(uncut_events[0][6:])["prompt_token_ids"]
+        for choice in parse_choices(uncut_events):
+            if given_ids != token_ids:
+                given_ids += choice.get("token_ids") or []
+                add_delta(message, choice["delta"])
+    elif "prompt" in fields:
+        add_delta(message, {"content": fields["prompt"].removeprefix(request["prompt"])})
+    elif (last := fields["messages"][-1])["role"] == "assistant":
+        prefill = request["messages"][-1]["content"] if request.get("continue_final_message") else ""
+        add_delta(message, last | {"content": last["content"].removeprefix(prefill)})
+        if message.get("content") and "reasoning_content" in message:
+            message["reasoning_content"] += "\n"
+    choices = parse_choices(events)
+    for choice in choices:
+        add_delta(message, choice.get("delta", {"content": choice.get("text")}))
+    if fields.get("include_stop_str_in_output") and "content" in message:
+        message["content"] = message["content"].removesuffix(choices[-1].get("stop_reason") or END_OF_TURN)
+    return message | ({"role": "assistant"} if "messages" in fields else {})
 
 
 async def fetch_answer(client, kind, cut, temperature):
@@ -88,14 +136,11 @@ async def fetch_answer(client, kind, cut, temperature):
         usage = event.usage or usage
         for choice in event.choices:
             finish_reason = choice.finish_reason or finish_reason
-            delta = choice.delta.to_dict() if "messages" in fields else {"content": choice.text}
-            if calls := delta.pop("tool_calls", None):
-                message.setdefault("tool_calls", []).extend(call["function"] for call in calls)
-            message |= {name: message.get(name, "") + text for name, text in delta.items() if text}
+            add_delta(message, choice.delta.to_dict() if "messages" in fields else {"content": choice.text})
     return message, finish_reason, (usage.prompt_tokens, usage.completion_tokens)
 
 
-async def judge_cut(client, kind, cut, temperature, uncut):
+async def judge_cut(client, proxy, kind, cut, temperature, uncut):
     try:
         answer = await fetch_answer(client, kind, cut, temperature)
     except openai.APIError as error:
@@ -105,6 +150,8 @@ async def judge_cut(client, kind, cut, temperature, uncut):
         return "identical"
     (message, _, usage), (uncut_message, _, uncut_usage) = answer, uncut
     defect = find_defect(REQUESTS[kind], message, uncut_message)
+    if message != build_expected_message(proxy, kind, cut):
+        defect = "not the prefix that the server continued, plus its continuation"
     if usage[0] != uncut_usage[0] or usage[1] > REQUESTS[kind]["max_tokens"]:
         defect = "wrong usage"
     text, uncut_text = (json.dumps(item, ensure_ascii=False) for item in (answer, uncut))
@@ -115,8 +162,8 @@ async def judge_cut(client, kind, cut, temperature, uncut):
     return "wrong" if defect else "different"
 
 
-async def sweep_cuts(client, proxy, cut_count, temperature):
-    semaphore = asyncio.Semaphore(CONCURRENCY)
+async def sweep_cuts(client, proxy, cut_count, temperature, concurrency):
+    semaphore = asyncio.Semaphore(concurrency)
 
     async def run_limited(coroutine):
         async with semaphore:
@@ -133,7 +180,7 @@ async def sweep_cuts(client, proxy, cut_count, temperature):
         cuts = [cuts[position * len(cuts) // count] for position in range(count)]
         counts = Counter(
             await asyncio.gather(
-                *(run_limited(judge_cut(client, kind, cut, temperature, uncut)) for cut in cuts)
+                *(run_limited(judge_cut(client, proxy, kind, cut, temperature, uncut)) for cut in cuts)
             )
         )
         print(f"== {kind}: {dict(counts)}", flush=True)
@@ -155,8 +202,8 @@ async def run_sweep(options):
         )
         await asyncio.to_thread(service.wait_until_healthy)
         base_url = f"http://127.0.0.1:{PORT}/v1"
-        async with openai.AsyncOpenAI(base_url=base_url, api_key=service.api_key, max_retries=0) as client:
-            totals = await sweep_cuts(client, proxy, options.cuts, options.temperature)
+        async with openai.AsyncOpenAI(base_url=base_url, api_key=service.api_key, max_retries=8) as client:
+            totals = await sweep_cuts(client, proxy, options.cuts, options.temperature, options.concurrency)
         resume_count = service.count_resumes()
     await runner.cleanup()
     print(f"== {totals.total()} cuts, {resume_count:.0f} resumes: {dict(totals)}")
@@ -168,5 +215,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("server_url")
     parser.add_argument("--cuts", type=int, default=240)
+    parser.add_argument("--concurrency", type=int, default=4)
     parser.add_argument("--temperature", type=float, default=0.0)
     sys.exit(0 if asyncio.run(run_sweep(parser.parse_args())) else 1)

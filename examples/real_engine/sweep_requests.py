@@ -63,19 +63,20 @@ REQUESTS = {
 
 def find_defect(request, message, uncut_message):
     """Return what is wrong with message, or None. Its wording may differ from that of the uncut answer."""
-    if message.keys() != uncut_message.keys() or message.get("role") != uncut_message.get("role"):
-        return "other fields"
+    if message.get("role") != uncut_message.get("role"):
+        return "another role"
     stop = request.get("stop", [])
     for label in message.keys() - {"role", "tool_calls"}:
-        text, uncut_text = message[label], uncut_message[label]
+        text, uncut_text = message[label], uncut_message.get(label, "")
         if any(part in text for part in (*MARKUP, *([stop] if isinstance(stop, str) else stop))):
             return "markup or a stop string in the text"
         opening = uncut_text.strip()[:OPENING_LENGTH]
         if opening and text.count(opening) > uncut_text.count(opening):
             return "the text starts again"
     try:
-        if _decode_calls(message) != _decode_calls(uncut_message):
-            return "other calls"
+        is_same_text = message | {"tool_calls": None} == uncut_message | {"tool_calls": None}
+        if _decode_calls(message) != _decode_calls(uncut_message) and is_same_text:
+            return "other calls after the same text"
         if (
             "response_format" in request
             and list(json.loads(message["content"])) != LANGUAGE_SCHEMA["required"]

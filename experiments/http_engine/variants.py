@@ -11,7 +11,7 @@ import sys
 from collections import Counter
 
 from examples.real_engine.sweep_requests import REQUESTS, find_defect
-from spotmesh.agent.answer import answer
+from spotmesh.agent.answer import held_text
 from spotmesh.config.engine import WITHHELD_OUTPUTS
 from tests.http_engine.harness import STREAM_FIELDS, attach_engine, run_generation
 
@@ -32,7 +32,7 @@ async def judge_cut(engine, kind, body, uncut, output_count):
 async def run_variant(url, variant, *kinds):
     assert variant in VARIANTS, VARIANTS
     if variant == "whitespace-delivered":
-        answer._WHITESPACE = frozenset()
+        held_text._WHITESPACE = frozenset()
     async with attach_engine(url, () if variant == "live" else WITHHELD_OUTPUTS) as engine:
         if variant == "messages-only":
             engine.traits = dataclasses.replace(
@@ -43,9 +43,7 @@ async def run_variant(url, variant, *kinds):
             uncut, _ = await run_generation(engine, body)
             silence_s = uncut.token_times[-1] - max(uncut.output_times, default=uncut.token_times[0])
             print(f"{kind}: {uncut.message}")
-            print(
-                f"  {len(uncut.token_times)} tokens, {len(uncut.outputs)} outputs, the last {silence_s:.1f} s silent"
-            )
+            print(f"  {len(uncut.token_times)} tokens, the last {silence_s:.1f} s silent")
             counts = range(1, len(uncut.outputs) + 1, 1 + len(uncut.outputs) // MAX_CUT_COUNT)
             results = await asyncio.gather(*(judge_cut(engine, kind, body, uncut, count) for count in counts))
             print(f"== {variant}, {kind}: {dict(Counter(results))}", flush=True)

@@ -57,10 +57,7 @@ def test_transcript_describes_what_the_client_has_and_ends_where_an_engine_can_c
             message = assemble_message(generation.events)
             assert message == ({"role": "assistant", **prefix.texts} if prefix.has_output else {})
             delivered = "".join(prefix.texts.values())
-            assert (
-                delivered == "".join(text for _, text in tokens[: prefix.token_count]) == delivered.rstrip()
-            )
-            assert not delivered.endswith(tuple(stop[: length + 1] for length in range(len(stop))))
+            assert delivered == "".join(text for _, text in tokens[: prefix.token_count]).rstrip()
     expected = {"role": "assistant", "reasoning": "".join(reasoning), "content": "".join(content)}
     if arguments:
         answer.add_piece(Piece({"tool_calls": [{"index": 0, "function": {"name": "f"}}]}, 1))
@@ -128,6 +125,22 @@ async def test_reasoning_that_continues_as_content_without_a_closing_token_is_de
     closed.add_text("content", "b", 1)
     with pytest.raises(NotResumableError, match="as content"):
         mislabelled.add_text("content", "b", 1)
+
+
+@pytest.mark.parametrize("keeps_whitespace", [True, False])
+@pytest.mark.parametrize(("text", "max_lag"), [("word ", 0), ("a line\n", 0), ("}\n", 1), ("#", 1)])
+async def test_visible_text_waits_for_at_most_one_event(text, max_lag, keeps_whitespace):
+    """Some servers end every event with a space or a newline."""
+    generation = RecordedGeneration(BODY | {"stop": ["\n\n###", "##!"]})
+    answer = Answer(
+        generation, EngineTraits(continues_messages=True, keeps_trailing_whitespace=keeps_whitespace)
+    )
+    for count in range(1, 6):
+        answer.add_text("content", text, 1)
+        assert generation.text.count(text.strip()) >= count - max_lag
+        assert keeps_whitespace or generation.text == generation.text.rstrip()
+    answer.finish(Ending("stop", 5))
+    assert generation.text == text * 5
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ from tests.http_engine.harness import STREAM_FIELDS, attach_engine, run_generati
 from tests.support.recorded_server import serve_recording
 
 RECORDING_DIRECTORY = Path(__file__).parent / "recordings"
-MESSAGE_TRAITS = {"continues_messages": True, "keeps_reasoning": True}
+MESSAGE_TRAITS = {"continues_messages": True, "keeps_trailing_whitespace": True, "keeps_reasoning": True}
 TRAITS = {
     "llama.cpp-9222": EngineTraits(
         **MESSAGE_TRAITS,

@@ -13,7 +13,9 @@ class ScriptedGeneration:
 
     def __init__(self, generation, withheld):
         self.generation = generation
-        self.answer = Answer(generation, EngineTraits(continues_messages=True), withheld)
+        self.answer = Answer(
+            generation, EngineTraits(continues_messages=True, keeps_trailing_whitespace=True), withheld
+        )
         self.prefix = self.answer.prefix.content
         self._token_count = 0
 
@@ -21,7 +23,6 @@ class ScriptedGeneration:
         return getattr(self.generation, name)
 
     def add_text(self, text, token_count=1):
-        """Text that ends in whitespace waits for the next text."""
         self._token_count += token_count
         self.answer.add_text("content", text, token_count)
 

@@ -34,7 +34,9 @@ CRASH_DELAY_S = 10.0
 MAX_CATCH_UP_S = 0.5
 """A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
 _TIMER_RESOLUTION_S = 0.001
-TRAITS = EngineTraits(continues_messages=True, continues_reasoning=True, keeps_reasoning=True)
+TRAITS = EngineTraits(
+    continues_messages=True, keeps_trailing_whitespace=True, continues_reasoning=True, keeps_reasoning=True
+)
 
 
 class EngineSpec(Protocol):

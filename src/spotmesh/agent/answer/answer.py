@@ -2,7 +2,7 @@
 
 An answer is in one of three states, and only moves down this list:
 
-    DELIVERING   Text goes out, except while it ends in whitespace or in the start of a stop string.
+    DELIVERING   Text goes out, except for an end at which a resume could not start (held_text.py).
     WITHHOLDING  Output that no engine can continue has begun. It goes out with the completion marker.
     SEALED       Such output went out at once, so a cut ends the stream with an error.
 
@@ -10,7 +10,7 @@ What is held is not in the transcript. After a cut the next engine generates it 
 """
 
 import enum
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from typing import NamedTuple
 
 from spotmesh.agent.answer.continuation import (
@@ -21,6 +21,7 @@ from spotmesh.agent.answer.continuation import (
 )
 from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, build_arguments_delta, merge_delta
 from spotmesh.agent.answer.errors import NotResumableError
+from spotmesh.agent.answer.held_text import HeldText, Piece
 from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
 from spotmesh.agent.answer.request import parse_answer_request
 from spotmesh.agent.answer.traits import EngineTraits
@@ -29,24 +30,13 @@ from spotmesh.agent.answer.verifier import ContinuationVerifier
 from spotmesh.agent.engine import Generation, TokenCounts
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
 
-_WHITESPACE = frozenset(filter(str.isspace, map(chr, range(0x3001))))
-"""Templates trim it, and tokenizers merge it with what follows, so a prefix must not end in it."""
+__all__ = ["Answer", "Ending", "Piece"]
 
 
 class _State(enum.Enum):
     DELIVERING = enum.auto()
     WITHHOLDING = enum.auto()
     SEALED = enum.auto()
-
-
-class Piece(NamedTuple):
-    """One event of the engine. It is delivered whole or not at all, so that text and token IDs agree."""
-
-    delta: JsonObject
-    """Without role and without empty fields."""
-    token_count: int
-    token_ids: Sequence[int] = ()
-    extras: Extras = NO_EXTRAS
 
 
 class Ending(NamedTuple):
@@ -74,9 +64,6 @@ class Answer:
         self._generation = generation
         self._traits = traits
         self._withheld = withheld if self.request.is_streaming else WITHHELD_OUTPUTS
-        stops = self.request.stop_strings
-        self._stop_prefixes = tuple({stop[: length + 1] for stop in stops for length in range(len(stop))})
-        self._held_characters = _WHITESPACE.union(*stops) if stops else _WHITESPACE
         if self.request.may_be_silent:
             generation.allow_silence()
         transcript = generation.request.transcript
@@ -90,8 +77,8 @@ class Answer:
         self._labels = set(prefix.texts)
         self._open_label: str | None = None
         """Text with this label needs no further decision."""
-        self._held_pieces: list[Piece] = []
-        self._held_text = ""
+        self._held = HeldText(self.request, self._traits)
+        self._held_characters = self._held.characters
         self._withheld_delta: JsonObject = {}
         self._open_call_index: int | None = None
         self._arguments = ""
@@ -182,10 +169,9 @@ class Answer:
         has_output = False
         if self._state is _State.WITHHOLDING:
             self._withhold_delta(piece.delta)
-        else:
-            self._held_pieces.append(piece)
-            if has_output := self._can_end_prefix(piece):
-                self._release_pieces()
+        elif pieces := self._held.add_piece(piece):
+            has_output = True
+            self._deliver_pieces(pieces)
         self._generation.record_tokens(piece.token_count, self._output if has_output else None)
 
     def finish(self, ending: Ending) -> None:
@@ -241,19 +227,9 @@ class Answer:
         has_reasoning, has_content = bool(self._labels - {CONTENT}), CONTENT in self._labels
         return find_text_obstacle(request, self._traits, has_reasoning=has_reasoning, has_content=has_content)
 
-    def _can_end_prefix(self, piece: Piece) -> bool:
-        """Return whether a resume could start after piece, the last of the held pieces."""
-        if not piece.delta:
-            # Its token may be part of a character, or markup that a parser is still reading.
-            return not piece.token_count and len(self._held_pieces) == 1
-        if not piece.delta.keys() <= TEXT_LABELS:
-            return True
-        self._held_text += "".join(piece.delta.values())
-        return not (self._held_text[-1] in _WHITESPACE or self._held_text.endswith(self._stop_prefixes))
-
-    def _release_pieces(self) -> None:
+    def _deliver_pieces(self, pieces: list[Piece]) -> None:
         output = self._output
-        for delta, token_count, token_ids, extras in self._held_pieces:
+        for delta, token_count, token_ids, extras in pieces:
             if self._state is _State.SEALED:
                 output.add_delta(delta, extras, None)
             elif len(delta) == 1 and not token_ids and extras is NO_EXTRAS:
@@ -261,17 +237,14 @@ class Answer:
                 output.begin_run(label)
                 output.text += text
                 output.token_count += token_count
-                self._open_label = label
+                self._open_label = None if self._held.pieces else label
             elif delta or token_count or extras is not NO_EXTRAS:
                 output.add_delta(delta, extras, Entry(token_count, delta, list(token_ids)))
-        self._held_pieces.clear()
-        self._held_text = ""
 
     def _withhold_pieces(self) -> None:
         self._state = _State.WITHHOLDING
-        for piece in self._held_pieces:
+        for piece in self._held.take_pieces():
             self._withhold_delta(piece.delta)
-        self._held_pieces.clear()
 
     def _withhold_delta(self, delta: JsonObject) -> None:
         self._merge_arguments()

@@ -50,6 +50,8 @@ def continue_from_text(request: AnswerRequest, prefix: Prefix, traits: EngineTra
     fields = _reduce_token_limits(request.fields, prefix.token_count)
     if not request.is_chat:
         return Continuation(fields | {"prompt": fields["prompt"] + prefix.content})
+    if prefix.content[-1:].isspace() and not traits.keeps_trailing_whitespace:
+        raise NotResumableError("the chat template would trim the end of the prefix")
     messages = list(fields["messages"])
     message = dict(messages.pop()) if request.has_prefill else {"role": "assistant"}
     message[CONTENT] = _get_prefill_text(message.get(CONTENT))

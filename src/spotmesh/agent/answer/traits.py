@@ -11,6 +11,8 @@ class EngineTraits:
     """It does so without that flag too."""
     echoes_prefix: bool = False
     """Its stream repeats the continued message first."""
+    keeps_trailing_whitespace: bool = False
+    """It neither trims nor rejects whitespace at the end of the continued content."""
     continues_reasoning: bool = False
     """It continues the reasoning of a trailing assistant message that has no content."""
     keeps_reasoning: bool = False

@@ -140,6 +140,7 @@ async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTra
     if added_count not in PREFIX_TOKEN_COUNTS or not continued.prompt_token_count:
         return EngineTraits()
     unflagged = await _try_generating(client, {"messages": _build_continuation(PREFIX)["messages"]})
+    padded = await _try_generating(client, _build_continuation(PREFIX + "\n"))
     inside = await _try_generating(client, _build_continuation("", PREFIX))
     longer = await _try_generating(client, _build_continuation("", f"{PREFIX} {PREFIX}"))
     after = await _try_generating(client, _build_continuation(PREFIX, PREFIX))
@@ -153,6 +154,7 @@ async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTra
         continues_messages=True,
         continues_by_default=unflagged.prompt_token_count == continued.prompt_token_count,
         echoes_prefix=continued.content.startswith(PREFIX),
+        keeps_trailing_whitespace=padded.prompt_token_count > continued.prompt_token_count,
         continues_reasoning=(
             bool(reasoning)
             and PREFIX not in reasoning
