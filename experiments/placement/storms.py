@@ -1,6 +1,6 @@
 """Compares policies on storms at equal mean cost, and measures each idea that concerns storms.
 
-Each policy runs at three settings. Its unserved demand at --cost is interpolated on a logarithmic scale.
+Each policy runs at two settings. Its unserved demand at --cost is interpolated on a logarithmic scale.
 """
 
 import argparse
@@ -22,8 +22,8 @@ IDEAS = {
     "placement": (sizing, "STORM_WEIGHT_EXPONENT", 0.0),
     "attribution": (hazard, "STORM_DROP_PROBABILITY", 2.0),
 }
-TARGETS = [PolicyConfig(availability_target=target) for target in (0.99995, 0.99997, 0.99998)]
-STRICT_TARGETS = [PolicyConfig(availability_target=target) for target in (0.99997, 0.99999, 0.999995)]
+TARGETS = [PolicyConfig(availability_target=target) for target in (0.99997, 0.99998)]
+STRICT_TARGETS = [PolicyConfig(availability_target=target) for target in (0.99999, 0.999995)]
 # Each case, with its settings and the ideas that it switches off.
 CASES = {
     "default": ([PolicyConfig()], []),
@@ -52,8 +52,8 @@ def simulate_setting(scenario, policy, ideas):
 
 
 def interpolate_unserved(points, cost):
-    """Return the unserved demand at `cost`, on the line through the two points that are nearest to it."""
-    costs, unserved = np.array(sorted(points, key=lambda point: abs(point[0] - cost))[:2]).T
+    """Return the unserved demand at `cost`, on the line through `points`."""
+    costs, unserved = np.array(points).T
     return np.exp(np.polyval(np.polyfit(costs, np.log(unserved + 1e-9), 1), cost))
 
 
