@@ -6,13 +6,14 @@ import contextlib
 import re
 import ssl
 import subprocess
+import threading
+import time
 from functools import partial
 
 import aiohttp
 import psutil
 import pytest
 
-from benchmarks.steal import steal_cpu_time
 from spotmesh.runtime.launcher import bind_command_to_parent
 from tests.support.clients import Clients
 from tests.support.etcd import reserve_address
@@ -42,6 +43,16 @@ def run_haproxy(service, address):
             yield
         finally:
             process.kill()
+
+
+def withhold_cpu(processes, has_recovered):
+    """Let the processes run for 5 of every 105 ms."""
+    while not has_recovered.wait(0.005):
+        for process in processes:
+            process.suspend()
+        time.sleep(0.1)
+        for process in processes:
+            process.resume()
 
 
 async def count_admissions(service):
@@ -90,17 +101,12 @@ async def test_traffic_leaves_a_slow_a_stopped_and_a_dead_router(tmp_path):
             traffic = asyncio.create_task(clients.run())
             await wait_for_share(service, "router-1", 0.4, 0.6)
 
-            is_slow = True
-
-            def slow_machine():
-                while is_slow:
-                    steal_cpu_time(machine, share=0.95, mean_stop_s=0.05, duration_s=0.5)
-
-            slowdown = asyncio.create_task(asyncio.to_thread(slow_machine))
+            has_recovered = threading.Event()
+            slowdown = asyncio.create_task(asyncio.to_thread(withhold_cpu, machine, has_recovered))
             try:
                 await wait_for_share(service, "router-1", 0, 0.25)
             finally:
-                is_slow = False
+                has_recovered.set()
                 await slowdown
             await wait_for_share(service, "router-1", 0.4, 0.6)
 
