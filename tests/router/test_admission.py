@@ -102,7 +102,6 @@ async def test_worker_at_its_rate_refuses_the_heaviest_tenant_first(admission):
 
 async def test_single_stall_refuses_nothing_but_a_lasting_backlog_of_requests_does(admission):
     admission.run_tick(400, loop_lag_s=3.0)
-    admission.poller.backlogged_since = time.monotonic() + 60
     assert choose_link(admission) is LINK
-    admission.poller.backlogged_since = time.monotonic() - 1.5
+    admission.poller.get_wait_s = lambda _: 1.5
     assert admission.is_overloaded() and choose_link(admission) is errors.ROUTER_OVERLOADED

@@ -122,7 +122,7 @@ def test_long_tick_lengthens_the_flush_interval_at_once_and_briefly(worker):
     worker.run(30, PEAK_RATE)
     worker.run(TICK_S, PEAK_RATE, stall_s=1)
     assert worker.model.flush_interval_s > 2 * SMOOTH_INTERVAL_S
-    assert worker.run(1, PEAK_RATE) == 0
+    assert worker.run(3, PEAK_RATE) == 0
     assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 

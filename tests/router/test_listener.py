@@ -190,9 +190,9 @@ async def test_flood_of_requests_leaves_time_for_other_work():
             client.sendall(format_get(b"/path"))
         while not application.paths:
             await asyncio.sleep(0)
-        assert len(application.paths) < 100 and poller.backlogged_since < time.monotonic()
+        assert len(application.paths) < 100 and poller.get_wait_s(time.monotonic()) > 0
         await router.wait_for_requests(b"/path", 200)
-        assert poller.backlogged_since > time.monotonic()
+        assert poller.get_wait_s(time.monotonic()) == 0
 
 
 async def test_new_tls_connection_goes_to_a_sibling_with_room(tls_contexts):

@@ -103,7 +103,7 @@ class Admission:
         self._late_send_tick_count = (
             self._late_send_tick_count + 1 if send_wait_s > MAX_FLUSH_INTERVAL_S else 0
         )
-        self.backlog_s = max(loop_lag_s, send_wait_s, now - self.poller.backlogged_since)
+        self.backlog_s = max(loop_lag_s, send_wait_s, self.poller.get_wait_s(now))
         self.level = self._choose_level(now)
         self._update_mean_load(loop_lag_s)
 
@@ -116,8 +116,9 @@ class Admission:
         )
 
     def _choose_level(self, now: float) -> LoadLevel:
-        """Siblings must take over before the first refusal, so deadlines are judged two ticks ahead."""
-        if self._credit.get_pressure(now) or self._is_missing_deadlines(now + 2 * TICK_INTERVAL_S):
+        """Siblings must take over before the first refusal, so half of the longest wait counts."""
+        is_reading_late = self.poller.get_wait_s(now) > self._max_backlog_s / 2
+        if is_reading_late or self._credit.get_pressure(now) or self._is_missing_deadlines(now):
             return LoadLevel.REFUSING
         if self.capacity.load > 1 / BUSY_LOAD**2:
             return LoadLevel.SLOW
@@ -136,7 +137,7 @@ class Admission:
 
     def _is_missing_deadlines(self, now: float) -> bool:
         """Only a backlog that lasts counts. After a single stall, the worker catches up."""
-        return now - self.poller.backlogged_since > self._max_backlog_s or self._late_send_tick_count > 1
+        return self.poller.get_wait_s(now) > self._max_backlog_s or self._late_send_tick_count > 1
 
     def _is_overdue(self, key: RequestKey | None) -> bool:
         """Return whether the time in a UUIDv7 request ID leaves less than half of the TTFT target."""

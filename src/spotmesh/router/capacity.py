@@ -111,16 +111,15 @@ class CapacityModel:
             return MAX_FLUSH_INTERVAL_S
         current_s, step_s = self.flush_interval_s, self._token_interval_s
         target_utilization = BUSY_LOAD * MAX_UTILIZATION
-        # Beyond the smooth interval only if a round takes that long anyway.
-        is_saturated = self.load * MAX_UTILIZATION > 1 and not self.is_surge
-        required_s = max(
-            min(self.smooth_interval_s, self._find_interval_s(costs, target_utilization)),
-            self._find_interval_s(costs, 1.0) if is_saturated else 0.0,
-        )
+        required_s = min(self.smooth_interval_s, self._find_interval_s(costs, target_utilization))
+        # Exceed the smooth interval only once a round takes longer anyway, and then until there is a reserve.
+        max_load = 1 if current_s > self.smooth_interval_s else 1 / MAX_UTILIZATION
+        if self.load > max_load and not self.is_surge:
+            required_s = max(required_s, self._find_interval_s(costs, MAX_UTILIZATION))
         if required_s >= current_s or self._unchanged_tick_count < WINDOW_TICK_COUNT:
             return max(required_s, current_s)
         if current_s > self.smooth_interval_s:
-            return max(required_s, self.smooth_interval_s)
+            return max(required_s, self.smooth_interval_s, current_s / 2)
         # Frames also cost more at a shorter interval, so assume that every cost grows with their rate.
         if self._predict_utilization(costs, current_s) * (1 + step_s / current_s) < target_utilization:
             return max(required_s, (round(current_s / step_s) - 1) * step_s)

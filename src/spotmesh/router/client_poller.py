@@ -6,12 +6,14 @@ clients keep retrying. On a starved worker one iteration then takes seconds (jou
 
 import asyncio
 import math
+import os
 import select
 import time
+import weakref
 from collections.abc import Callable
 
-TIME_SLICE_S = 0.005
-"""Of CPU time, for reads and for sends in turn. It is 50 ms on a tenth of a core."""
+TIME_SLICE_S = 0.01
+"""Of CPU time for reads, before sends and timers get a turn. It is 100 ms on a tenth of a core."""
 _EVENTS_PER_POLL = 16
 
 
@@ -19,8 +21,11 @@ class ClientPoller:
     """Readable sockets wait in an epoll instance of their own, which serves them in order of arrival."""
 
     def __init__(self) -> None:
-        self.backlogged_since = math.inf
-        """Since this time, every time slice has left readable sockets waiting."""
+        self._marker = os.eventfd(1)
+        """Always readable. During a backlog it waits among the sockets, which measures their wait."""
+        weakref.finalize(self, os.close, self._marker)
+        self._marker_queued_at = math.inf
+        self._last_wait_s = 0.0
         self.batch_count = 0
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], None]] = {}
@@ -39,20 +44,30 @@ class ClientPoller:
             if not self._callbacks:
                 self._loop.remove_reader(self._epoll.fileno())
 
+    def get_wait_s(self, now: float) -> float:
+        """Return how long a readable socket waits for its turn."""
+        return max(self._last_wait_s, now - self._marker_queued_at)
+
     def _read_batch(self) -> None:
         self.batch_count += 1
         deadline = math.inf
-        while True:
-            events = self._epoll.poll(0, _EVENTS_PER_POLL)
-            if is_last_poll := len(events) < _EVENTS_PER_POLL:
-                self.backlogged_since = math.inf
-            else:
-                deadline = min(deadline, time.thread_time() + TIME_SLICE_S)
-            for descriptor, _ in events:
-                if callback := self._callbacks.get(descriptor):
-                    callback()
-            if is_last_poll:
-                return
+        while len(events := self._epoll.poll(0, _EVENTS_PER_POLL)) == _EVENTS_PER_POLL:
+            deadline = min(deadline, time.thread_time() + TIME_SLICE_S)
+            self._handle_events(events)
             if time.thread_time() > deadline:
-                self.backlogged_since = min(self.backlogged_since, time.monotonic())
+                if self._marker_queued_at == math.inf:
+                    self._marker_queued_at = time.monotonic()
+                    self._epoll.register(self._marker, select.EPOLLIN)
                 return
+        if self._marker_queued_at < math.inf:
+            self._marker_queued_at, self._last_wait_s = math.inf, 0.0
+            self._epoll.unregister(self._marker)
+        self._handle_events(events)
+
+    def _handle_events(self, events: list[tuple[int, int]]) -> None:
+        for descriptor, _ in events:
+            if callback := self._callbacks.get(descriptor):
+                callback()
+            elif descriptor == self._marker and self._marker_queued_at < math.inf:
+                now = time.monotonic()
+                self._marker_queued_at, self._last_wait_s = now, now - self._marker_queued_at

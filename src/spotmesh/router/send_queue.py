@@ -63,7 +63,8 @@ class SendQueue:
         heap, times = self._heap, self._times
         now, cpu_s = time.monotonic(), time.thread_time()
         busy_since, busy_since_cpu_s = self._yielded_at or (now, cpu_s)
-        deadline = cpu_s + TIME_SLICE_S
+        # Sends get the shorter slice: they merge while they wait, whereas requests only become late.
+        deadline = cpu_s + TIME_SLICE_S / 2
         try:
             while heap and cpu_s < deadline:
                 sent_at, _, added_at, sender = heapq.heappop(heap)
