@@ -27,12 +27,19 @@ A property test mixes urgent frames, merged frames, partial sends and cuts.
 
 A stream survived three failures and the SDK retried the 503 twice, so one prompt crashed 6 engines of 6. A limit of two
 engine failures stops that, but also ends a long answer that meets two unrelated crashes. A request that causes a crash does
-so at about the same point of each attempt, so the second failure is blamed on it only if it comes within twice the first
-attempt's duration plus a second. The error is a 502 with `x-should-retry: false` and the engine's message. A refused connection
+so at about the same point of each attempt, so the second failure is blamed on it only if both came before the first token, or both
+after it, and their times differ by at most a factor of two plus a second. The error is a 502 with `x-should-retry: false` and the engine's message. A refused connection
 is `unavailable`, and is not blamed on the request.
 
-What remains: a bystander that moves to the same replica as the crashing request fails with it, and a request that takes
-the whole machine down looks like a reclaim, so it can reach four.
+The independent check broke the first version twice:
+
+| Input | Result | Change |
+| --- | --- | --- |
+| A healthy stream moves to the same replica as the crashing request | Blamed, 1 of 18 streams: only "no later than last time" was tested | The comparison above, in both directions |
+| A request takes the whole machine down | 18 machines in 13 s: a resume lost before its first token counted as an eighth of a failure | The agent confirms a resume at once, and only an unconfirmed one is cheap. Two consecutive deaths or hangs before the first token end the request, unless the worker saw another between them, as it does in a wave. |
+
+What remains: a bystander that is as new as the crashing request, and follows it, fails with it. A request that crashes engines
+at a given context length reaches three, and one that takes machines down in mid-answer reaches four.
 
 ## Comments
 

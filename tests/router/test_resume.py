@@ -224,3 +224,45 @@ async def test_worker_that_wakes_from_a_long_pause_resumes_only_on_new_links(tmp
         assert not dispatcher.links
         assert await read_text(stream) == get_expected_text("hello", 100)
         assert sum(handle.replica.start_counts["resumed"] for handle in plane.replicas) == 1
+
+
+@pytest.mark.parametrize("fault", ["kills_machine", "hangs_engine"])
+async def test_request_that_takes_replicas_down_reaches_only_two(tmp_path, fault):
+    def take_down(generation):
+        (handle,) = [each for each in plane.replicas if generation in each.replica.engine.generations]
+        if fault == "kills_machine":
+            asyncio.get_running_loop().call_later(0.3, handle.kill)
+        else:
+            handle.replica.engine.start = lambda generation: None
+
+    engines = [ScriptedEngine(take_down) for _ in range(6)]
+    async with start_data_plane(tmp_path, engines=engines, limits={"stall_timeout_s": 4}) as plane:
+        plane.client.max_retries = 2
+        with pytest.raises(openai.APIError):
+            await read_text(await plane.open_stream())
+    assert sum(len(engine.requests) for engine in engines) == 2
+
+
+async def test_bystander_that_follows_a_crashing_request_is_not_blamed(tmp_path):
+    def write_answer(generation):
+        attempt_count = sum(len(engine.requests) for engine in engines)
+        if attempt_count != 2:
+            generation.add_text("a")
+        if attempt_count < 3:
+            generation.cut("engine_failure")
+        else:
+            generation.finish()
+
+    engines = [ScriptedEngine(write_answer) for _ in range(3)]
+    async with start_data_plane(tmp_path, engines=engines) as plane:
+        assert await read_text(await plane.open_stream()) == "aa"
+
+
+async def test_request_that_engines_refuse_gets_few_attempts_and_their_reason(tmp_path):
+    engines = [
+        ScriptedEngine(lambda generation: generation.cut("unavailable", "queue full")) for _ in range(6)
+    ]
+    async with start_data_plane(tmp_path, engines=engines) as plane:
+        with pytest.raises(openai.InternalServerError, match="queue full"):
+            await plane.open_stream()
+    assert sum(len(engine.requests) for engine in engines) == 4

@@ -81,6 +81,7 @@ class WorkerSession:
         self._account = replica.capacity.open_account()
         self._warm_outbox = Outbox(lambda frame: None, self._build_status)
         self._warm_stream_ids = itertools.count(-1, -1)
+        self._last_stream_id = 0
         self._refill_stream_count = 0
         self._refill_token_count = 0
         replica.sessions.append(self)
@@ -89,6 +90,7 @@ class WorkerSession:
     def start_stream(self, request: Start) -> None:
         replica, account = self._replica, self._account
         self.cancel_stream(request.stream_id)
+        self._last_stream_id = request.stream_id
         if replica.has_handed_over or not replica.is_engine_ready:
             replica.capacity.charge_account(account, request.workload)
             self.outbox.add_message(Cut(request.stream_id, "handover"), is_urgent=True)
@@ -97,8 +99,10 @@ class WorkerSession:
             self.outbox.add_message(Cut(request.stream_id, "rejected"), is_urgent=True)
         else:
             replica.start_counts["resumed" if request.is_resume else "new"] += 1
+            # If a resumed request takes this machine down too, the worker must know that it had arrived.
             if (
-                account.streams.used > self._refill_stream_count
+                request.is_resume
+                or account.streams.used > self._refill_stream_count
                 or account.prompt_tokens.used > self._refill_token_count
             ):
                 self.outbox.schedule_status()
@@ -173,6 +177,7 @@ class WorkerSession:
             speed=replica.meter.speed,
             remaining_s=None if replica.handover_at is None else replica.handover_at - now,
             load=load,
+            last_stream_id=self._last_stream_id,
             can_resume=replica.engine.can_resume,
             max_model_len=replica.engine.max_model_len,
         )

@@ -59,6 +59,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     can_resume: bool = True
     """False if the engine cannot continue an answer, so that a handover would cut it."""
     max_model_len: int | None = None
+    last_stream_id: int = 0
+    """Of the last Start that the agent has received on this link."""
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

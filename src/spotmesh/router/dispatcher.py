@@ -106,7 +106,7 @@ class Dispatcher:
         self._update_balancer()
         self.admission.run_tick(self.count_generating_streams(), loop_lag_s)
         self.resumer.run_tick(interval_s, len(self.streams))
-        for link in [link for link in self.links if link.health.accumulated_delay_s and link.streams]:
+        for link in [link for link in self.links if link.health.accumulated_delay_s]:
             self.resumer.evacuate_link(link)
         if now >= self._keep_alive_at:
             self._keep_alive_at = now + KEEP_ALIVE_INTERVAL_S - interval_s / 2

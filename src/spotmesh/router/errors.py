@@ -63,3 +63,8 @@ def create_engine_failure(engine_message: str) -> ApiError:
     """Clients are told not to retry it, since each attempt may crash an engine."""
     message = "Two engines failed on this request" + (f": {engine_message}" if engine_message else ".")
     return ApiError(502, "engine_failed", message)
+
+
+def create_engine_refusal(engine_message: str) -> ApiError:
+    message = "No engine accepted this request" + (f": {engine_message}" if engine_message else ".")
+    return ApiError(503, "replica_failed", message)

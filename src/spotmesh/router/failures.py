@@ -1,10 +1,14 @@
-"""Decides when a stream has lost too many replicas to be given another. No I/O."""
+"""Decides when a stream has lost too many replicas to be given another. No I/O.
+
+A request may be what crashes or hangs its replicas. Then its attempts fail alike, while for the other streams
+on those replicas the failures come at random.
+"""
 
 from dataclasses import dataclass
 
 MAX_FAILURES = 3
 MAX_REJECTIONS = 3
-UNSERVED_WEIGHT = 0.125
+UNACCEPTED_WEIGHT = 0.125
 """Replicas die together, so a stream may go to one whose death is not known yet. That counts for less."""
 
 
@@ -13,21 +17,34 @@ class FailureHistory:
     weight: float = 0.0
     rejection_count: int = 0
     """An agent that had no room. It did no work, so this is not a failure."""
-    is_cause_of_failures: bool = False
-    _engine_failed_after_s: float | None = None
+    _engine_failure: tuple[float, bool] | None = None
+    _outage_index: int | None = None
 
     @property
     def is_exhausted(self) -> bool:
         return self.weight > MAX_FAILURES
 
-    def add_failure(self, *, was_served: bool = True) -> None:
-        self.weight += 1 if was_served else UNSERVED_WEIGHT
+    def add_failure(self, *, was_accepted: bool = True) -> None:
+        self.weight += 1 if was_accepted else UNACCEPTED_WEIGHT
 
-    def add_engine_failure(self, attempt_duration_s: float) -> None:
-        """A request that crashes engines does so again about as soon. For others, the time is random."""
+    def add_engine_failure(self, duration_s: float, had_token: bool) -> bool:
+        """Return whether the request is to blame: it failed about as far into the attempt as last time."""
         self.add_failure()
-        previous_s, self._engine_failed_after_s = self._engine_failed_after_s, attempt_duration_s
-        self.is_cause_of_failures = previous_s is not None and attempt_duration_s <= 2 * previous_s + 1
+        previous, self._engine_failure = self._engine_failure, (duration_s, had_token)
+        if previous is None or previous[1] != had_token:
+            return False
+        shorter_s, longer_s = sorted([previous[0], duration_s])
+        return longer_s <= 2 * shorter_s + 1
+
+    def is_cause_of_outage(self, outage_index: int) -> bool:
+        """Call when a replica dies or hangs before the request's first token.
+
+        A worker numbers such outages. In a wave, others come between the two that a stream meets.
+        """
+        if self._outage_index == outage_index - 1:
+            return True
+        self._outage_index = outage_index
+        return False
 
     def add_rejection(self) -> bool:
         """Return whether another agent may be tried."""

@@ -22,6 +22,8 @@ class LinkHealth:
         self.silent_s = 0.0
         self.stalled_s = 0.0
         self.accumulated_delay_s = 0.0
+        self.outage_index: int | None = None
+        """Numbers the current stall or loss among those that the worker has seen."""
         self.failure_count = 0
         self.penalty_s = 0.0
         self._load = load
@@ -45,6 +47,8 @@ class LinkHealth:
             self.penalty_s -= interval_s
         self.is_ejected = self.silent_s > SILENCE_TIMEOUT_S or self._load.speed < HUNG_SPEED
         self.stalled_s = self.stalled_s + interval_s if self.is_ejected else 0.0
+        if not self.is_ejected:
+            self.outage_index = None
         delay_share = 1.0 if self.is_ejected else 1 - self._load.relative_speed
         self.accumulated_delay_s = self.accumulated_delay_s + interval_s * delay_share if delay_share else 0.0
 

@@ -60,6 +60,8 @@ class ReplicaLink(Link[AgentFrame]):
         self.streams: dict[int, Stream] = {}
         self.revision = ""
         self.max_model_len: int | None = None
+        self.last_received_id = 0
+        """The agent has confirmed the Starts up to this one."""
         self.is_ready = False
         self.is_retiring = False
         """Outside the worker's subset: takes no new stream, and closes when it has none."""
@@ -211,6 +213,7 @@ class ReplicaLink(Link[AgentFrame]):
             self.close()
             return
         self.revision, self.max_model_len = status.revision, status.max_model_len
+        self.last_received_id = status.last_stream_id
         self.load.apply_status(status)
         was_ready, self.is_ready = self.is_ready, status.state == "ready"
         if self.is_ready and not was_ready:

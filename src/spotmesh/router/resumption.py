@@ -1,5 +1,6 @@
 """Continues a stream on another replica, within a limit per stream and a budget per worker."""
 
+import itertools
 import time
 
 from spotmesh.config.service import ServiceConfig
@@ -27,6 +28,7 @@ class Resumer:
         self._counters = counters
         self._queue: dict[Stream, tuple[bool, float]] = {}
         """In order of arrival: whether the resume is charged to the budget, and how long it has waited."""
+        self._outage_indexes = itertools.count()
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
 
     @property
@@ -61,21 +63,28 @@ class Resumer:
             self._resume_stream(stream, cut.cause, is_charged=False)
         else:
             link.health.record_failure()
-            if cut.cause == "engine_failure":
-                failures.add_engine_failure(time.monotonic() - stream.attached_at)
-            else:
-                failures.add_failure(was_served=False)
-            if failures.is_cause_of_failures:
+            if cut.cause == "unavailable":
+                failures.add_failure()
+                if failures.is_exhausted:
+                    stream.fail(errors.create_engine_refusal(cut.message))
+                else:
+                    self._resume_stream(stream, cut.cause, is_charged=True)
+            elif failures.add_engine_failure(time.monotonic() - stream.attached_at, stream.is_served):
                 stream.fail(errors.create_engine_failure(cut.message))
             else:
-                self._resume_stream(stream, cut.cause, is_charged=cut.cause == "engine_failure")
+                self._resume_stream(stream, cut.cause, is_charged=True)
 
     def handle_link_loss(self, link: ReplicaLink) -> None:
+        if not link.is_retiring or link.streams:
+            self._record_outage(link)
         for stream in list(link.streams.values()):
             link.cancel_stream(stream)
-            was_served = not stream.is_resume or stream.is_served
-            stream.record_cut(link, was_accepted=True).add_failure(was_served=was_served)
-            self._resume_stream(stream, "link_closed", is_charged=was_served)
+            was_accepted = not stream.is_resume or stream.stream_id <= link.last_received_id
+            stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
+            if was_accepted and self._is_cause_of_outage(stream, link):
+                stream.fail(errors.create_engine_failure(""))
+            else:
+                self._resume_stream(stream, "link_closed", is_charged=was_accepted)
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
         if (
@@ -87,7 +96,9 @@ class Resumer:
     def evacuate_link(self, link: ReplicaLink) -> None:
         """Move the streams of a replica that is stalled or slow."""
         health = link.health
-        has_target = any(map(self._has_spare_speed, self._balancer.links))
+        if health.stalled_s:
+            self._record_outage(link)
+        has_target = bool(link.streams) and any(map(self._has_spare_speed, self._balancer.links))
         for stream in list(link.streams.values()):
             # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
             if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
@@ -104,6 +115,8 @@ class Resumer:
             return False
         link.update_transcripts()
         failures = stream.record_cut(link, was_accepted=True)
+        if link.health.stalled_s and self._is_cause_of_outage(stream, link):
+            return False
         target = self._balancer.choose_for_resume(stream)
         if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
             return False
@@ -111,6 +124,16 @@ class Resumer:
         failures.add_failure()
         self._resume_stream(stream, cause, is_charged=True)
         return True
+
+    def _record_outage(self, link: ReplicaLink) -> None:
+        if link.health.outage_index is None:
+            link.health.outage_index = next(self._outage_indexes)
+
+    def _is_cause_of_outage(self, stream: Stream, link: ReplicaLink) -> bool:
+        index, failures = link.health.outage_index, stream.failures
+        if stream.has_first_token or index is None or failures is None:
+            return False
+        return failures.is_cause_of_outage(index)
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
         """In a fleet that is short, a slow replica keeps its streams: the slack is for those that have none."""
