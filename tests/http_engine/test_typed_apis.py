@@ -144,9 +144,9 @@ async def test_answer_continues_where_the_server_can_and_is_sealed_elsewhere(nam
         assert resumed.outcome.result() == ("not_resumable" if uncut.is_sealed else "finished")
         if not uncut.is_sealed:
             blocks, usage = assemble_answer(resumed)
-            assert blocks[:-1] == expected_blocks[:-1]
             # vLLM is not deterministic: it once wrote on where the uncut answer had ended.
-            assert blocks[-1] == expected_blocks[-1] or blocks[-1][1].startswith(expected_blocks[-1][1])
+            is_extended = name.startswith("vllm") and blocks[0][1].startswith(expected_blocks[0][1])
+            assert blocks == expected_blocks or is_extended
             assert usage.output_tokens == pytest.approx(expected_usage.output_tokens, abs=8)
     for generation in (uncut, *resumes):
         for final_text in (b'"call_id"', b"tool_use", b"message_delta", b"response.completed"):
@@ -200,6 +200,19 @@ async def test_stream_that_does_not_end_well_gets_no_marker(endpoint, events):
         server.scripted_reply = 200, format_events(events)
         generation = await run_generation(engine, endpoint, build_body(endpoint, "text"))
     assert (generation.outcome.result(), generation.end) == ("engine_failure", b"")
+
+
+async def test_text_that_ends_in_whitespace_is_delivered_and_a_trimming_template_does_not_continue_it():
+    texts = ["one ", "two\n", ".\n", " ", ";\n"]
+    deltas = [MESSAGE_TEXT[1] | {"delta": {"type": "text_delta", "text": text}} for text in texts]
+    body = build_body("messages", "text")
+    async with open_engine(continuation="trim") as (server, engine):
+        engine.shapes_by_endpoint["messages"] = ALL_SHAPES
+        server.scripted_reply = 200, format_events([MESSAGE_TEXT[0], *deltas])
+        cut = await run_generation(engine, "messages", body)
+        resumed = await run_generation(engine, "messages", body, cut)
+    assert [events.count(b"text_delta") for events, _ in cut.outputs] == [1, 1, 3]
+    assert resumed.outcome.result() == "not_resumable"
 
 
 async def record_server(name, upstream_url):

@@ -49,7 +49,9 @@ def decode_prefix(transcript: bytes) -> Prefix:
 
 def build_continuation(dialect: type[Dialect], fields: JsonObject, prefix: Prefix) -> JsonObject:
     # Templates add a newline when they close the reasoning block.
-    blocks = [replace(block, text=block.text.rstrip("\n")) for block in prefix.blocks]
+    blocks = [replace(block, text=block.text.rstrip("\n")) for block in prefix.blocks[:-1]] + prefix.blocks[
+        -1:
+    ]
     fields = fields | {dialect.prompt_field: dialect.get_prompt_items(fields) + dialect.format_prefix(blocks)}
     if limit := fields.get(dialect.limit_field):
         fields[dialect.limit_field] = max(1, limit - prefix.token_count)

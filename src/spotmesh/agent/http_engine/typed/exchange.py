@@ -54,6 +54,11 @@ async def run_typed_exchange(
     if prefix.blocks:
         if tuple(block.kind for block in prefix.blocks) not in shapes:
             raise NotResumableError(f"the engine cannot continue this answer on {dialect.path}")
+        last_block = prefix.blocks[-1]
+        if last_block.text[-1].isspace() and not (
+            last_block.kind == "text" and traits.keeps_trailing_whitespace
+        ):
+            raise NotResumableError("the chat template would trim the end of the prefix")
         fields = build_continuation(type(dialect), fields, prefix)
     relay = TypedRelay(generation, dialect, prefix, shapes=shapes, withheld=withheld, token_limit=token_limit)
     try:

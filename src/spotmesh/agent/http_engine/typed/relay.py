@@ -79,6 +79,7 @@ class TypedRelay:
         self._held_events: list[bytes] = []
         self._held_entries: list[bytes] = []
         self._is_held_resumable = True
+        self._has_held_visible_text = False
 
     def handle_event(self, server_event: ServerEvent) -> bool:
         """Return True after the last event."""
@@ -124,8 +125,14 @@ class TypedRelay:
             self._is_held_resumable = is_in_order and self._shape in self._shapes
         # After the token that reaches the limit, a continuation would have nothing to generate.
         self._is_withholding |= text.kind in self._withheld or self._token_count == self._token_limit
-        # Templates trim trailing whitespace, and tokenizers merge it with what follows.
-        self._record_token(is_released=bool(text.text[-1:].strip()))
+        # Tokenizers merge whitespace with what follows. So it waits for visible text, and punctuation with a
+        # newline waits for one more event. A word with whitespace is several tokens, and never waits.
+        is_visible, had_visible = bool(text.text.strip()), self._has_held_visible_text
+        is_released = is_visible and (
+            had_visible or not text.text[-1].isspace() or any(map(str.isalnum, text.text))
+        )
+        self._has_held_visible_text = (is_visible or had_visible) and not is_released
+        self._record_token(is_released=is_released)
 
     def _record_token(self, *, is_released: bool) -> None:
         self.has_output = True
