@@ -13,6 +13,8 @@ LANGUAGE_SCHEMA = {
 }
 SCHEMA_FORMAT = {"type": "json_schema", "json_schema": {"name": "language", "schema": LANGUAGE_SCHEMA}}
 MARKUP = ("<think>", "</think>", "<tool_call>", "</tool_call>", "<|im_", "\ufffd")
+REASONING_MARKUP = ("<think>", "</think>", "<tool_call>\n{", "<|im_", "\ufffd")
+"""The model mentions the tags of a call while it plans one."""
 OPENING_LENGTH = 16
 
 
@@ -68,7 +70,8 @@ def find_defect(request, message, uncut_message):
     stop = request.get("stop", [])
     for label in message.keys() - {"role", "tool_calls"}:
         text, uncut_text = message[label], uncut_message.get(label, "")
-        if any(part in text for part in (*MARKUP, *([stop] if isinstance(stop, str) else stop))):
+        markup = MARKUP if label == "content" else REASONING_MARKUP
+        if any(part in text for part in (*markup, *([stop] if isinstance(stop, str) else stop))):
             return "markup or a stop string in the text"
         opening = uncut_text.strip()[:OPENING_LENGTH]
         if opening and text.count(opening) > uncut_text.count(opening):
