@@ -94,6 +94,16 @@ def test_rate_converges_to_the_observed_one(driver, actual_tokens_per_s):
     assert driver.capacity.prefill.tokens_per_s == pytest.approx(actual_tokens_per_s, rel=0.2)
 
 
+def test_measurement_at_the_start_replaces_the_rated_figure_once(driver):
+    prefill = driver.capacity.prefill
+    prefill.apply_measured_rate(20_000)
+    key = driver.start(10_000)
+    assert driver.get_wait_s() == pytest.approx(0.5)
+    driver.emit_first_token(key, 5)
+    prefill.apply_measured_rate(20_000)
+    assert prefill.tokens_per_s < 5000
+
+
 def test_fixed_latency_of_short_prompts_does_not_lower_the_rate(driver):
     for _ in range(100):
         key = driver.start(2)

@@ -157,6 +157,12 @@ def test_one_long_queue_is_no_shortage(fleet, free_count):
     assert {fleet.choose(create_turn(str(index))) for index in range(50)} <= set(fleet.links) - {busy_link}
 
 
+def test_one_overfull_replica_is_no_shortage(fleet):
+    fleet.add_link(streams=400)
+    fleet.add_link()
+    assert fleet.balancer.get_utilization()[0] < 0.7
+
+
 def test_choices_count_as_streams(fleet):
     link = fleet.add_link(credit=100, streams=95)
     assert fleet.choose(create_request(n=16)) is None

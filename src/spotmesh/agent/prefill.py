@@ -32,6 +32,7 @@ class PrefillQueue:
     def __init__(self, replica: ReplicaConfig) -> None:
         self.tokens_per_s = replica.prefill_tokens_per_s
         """Observed. Tokens are the router's estimates, so the rate also absorbs the tokenizer's ratio."""
+        self._measured_tokens_per_s = math.inf
         self._first_token_s = replica.first_token_s
         self._prompts: dict[Hashable, _Prompt] = {}
         self._sampled_s = RATED_FIGURE_WEIGHT_S
@@ -39,6 +40,13 @@ class PrefillQueue:
         """When the engine finished the prompts that have left the queue."""
         self._ends_at = -math.inf
         self._progressed_at = -math.inf
+
+    def apply_measured_rate(self, tokens_per_s: float) -> None:
+        """Replace the rated figure by the engine's measurement at its start, which is infinite if unknown."""
+        if tokens_per_s != self._measured_tokens_per_s:
+            self._measured_tokens_per_s = tokens_per_s
+            if tokens_per_s < math.inf:
+                self.tokens_per_s, self._sampled_s = tokens_per_s, RATED_FIGURE_WEIGHT_S
 
     def get_wait_s(self, now: float) -> float:
         """Return how long a new prompt would queue."""

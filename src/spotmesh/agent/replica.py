@@ -139,7 +139,9 @@ class WorkerSession:
         generation = generation_type(
             request, outbox, replica.meter, replica.handle_first_token, self._remove_generation
         )
-        prompt = b"".join(parse_segments(request.endpoint, request.body))
+        # Traffic without reuse would only fill the prefix index.
+        has_reuse = request.workload.kind != "balanced"
+        prompt = b"".join(parse_segments(request.endpoint, request.body)) if has_reuse else b""
         previous_wait_s = capacity.prefill.get_wait_s(now)
         if not capacity.admit_stream(generation, request.workload, prompt, self._account, now):
             return False
@@ -167,6 +169,7 @@ class WorkerSession:
 
     def _build_status(self) -> Status:
         replica, now = self._replica, time.monotonic()
+        replica.capacity.prefill.apply_measured_rate(replica.engine.prefill_tokens_per_s)
         load = replica.capacity.report_load(self._account, now)
         self._refill_stream_count = (load.received_stream_count + load.stream_limit) // 2
         self._refill_token_count = (load.received_token_count + load.token_limit) // 2
