@@ -41,6 +41,8 @@ class Dispatcher:
         """Called first when this process continues after a long pause."""
         self._pause_deadline = math.inf
         self._keep_alive_at = 0.0
+        self._detached_streams: set[Stream] = set()
+        """At the previous round of keep-alives. Most only waited for the ledger, for a few milliseconds."""
 
     def add_stream(self, stream: Stream, link: ReplicaLink, key: RequestKey | None) -> None:
         self.streams.add(stream)
@@ -115,7 +117,9 @@ class Dispatcher:
     def _send_keep_alives(self, now: float) -> None:
         """A young stream gets none, so that an engine's error can still become an HTTP status."""
         streams = [stream for link in self.links for stream in link.take_silent_streams()]
-        streams += [stream for stream in self.streams if stream.link is None]
+        detached_streams = {stream for stream in self.streams if stream.link is None}
+        streams += detached_streams & self._detached_streams
+        self._detached_streams = detached_streams
         for stream in streams:
             if stream.request.is_streaming and now - stream.admitted_at > 2 * KEEP_ALIVE_INTERVAL_S:
                 stream.send_keep_alive()
