@@ -110,6 +110,11 @@ def test_slow_machine_keeps_any_demand_that_the_worker_has_sustained(worker):
     assert worker.run(120, 0.7 * SATURATING_RATE, cost_factor=2) == 0
 
 
+def test_longest_smooth_interval_is_only_for_a_worker_near_its_limit(worker):
+    worker.run(60, PEAK_RATE, cost_factor=1.55)
+    assert worker.model.load > 0.5 and max(worker.gaps_s) < SMOOTH_INTERVAL_S - TOKEN_INTERVAL_S / 2
+
+
 def test_short_stall_changes_nothing(worker):
     worker.run(30, PEAK_RATE)
     interval_s = worker.model.flush_interval_s

@@ -18,8 +18,8 @@ from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.shedding import LoadShedder, Tenant
 from spotmesh.router.siblings import LoadLevel
 
-MAX_BACKLOG_TTFT_SHARE = 1 / 3
-"""Of the TTFT target, for the wait before a request is read. The replica's queue may take about half."""
+MAX_BACKLOG_TTFT_SHARE = 0.5
+"""Of the TTFT target, for the wait before a request is read. The rest is for the replica and the link."""
 
 
 class Admission:
@@ -116,8 +116,8 @@ class Admission:
         )
 
     def _choose_level(self, now: float) -> LoadLevel:
-        """Siblings must take over before the first refusal, so half of the longest wait counts."""
-        is_reading_late = self.poller.get_wait_s(now) > self._max_backlog_s / 2
+        """Siblings must take over before the first refusal, so a much shorter wait counts."""
+        is_reading_late = self.poller.get_wait_s(now) > 2 * TICK_INTERVAL_S
         if is_reading_late or self._credit.get_pressure(now) or self._is_missing_deadlines(now):
             return LoadLevel.REFUSING
         if self.capacity.load > 1 / BUSY_LOAD**2:

@@ -105,22 +105,28 @@ class CapacityModel:
         return math.ceil(interval_s / self._token_interval_s) * self._token_interval_s
 
     def _choose_flush_interval_s(self, costs: Costs) -> float:
-        """Lengthen the interval at once, and shorten it once per window, as its effect is measured."""
+        """Lengthen the interval at once, and shorten it in steps, as the effect of each is measured."""
         if costs.last_tick_s > MAX_FLUSH_INTERVAL_S / 2:
             # Frames may arrive faster than they are read. The next tick would then come too late to act.
             return MAX_FLUSH_INTERVAL_S
-        current_s, step_s = self.flush_interval_s, self._token_interval_s
-        target_utilization = BUSY_LOAD * MAX_UTILIZATION
-        required_s = min(self.smooth_interval_s, self._find_interval_s(costs, target_utilization))
+        current_s, smooth_s, step_s = self.flush_interval_s, self.smooth_interval_s, self._token_interval_s
+        # The last smooth step leaves the least of a gap for stalls, so it waits for a higher utilization.
+        last_step_s = (max(1, round(smooth_s / step_s)) - 1) * step_s
+        required_s = max(
+            min(last_step_s, self._find_interval_s(costs, BUSY_LOAD * MAX_UTILIZATION)),
+            min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION)),
+        )
         # Exceed the smooth interval only once a round takes longer anyway, and then until there is a reserve.
-        max_load = 1 if current_s > self.smooth_interval_s else 1 / MAX_UTILIZATION
-        if self.load > max_load and not self.is_surge:
+        if self.load > (1 if current_s > smooth_s else 1 / MAX_UTILIZATION) and not self.is_surge:
             required_s = max(required_s, self._find_interval_s(costs, MAX_UTILIZATION))
-        if required_s >= current_s or self._unchanged_tick_count < WINDOW_TICK_COUNT:
-            return max(required_s, current_s)
-        if current_s > self.smooth_interval_s:
-            return max(required_s, self.smooth_interval_s, current_s / 2)
+        if required_s >= current_s:
+            return required_s
+        if current_s > smooth_s:
+            is_settled = self._unchanged_tick_count >= WINDOW_TICK_COUNT
+            return max(required_s, smooth_s, current_s / 2) if is_settled else current_s
         # Frames also cost more at a shorter interval, so assume that every cost grows with their rate.
-        if self._predict_utilization(costs, current_s) * (1 + step_s / current_s) < target_utilization:
+        utilization = self._predict_utilization(costs, current_s) * (1 + step_s / current_s)
+        max_utilization = MAX_UTILIZATION * (1 if current_s > last_step_s else BUSY_LOAD)
+        if utilization < max_utilization and self._unchanged_tick_count >= WINDOW_TICK_COUNT**2:
             return max(required_s, (round(current_s / step_s) - 1) * step_s)
         return current_s
