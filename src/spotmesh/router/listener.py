@@ -3,14 +3,16 @@
 import contextlib
 import errno
 import logging
+import math
 import resource
 import socket
 import ssl
 import struct
+import time
 from functools import partial
 
 from spotmesh.protocol.openai import ApiError
-from spotmesh.router.client_poller import ClientPoller
+from spotmesh.router.client_poller import TIME_SLICE_S, ClientPoller
 from spotmesh.router.connection import Application, HttpConnection
 from spotmesh.router.responses import format_error_headers, format_response
 from spotmesh.router.siblings import LoadLevel, Sibling, SiblingGroup
@@ -80,7 +82,9 @@ class Listener:
             return
         if not self._is_accepting:
             self._is_accepting = True
-            self._poller.add_reader(self._own.listening_socket.fileno(), self.accept_connections)
+            # Clients of a slow worker open connections faster than it could accept them.
+            accept_slice = partial(self.accept_connections, self._own, TIME_SLICE_S)
+            self._poller.add_reader(self._own.listening_socket.fileno(), accept_slice)
         self._group.publish_state(self._index, level, weight)
         self.handoff_target = self._group.choose_handoff_target(level)
         self._serve_stopped_siblings()
@@ -96,8 +100,9 @@ class Listener:
         self._own.stop_listening()
         self._group.close()
 
-    def accept_connections(self, sibling: Sibling | None = None) -> None:
+    def accept_connections(self, sibling: Sibling | None = None, max_cpu_s: float = math.inf) -> None:
         """Empty an accept queue, by default this worker's own."""
+        deadline = time.thread_time() + max_cpu_s
         listening_socket = (sibling or self._own).listening_socket
         for _ in range(0 if self._is_closed else ACCEPT_QUEUE_LENGTH + 1):
             try:
@@ -113,6 +118,8 @@ class Listener:
                 accepted.close()
             else:
                 self._create_connection(accepted)
+            if time.thread_time() > deadline:
+                break
 
     def _serve_handoffs(self, sibling: Sibling) -> None:
         """Read each request at once, so that none is passed twice."""
