@@ -20,7 +20,8 @@ so the readers that have gone longest without progress are reset instead. Slowin
 
 A FIN means either that the request is complete, or that the client is gone. Only a write tells them apart, because a closed socket
 answers with a reset. `100 Continue` would do, but simple clients take it for the response. Every response starts with `H`, so the router sends that byte
-early. Once a stream has begun, it sends an empty comment. A hang-up costs one more send.
+early. Once a stream has begun, it sends an empty comment. A hang-up costs one more send. With TLS the probe failed: a client that has hung up
+waits for our `close_notify` with its socket open, so there an EOF is always a hang-up.
 
 ## Memory
 

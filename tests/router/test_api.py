@@ -7,6 +7,7 @@ import aiohttp
 import openai
 import pytest
 
+from spotmesh.config.base import split_address
 from spotmesh.router.messages import ApiKeys
 from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import (
@@ -332,3 +333,18 @@ async def test_models_list_has_the_smallest_context_length(tmp_path):
             handle.replica.engine.max_model_len = length
         await wait_until(lambda: all(link.max_model_len for link in plane.worker.dispatcher.links))
         assert (await plane.client.models.retrieve(MODEL)).max_model_len == 4096
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_hang_up_before_any_response_cancels_the_generation(tmp_path, has_tls):
+    authority = create_authority(tmp_path / "tls")
+    certificate = authority.issue_server_certificate("router", ["127.0.0.1"])
+    tls = {"certificate_file": certificate.certificate_file, "key_file": certificate.key_file}
+    context = ssl.create_default_context(cafile=authority.ca_file) if has_tls else None
+    async with start_data_plane(tmp_path, router={"tls": tls if has_tls else None}) as plane:
+        for close in (lambda writer: writer.close(), lambda writer: writer.transport.abort()):
+            _, writer = await asyncio.open_connection(*split_address(plane.address), ssl=context)
+            writer.write(format_request({"prompt": "a", "max_tokens": 30_000}))
+            await wait_until(lambda: plane.worker.dispatcher.streams)
+            close(writer)
+            await wait_until(lambda: not plane.worker.dispatcher.streams)

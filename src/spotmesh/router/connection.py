@@ -184,8 +184,12 @@ class HttpConnection(RequestReader):
         self._dispatch_request()
 
     def handle_eof(self) -> None:
-        """Tell a half-close from a hang-up by writing: only a closed socket answers with a reset."""
-        if self._request is None and not self._queue and not self.unsent:
+        """Tell a half-close from a hang-up by writing: only a closed socket answers with a reset.
+
+        A TLS client that hangs up keeps its socket open for our close_notify, so its EOF is always a hang-up.
+        """
+        is_idle = self._request is None and not self._queue and not self.unsent
+        if is_idle or isinstance(self._socket, ssl.SSLSocket):
             self.close()
             return
         self._has_eof = True
