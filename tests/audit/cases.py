@@ -4,14 +4,14 @@ from dataclasses import dataclass, field
 
 from tests.support.cluster import TINY_SCENARIO
 
-CLOUDS = ("aws", "gcp", "azure")
+REGION_BY_CLOUD = {"aws": "aws-us", "gcp": "gcp-eu", "azure": "azure-us"}
 WORLD = {
     "duration_s": 600,
     "service": {"ttft_target_s": 1.5, "min_ready_replicas": 6, "min_regions": 3, "max_replicas": 24},
-    "replica": {"load_time_s": 5, "rated_streams": 10},
+    "replica": TINY_SCENARIO["replica"] | {"load_time_s": 5, "rated_streams": 10, "cache_tokens": 500_000},
     "clouds": {
         cloud: TINY_SCENARIO["clouds"]["aws"] | {"list_delay_s": 2, "lost_reply_rate": 0.1}
-        for cloud in CLOUDS
+        for cloud in REGION_BY_CLOUD
     },
     "regions": {
         "azure-us": {"cloud": "azure", "geography": "america", "zones": {"a": {"spot_capacity": 6}}},
@@ -31,6 +31,9 @@ class Case:
     """(at_s, method of SignalInjector, *arguments)"""
     requests_per_s: float = 30
     heavy_tenant_requests_per_s: float = 0
+    service: dict = field(default_factory=dict)
+    replica: dict = field(default_factory=dict)
+    """These two change sections of WORLD."""
 
 
 def create_event(at_s, event_type, for_s, **keys):
@@ -118,6 +121,37 @@ CASES = {
             create_role_event(54, "partition", 7, "router", source="ledger"),
             create_event(63, "slow_replicas", 6, targets=["all"], fraction=0.3, speed=0.2),
         ],
+    ),
+    "long-prompts": Case(
+        "sqlite",
+        75,
+        [
+            create_reclaim(42, ["gcp"], 0.5, 2, notice_s=1),
+            create_event(54, "slow_replicas", 6, targets=["azure"], fraction=1.0, speed=0),
+            create_reclaim(66, ["aws"], 0.5, 2, notice_s=0),
+        ],
+        requests_per_s=8,
+        replica={"prefill_tokens_per_s": 20_000},
+    ),
+    "slow-workers": Case(
+        "sqlite",
+        60,
+        [
+            create_role_event(8, "throttle", 12, "router", "all", cpu_share=0.2),
+            create_role_event(24, "pause", 14, "router", "all", workers=1),
+            create_role_event(44, "throttle", 12, "router", "all", cpu_share=0.05, workers=1),
+            create_reclaim(47, ["gcp"], 0.5, 2, notice_s=0),
+        ],
+    ),
+    "broken-engines": Case(
+        "sqlite",
+        85,
+        [
+            create_event(4, "boot_failure", 81, targets=["aws"]),
+            create_event(6, "slow_replicas", 79, targets=["aws", "gcp"], fraction=1.0, speed=0),
+        ],
+        requests_per_s=8,
+        service={"min_regions": 2},
     ),
     "overload": Case(
         "sqlite",

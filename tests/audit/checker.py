@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from tests.audit.record import COMPLETION_KINDS
+
 REFUSAL_TIMEOUT_S = 0.2
 MAX_TOKEN_GAP_S = 0.25
 DEGRADED_TIMEOUT_S = 5
@@ -9,15 +11,20 @@ MAX_SCHEDULING_DELAY_S = 3
 """A longer delay is not blamed on the machine's load."""
 FAULT_MARGIN_S = 2
 """A fault's effects may last this much longer than the fault."""
-DATA_PLANE_ROLES = ("replica", "router", "network", "ledger", "ledger_store")
+RECOVERY_TIMEOUT_S = 60
+REPLICA_ROLES = ("replica", "hang")
+ROUTER_ROLES = ("router", "worker", "throttle")
+DATA_PLANE_ROLES = (*REPLICA_ROLES, *ROUTER_ROLES, "network", "ledger", "ledger_store")
+CAPACITY_CODES = ("over_capacity", "over_fair_share", "router_overloaded", "no_replicas")
 
 
 def describe_attempt(record, attempt):
     return (
         f"ID {attempt.request.request_id} to {attempt.router} "
         f"at {attempt.sent_at - record.start_time:.2f} s, "
+        f"{attempt.request.kind} of {attempt.request.count_prompt_tokens()} prompt tokens, "
         f"stream={attempt.request.is_streaming}: status {attempt.status}, error {attempt.error_code}, "
-        f"{attempt.text.count(' ')} of {attempt.request.max_tokens} tokens, "
+        f"{attempt.token_count} of {attempt.request.max_tokens} tokens, "
         f"{attempt.ending} after {attempt.ended_at - attempt.sent_at:.3f} s"
     )
 
@@ -33,18 +40,51 @@ def list_faults(record, attempt, roles):
 
 
 def has_router_fault(record, attempt):
-    return any(fault.router == attempt.router for fault in list_faults(record, attempt, ["router"]))
+    """A stopped worker's siblings take its new connections, so it excuses only those that it already had."""
+    return any(
+        fault.router == attempt.router
+        and (fault.role == "router" or attempt.sent_at <= fault.started_at + FAULT_MARGIN_S)
+        for fault in list_faults(record, attempt, ["router", "worker"])
+    )
 
 
 def is_exempt_from_timing(record, attempt):
     """A client cannot see which replica it had, so any replica's fault counts."""
-    return has_router_fault(record, attempt) or bool(list_faults(record, attempt, ["replica", "network"]))
+    return any(
+        fault.role not in ROUTER_ROLES or fault.router == attempt.router
+        for fault in list_faults(record, attempt, [*ROUTER_ROLES, *REPLICA_ROLES, "network"])
+    )
+
+
+def compute_prefill_s(record, attempt):
+    return attempt.request.count_prompt_tokens() / record.replica["prefill_tokens_per_s"]
 
 
 def list_running_machines(record, time):
     events = [event for event in record.market_events if event["time"] <= time]
     terminated_ids = {event["machine_id"] for event in events if event["event"] == "terminate"}
     return [each for each in events if each["event"] == "launch" and each["machine_id"] not in terminated_ids]
+
+
+def is_disabled(machine, fault, time):
+    if machine["region"] not in fault.regions:
+        return False
+    if fault.role == "boot":
+        return fault.started_at < machine["time"] < fault.ended_at
+    return machine["time"] < fault.started_at <= time < fault.ended_at
+
+
+def is_below_floor(record, time):
+    """Running machines whose engines can generate are an upper bound on ready replicas."""
+    fleet = [
+        machine
+        for machine in list_running_machines(record, time)
+        if not any(is_disabled(machine, fault, time) for fault in record.faults)
+    ]
+    return (
+        len(fleet) < record.service["min_ready_replicas"]
+        or len({machine["region"] for machine in fleet}) < record.service["min_regions"]
+    )
 
 
 def is_fleet_converged(record):
@@ -63,14 +103,32 @@ def check_one_completion(record):
 
 
 def check_exact_text(record):
+    """Each label has its whole text, except the last one of an answer that is not complete."""
     for attempt in record.attempts:
-        expected_text = attempt.request.compute_expected_text()
-        if attempt.text != (
-            expected_text if attempt.is_marked_complete else expected_text[: len(attempt.text)]
-        ):
+        texts, expected = list(attempt.texts.items()), list(attempt.request.compute_expected_texts().items())
+        if not attempt.is_marked_complete:
+            expected = expected[: len(texts)]
+            if texts:
+                expected[-1] = expected[-1][0], expected[-1][1][: len(texts[-1][1])]
+        if texts != expected:
             yield describe_attempt(record, attempt)
-        elif attempt.completion_tokens not in (None, attempt.request.max_tokens):
-            yield f"usage counts {attempt.completion_tokens} tokens: {describe_attempt(record, attempt)}"
+
+
+def check_exact_metadata(record):
+    for attempt in record.attempts:
+        request = attempt.request
+        is_exact = (
+            attempt.token_counts in (None, [request.count_prompt_tokens(), request.max_tokens])
+            and attempt.finish_reason in (None, "tool_calls" if request.kind == "tools" else "length")
+            and attempt.role
+            == ("assistant" if attempt.texts and request.kind not in COMPLETION_KINDS else "")
+            and len(attempt.completion_ids) <= 1
+        )
+        if not is_exact:
+            yield (
+                f"usage {attempt.token_counts}, finish_reason {attempt.finish_reason}, role {attempt.role!r}, "
+                f"IDs {attempt.completion_ids}: {describe_attempt(record, attempt)}"
+            )
 
 
 def check_explicit_error(record):
@@ -78,7 +136,8 @@ def check_explicit_error(record):
         if attempt.ending == "hang_up":
             continue
         if attempt.ending == "clean":
-            marker = ["finish_reason", "usage", *["done"] * attempt.request.is_streaming]
+            marker = ["call"] * (attempt.request.kind == "tools") + ["finish_reason", "usage"]
+            marker += ["done"] * attempt.request.is_streaming
             is_success = attempt.marker_parts == marker and not attempt.error_code
             is_explicit = is_success if attempt.status == 200 else attempt.error_code
         else:
@@ -131,19 +190,43 @@ def check_no_untracked(record):
 
 
 def check_degraded_status(record):
-    """Running machines are an upper bound on ready replicas."""
     for sample in record.samples:
-        fleets = [
-            list_running_machines(record, time)
-            for time in (sample.requested_at - DEGRADED_TIMEOUT_S, sample.requested_at, sample.answered_at)
-        ]
-        is_below_floor = all(
-            len(fleet) < record.service["min_ready_replicas"]
-            or len({machine["region"] for machine in fleet}) < record.service["min_regions"]
-            for fleet in fleets
-        )
-        if is_below_floor and sample.status["health"] != "degraded":
+        times = (sample.requested_at - DEGRADED_TIMEOUT_S, sample.requested_at, sample.answered_at)
+        if all(is_below_floor(record, time) for time in times) and sample.status["health"] != "degraded":
             yield f"healthy below the floor at {sample.requested_at - record.start_time:.1f} s"
+
+
+def check_floor_restored(record):
+    """Engines that hang or never boot must be replaced elsewhere while that fault lasts."""
+    last_change_at = max(
+        (fault.started_at if fault.regions else fault.ended_at for fault in record.faults), default=0
+    )
+    for sample in record.samples:
+        is_due = sample.requested_at > last_change_at + record.replica["load_time_s"] + RECOVERY_TIMEOUT_S
+        if is_due and is_below_floor(record, sample.requested_at):
+            yield f"below the floor at {sample.requested_at - record.start_time:.1f} s"
+
+
+def check_no_refusal_while_idle(record):
+    """With half of the floor's streams free, and no long prompt for half of its replicas, there is room."""
+    replica_count = record.service["min_ready_replicas"]
+    for attempt in record.attempts:
+        is_after_fault = any(
+            fault.role in DATA_PLANE_ROLES and fault.started_at <= attempt.ended_at for fault in record.faults
+        )
+        if attempt.error_code not in CAPACITY_CODES or attempt.request.is_flex or is_after_fault:
+            continue
+        others = [
+            each
+            for each in record.attempts
+            if each.sent_at <= attempt.ended_at and attempt.sent_at <= each.ended_at and each.status != 429
+        ]
+        long_count = sum(compute_prefill_s(record, each) > REFUSAL_TIMEOUT_S for each in others)
+        if (
+            len(others) < replica_count * record.replica["rated_streams"] / 2
+            and long_count < replica_count / 2
+        ):
+            yield f"{len(others)} open requests, {long_count} long: {describe_attempt(record, attempt)}"
 
 
 def check_resumption(record):
@@ -152,7 +235,7 @@ def check_resumption(record):
         return
     for attempt in record.attempts:
         is_excused = has_router_fault(record, attempt) or list_faults(record, attempt, ["network"])
-        if attempt.error_code == "replica_failed" and not is_excused:
+        if attempt.error_code in ("replica_failed", "engine_failed") and not is_excused:
             yield describe_attempt(record, attempt)
 
 
@@ -162,7 +245,10 @@ def check_no_delayed_refusal(record):
 
 def check_fast_refusal(record, timeout_s=REFUSAL_TIMEOUT_S):
     for attempt in record.attempts:
-        is_late = attempt.status in (429, 503) and attempt.ended_at - attempt.sent_at > timeout_s
+        is_refusal = attempt.status in (429, 503) or attempt.error_code in CAPACITY_CODES
+        # An evicted flex request was admitted and generating, even if it has no output yet.
+        is_refusal &= attempt.error_code != "flex_evicted"
+        is_late = is_refusal and attempt.ended_at - attempt.sent_at > timeout_s
         if is_late and not is_exempt_from_timing(record, attempt):
             yield describe_attempt(record, attempt)
 
@@ -170,7 +256,8 @@ def check_fast_refusal(record, timeout_s=REFUSAL_TIMEOUT_S):
 def check_no_queueing(record):
     for attempt in record.attempts:
         ttft_s = (attempt.first_content_at or 0) - attempt.sent_at
-        if ttft_s > record.service["ttft_target_s"] and not is_exempt_from_timing(record, attempt):
+        wait_s = ttft_s - compute_prefill_s(record, attempt)
+        if wait_s > record.service["ttft_target_s"] and not is_exempt_from_timing(record, attempt):
             yield f"TTFT of {ttft_s:.2f} s: {describe_attempt(record, attempt)}"
 
 
@@ -189,7 +276,8 @@ def check_fair_shedding(record):
     """Beside a heavy tenant, and without faults, the others are refused under half as often as it is."""
     refusals = {True: [], False: []}
     for attempt in record.attempts:
-        if attempt.request.prompt != "replay" and not list_faults(record, attempt, DATA_PLANE_ROLES):
+        is_scored = attempt.request.prompt != "replay" and not attempt.request.is_flex
+        if is_scored and not list_faults(record, attempt, DATA_PLANE_ROLES):
             refusals[attempt.request.tenant == "heavy"].append(attempt.status == 429)
     if refusals[True] and refusals[False]:
         heavy_share, light_share = (sum(each) / len(each) for each in refusals.values())
@@ -200,6 +288,7 @@ def check_fair_shedding(record):
 LOGIC_CHECKS = (
     check_one_completion,
     check_exact_text,
+    check_exact_metadata,
     check_explicit_error,
     check_headers,
     check_no_false_conflict,
@@ -207,11 +296,12 @@ LOGIC_CHECKS = (
     check_no_double_launch,
     check_no_untracked,
     check_degraded_status,
+    check_floor_restored,
     check_fair_shedding,
     check_resumption,
     check_no_delayed_refusal,
 )
-TIMING_CHECKS = (check_fast_refusal, check_no_queueing, check_smooth_streams)
+TIMING_CHECKS = (check_fast_refusal, check_no_queueing, check_smooth_streams, check_no_refusal_while_idle)
 
 
 def find_violations(record, checks):

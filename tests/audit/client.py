@@ -5,10 +5,22 @@ import json
 import time
 from urllib.parse import urlsplit
 
-from tests.audit.record import Attempt
+from tests.audit.record import COMPLETION_KINDS, TOOL_NAME, Attempt
 
 READ_TIMEOUT_S = 10
+ATTEMPT_TIMEOUT_S = 60
+"""Comments reset the read timeout, so they could hide a stream that never ends."""
 SLOW_READER_PAUSE_S = 5
+FIELDS_BY_KIND = {
+    # Tokens end in the first character of these strings, which must then be held back, but never match.
+    "stop": {"stop": ["a!", "0 stop", "\n\n"]},
+    "tools": {
+        "tools": [{"type": "function", "function": {"name": TOOL_NAME, "parameters": {"type": "object"}}}],
+        "tool_choice": "auto",
+        "parallel_tool_calls": True,
+    },
+    "reasoning": {"reasoning_effort": "high"},
+}
 
 
 class HangUpError(Exception):
@@ -17,15 +29,21 @@ class HangUpError(Exception):
 
 def format_request(request, api_key, model):
     body = {"model": model, "max_tokens": request.max_tokens, "user": request.tenant}
-    if request.is_chat:
-        body["messages"] = [{"role": "user", "content": request.prompt}]
+    body |= FIELDS_BY_KIND.get(request.kind, {})
+    if is_chat := request.kind not in COMPLETION_KINDS:
+        body["messages"] = [
+            {"role": "assistant" if index % 2 else "user", "content": text}
+            for index, text in enumerate([*request.history, request.prompt])
+        ]
     else:
         body["prompt"] = request.prompt
+    if request.is_flex:
+        body["service_tier"] = "flex"
     if request.is_streaming:
         body |= {"stream": True, "stream_options": {"include_usage": True}}
     data = json.dumps(body).encode()
     lines = [
-        f"POST /v1/{'chat/' if request.is_chat else ''}completions HTTP/1.1",
+        f"POST /v1/{'chat/' if is_chat else ''}completions HTTP/1.1",
         "Host: audit",
         f"Authorization: Bearer {api_key}",
         "Content-Type: application/json",
@@ -33,6 +51,18 @@ def format_request(request, api_key, model):
         *([f"Idempotency-Key: {request.request_id}"] if request.request_id else []),
     ]
     return "\r\n".join(lines).encode() + b"\r\n\r\n" + data
+
+
+def apply_message(attempt, message):
+    attempt.role += message.get("role") or ""
+    pieces = [(label, message.get(label)) for label in ("reasoning_content", "content")]
+    for call in message.get("tool_calls") or ():
+        pieces += [("call", call["function"].get(name)) for name in ("name", "arguments")]
+        if "call" not in attempt.marker_parts:
+            attempt.marker_parts.append("call")
+    for label, text in pieces:
+        if text:
+            attempt.texts[label] = attempt.texts.get(label, "") + text
 
 
 def apply_payload(attempt, payload):
@@ -43,14 +73,28 @@ def apply_payload(attempt, payload):
     document = json.loads(payload)
     if "error" in document:
         attempt.error_code = document["error"]["code"]
+    elif document["id"] not in attempt.completion_ids:
+        attempt.completion_ids.append(document["id"])
     for choice in document.get("choices", []):
-        message = choice.get("delta") or choice.get("message") or {}
-        attempt.text += message.get("content") or choice.get("text") or ""
+        apply_message(
+            attempt, choice.get("delta") or choice.get("message") or {"content": choice.get("text")}
+        )
         if choice.get("finish_reason"):
             attempt.marker_parts.append("finish_reason")
-    if document.get("usage"):
+            attempt.finish_reason = choice["finish_reason"]
+    if usage := document.get("usage"):
         attempt.marker_parts.append("usage")
-        attempt.completion_tokens = document["usage"]["completion_tokens"]
+        attempt.token_counts = [usage["prompt_tokens"], usage["completion_tokens"]]
+
+
+async def record_arrival(attempt, previous_content_at):
+    now = time.time()
+    attempt.longest_gap_s = max(attempt.longest_gap_s, now - (previous_content_at or now))
+    if previous_content_at is None:
+        attempt.first_content_at = now
+        if attempt.is_slow_reader:
+            await asyncio.sleep(SLOW_READER_PAUSE_S)
+    return now
 
 
 async def read_events(reader, attempt, hang_up_after_tokens):
@@ -62,19 +106,16 @@ async def read_events(reader, attempt, hang_up_after_tokens):
         if size == 0:
             return
         *events, buffer = buffer.split(b"\n\n")
-        previous_length = len(attempt.text)
+        previous_count = attempt.token_count
         for event in events:
-            apply_payload(attempt, event.removeprefix(b"data: "))
-        if len(attempt.text) == previous_length:
-            continue
-        now = time.time()
-        attempt.longest_gap_s = max(attempt.longest_gap_s, now - (previous_content_at or now))
-        if previous_content_at is None:
-            attempt.first_content_at = now
-            if attempt.is_slow_reader:
-                await asyncio.sleep(SLOW_READER_PAUSE_S)
-        previous_content_at = now
-        if hang_up_after_tokens and attempt.text.count(" ") >= hang_up_after_tokens:
+            if event.startswith(b":"):
+                attempt.comment_count += 1
+            else:
+                apply_payload(attempt, event.removeprefix(b"data: "))
+        # A tool call is withheld until the answer is whole, so its arrival is not timed.
+        if attempt.token_count > previous_count and "call" not in attempt.texts:
+            previous_content_at = await record_arrival(attempt, previous_content_at)
+        if hang_up_after_tokens and attempt.token_count >= hang_up_after_tokens:
             raise HangUpError
 
 
@@ -99,7 +140,8 @@ async def send_request(manifest, router, request, *, hang_up_after_tokens=0, is_
             reader, writer = await asyncio.open_connection(url.hostname, url.port)
         attempt.sent_at = time.time()
         writer.write(format_request(request, manifest["api_key"], manifest["model"]))
-        await read_response(reader, attempt, hang_up_after_tokens)
+        async with asyncio.timeout(ATTEMPT_TIMEOUT_S):
+            await read_response(reader, attempt, hang_up_after_tokens)
         attempt.ending = "clean"
     except HangUpError:
         attempt.ending = "hang_up"

@@ -1,17 +1,20 @@
-"""Open-loop load from clients that retry, duplicate, hang up and read slowly."""
+"""Open-loop load from clients that retry, duplicate, converse, hang up and read slowly."""
 
 import asyncio
 import random
 import time
 import uuid
+from typing import get_args
 
 from tests.audit.client import send_request
-from tests.audit.record import Request
+from tests.audit.record import COMPLETION_KINDS, Kind, Request
 
 MAX_RETRIES = 3
 MEAN_TOKEN_COUNT = 40
 PROMPT_PARTS = ("def ", "%s %b ", '"quoted" ', "\\n\n", "naïve ", "日本語 ", "🙂 ", "data: [DONE]\n\n")
 REPLAY_CONCURRENCY = 20
+TURN_COUNT = 4
+OPENING_BYTES = 9000
 
 
 class Load:
@@ -29,7 +32,7 @@ class Load:
             prompt="".join(draw.choices(PROMPT_PARTS, k=draw.randint(1, 60))) + str(draw.random()),
             max_tokens=draw.choice([1, *range(1, 2 * MEAN_TOKEN_COUNT, 7)]),
             tenant=tenant or f"light-{draw.randrange(50)}",
-            is_chat=draw.random() < 0.5,
+            kind=draw.choice(get_args(Kind)),
             is_streaming=draw.random() < 0.85,
         )
 
@@ -41,7 +44,9 @@ class Load:
 
     async def send_mixed_traffic(self, requests_per_s, end_time):
         weights = {
-            self._retry_after_delay: 40,
+            self._retry_after_delay: 27,
+            self._hold_conversation: 3,
+            self._send_flex_request: 5,
             self._retry_blindly: 25,
             self._send_to_all_routers: 15,
             self._hang_up_and_retry: 10,
@@ -59,6 +64,14 @@ class Load:
         await self._start_clients(
             lambda: self._retry_blindly(self.create_request("heavy")), requests_per_s, end_time
         )
+
+    async def send_long_prompts(self, requests_per_s, max_token_count, end_time):
+        def start_client():
+            request = self.create_request()
+            request.prompt += self._random.randbytes(self._random.randrange(2 * max_token_count)).hex()
+            return self._retry_after_delay(request)
+
+        await self._start_clients(start_client, requests_per_s, end_time)
 
     async def replay_completed_requests(self):
         """Send every completed ID again, which exposes a commit that a fault erased."""
@@ -86,9 +99,24 @@ class Load:
         for _ in range(1 + MAX_RETRIES):
             attempt = await self.send_attempt(request)
             if attempt.is_marked_complete or attempt.error_code == "request_completed":
-                return
+                return attempt
             if honors_retry_after:
                 await asyncio.sleep(int(attempt.headers.get("retry-after", 1)))
+        return attempt
+
+    async def _hold_conversation(self, request):
+        request.prompt += self._random.randbytes(OPENING_BYTES // 2).hex()
+        tenant, history = request.tenant, []
+        for _ in range(TURN_COUNT):
+            request.history = history
+            request.kind = "chat" if request.kind in COMPLETION_KINDS else request.kind
+            attempt = await self._retry_after_delay(request)
+            history = [*history, request.prompt, attempt.texts.get("content", "")]
+            request = self.create_request(tenant)
+
+    async def _send_flex_request(self, request):
+        request.is_flex = True
+        await self.send_attempt(request)
 
     async def _send_to_all_routers(self, request):
         await asyncio.gather(*(self.send_attempt(request, router) for router in self._routers))

@@ -1,10 +1,14 @@
 """What an audit observes. Times are Unix seconds."""
 
+import math
 import zlib
 from dataclasses import dataclass, field
 from typing import Literal
 
 Ending = Literal["clean", "broken", "timeout", "hang_up", "connect_failed"]
+Kind = Literal["chat", "completion", "stop", "tools", "reasoning"]
+COMPLETION_KINDS = ("completion", "stop")
+TOOL_NAME = "write_file"
 
 
 @dataclass
@@ -13,15 +17,30 @@ class Request:
     prompt: str
     max_tokens: int
     tenant: str = "light"
-    is_chat: bool = True
+    kind: Kind = "chat"
     is_streaming: bool = True
+    is_flex: bool = False
+    history: list[str] = field(default_factory=list)
+    """A chat's earlier messages, the user's and the assistant's in turn."""
 
-    def compute_expected_text(self):
-        state, tokens = zlib.crc32(self.prompt.encode()), []
+    def encode_whole_prompt(self):
+        return "".join([*self.history, self.prompt]).encode()
+
+    def count_prompt_tokens(self):
+        return math.ceil(len(self.encode_whole_prompt()) / 4)
+
+    def compute_expected_texts(self):
+        """Return the text of each label, in the order of the answer."""
+        state, tokens = zlib.crc32(self.encode_whole_prompt()), []
         for _ in range(self.max_tokens):
             tokens.append(f" {state & 0xFFFF:04x}")
             state = zlib.crc32(tokens[-1].encode(), state)
-        return "".join(tokens)
+        first, second = "".join(tokens[: self.max_tokens // 2]), "".join(tokens[self.max_tokens // 2 :])
+        texts = {
+            "tools": {"content": first, "call": f'{TOOL_NAME}{{"text":"{second}"}}'},
+            "reasoning": {"reasoning_content": first, "content": second},
+        }.get(self.kind, {"content": first + second})
+        return {label: text for label, text in texts.items() if text}
 
 
 @dataclass
@@ -34,14 +53,25 @@ class Attempt:
     """`clean` if HTTP's framing says that the body is whole."""
     status: int | None = None
     headers: dict[str, str] = field(default_factory=dict)
-    text: str = ""
+    texts: dict[str, str] = field(default_factory=dict)
+    """By label, in order of arrival. That of `call` is the tool's name and its arguments."""
+    role: str = ""
+    """Concatenated over all events, as the SDKs do."""
+    completion_ids: list[str] = field(default_factory=list)
+    comment_count: int = 0
     first_content_at: float | None = None
     longest_gap_s: float = 0.0
     is_slow_reader: bool = False
     marker_parts: list[str] = field(default_factory=list)
-    """Those of `finish_reason`, `usage` and `done` that arrived."""
-    completion_tokens: int | None = None
+    """Those of `call`, `finish_reason`, `usage` and `done` that arrived."""
+    finish_reason: str | None = None
+    token_counts: list[int] | None = None
+    """Of the prompt and of the answer."""
     error_code: str | None = None
+
+    @property
+    def token_count(self):
+        return sum(text.count(" ") for text in self.texts.values())
 
     @property
     def is_marked_complete(self):
@@ -55,7 +85,9 @@ class Fault:
     started_at: float
     ended_at: float
     router: str | None = None
-    """The router that was killed or paused."""
+    """The router that was killed, paused or throttled."""
+    regions: list[str] = field(default_factory=list)
+    """For the role `hang`, where all engines hang. For `boot`, where no new one becomes ready."""
 
 
 @dataclass
@@ -69,7 +101,8 @@ class StatusSample:
 class Record:
     service: dict
     """The scenario's `service` section."""
-    load_time_s: float
+    replica: dict
+    """Its `replica` section."""
     start_time: float
     attempts: list[Attempt] = field(default_factory=list)
     final_attempts: list[Attempt] = field(default_factory=list)

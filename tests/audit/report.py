@@ -31,6 +31,7 @@ def audit_case(name, directory, seed):
     lines = [
         f"{name}: {verdict} (peak load per core {record.peak_load_per_core:.1f})",
         f"  {len(record.attempts)} attempts: {dict(outcomes.most_common())}",
+        f"  {sum(attempt.comment_count > 0 for attempt in record.attempts)} streams had comments",
     ]
     for kind, violations in (("logic", logic_violations), ("timing", timing_violations)):
         for check_name, messages in violations.items():

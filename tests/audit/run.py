@@ -6,7 +6,7 @@ import json
 import os
 import time
 
-from tests.audit.cases import WORLD
+from tests.audit.cases import REGION_BY_CLOUD, WORLD
 from tests.audit.checker import is_fleet_converged
 from tests.audit.load import Load
 from tests.audit.record import Fault, Record, StatusSample
@@ -15,15 +15,27 @@ from tests.support.cluster import start_cluster
 
 SAMPLE_INTERVAL_S = 2
 CONVERGENCE_TIMEOUT_S = 60
+LONG_PROMPTS_PER_S = 0.3
+MAX_PROMPT_TOKENS = 150_000
 
 
-def convert_event(event, start_time):
-    started_at = start_time + event["at_s"]
-    if event["type"] == "reclaim":
-        notice_s = WORLD["clouds"]["aws"]["notice_s"]
-        return Fault("replica", started_at, started_at + event["over_s"] + notice_s)
+def convert_event(event, start_time, router_names):
+    """Return the event's Faults."""
+    event_type, started_at = event["type"], start_time + event["at_s"]
+    times = started_at, started_at + event["for_s"]
+    if event_type == "reclaim":
+        notice_s = event.get("notice_s", WORLD["clouds"]["aws"]["notice_s"])
+        return [Fault("replica", started_at, started_at + event["over_s"] + notice_s)]
+    if event_type == "throttle" or "workers" in event:
+        assert event["count"] == "all", "the audit does not know which routers the harness selects"
+        return [
+            Fault("worker" if event_type == "pause" else "throttle", *times, name) for name in router_names
+        ]
+    if event_type == "boot_failure" or (event.get("speed"), event.get("fraction")) == (0, 1):
+        regions = [REGION_BY_CLOUD[cloud] for cloud in event["targets"]]
+        return [Fault("boot" if event_type == "boot_failure" else "hang", *times, regions=regions)]
     roles = {"stockout": "market", "api_outage": "market", "slow_replicas": "replica", "partition": "network"}
-    return Fault(roles.get(event["type"]) or event["role"], started_at, started_at + event["for_s"])
+    return [Fault(roles.get(event_type) or event["role"], *times)]
 
 
 async def sample_status(cluster, record):
@@ -38,7 +50,8 @@ async def sample_until_converged(cluster, record, end_time):
     while time.time() < end_time:
         await sample_status(cluster, record)
         await asyncio.sleep(SAMPLE_INTERVAL_S)
-    deadline = max(fault.ended_at for fault in record.faults) + CONVERGENCE_TIMEOUT_S + record.load_time_s
+    deadline = max(fault.ended_at for fault in record.faults) + CONVERGENCE_TIMEOUT_S
+    deadline += record.replica["load_time_s"]
     await sample_status(cluster, record)
     while not is_fleet_converged(record) and time.time() < deadline:
         await asyncio.sleep(SAMPLE_INTERVAL_S)
@@ -50,15 +63,18 @@ async def inject_signal(injector, start_time, at_s, method_name, *arguments):
     await getattr(injector, method_name)(*arguments)
 
 
-async def play_case(case, cluster, injector, seed):
+async def play_case(case, scenario, cluster, injector):
     start_time = cluster.manifest["start_time"]
     end_time = start_time + case.duration_s
-    load = Load(cluster.manifest, seed)
-    record = Record(WORLD["service"], WORLD["replica"]["load_time_s"], start_time, load.attempts)
+    load = Load(cluster.manifest, scenario["seed"])
+    record = Record(scenario["service"], scenario["replica"], start_time, load.attempts)
     record.faults = injector.faults
-    record.faults += [convert_event(event, start_time) for event in case.events]
+    router_names = [router["name"] for router in cluster.manifest["routers"]]
+    for event in case.events:
+        record.faults += convert_event(event, start_time, router_names)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(load.send_mixed_traffic(case.requests_per_s, end_time))
+        tasks.create_task(load.send_long_prompts(LONG_PROMPTS_PER_S, MAX_PROMPT_TOKENS, end_time))
         if case.heavy_tenant_requests_per_s:
             tasks.create_task(load.send_heavy_tenant_traffic(case.heavy_tenant_requests_per_s, end_time))
         for step in case.signals:
@@ -72,13 +88,14 @@ async def play_case(case, cluster, injector, seed):
 
 def run_case(case, directory, seed):
     scenario = WORLD | {"seed": seed, "events": case.events}
+    scenario |= {"service": WORLD["service"] | case.service, "replica": WORLD["replica"] | case.replica}
     options = "--store", case.store, "--set", "routers.*.worker_count=2"
     with start_cluster(directory, scenario, *options) as cluster:
         injector = SignalInjector(cluster)
         # A full collection of pytest's heap would pause every client, and be measured as a token gap.
         gc.disable()
         try:
-            record = asyncio.run(play_case(case, cluster, injector, seed))
+            record = asyncio.run(play_case(case, scenario, cluster, injector))
         finally:
             gc.enable()
             injector.close()

@@ -68,7 +68,7 @@ class SignalInjector:
 
     async def pause_worker(self, index, for_s):
         name = self._get_name("router", index)
-        await self._pause_processes(list_children(self._pids[name], b"spawn_main")[:1], for_s, "router", name)
+        await self._pause_processes(list_children(self._pids[name], b"spawn_main")[:1], for_s, "worker", name)
 
     async def kill_etcd(self, role, index):
         """Its supervisor stays alive."""

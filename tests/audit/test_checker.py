@@ -18,18 +18,30 @@ COMPLETE = Attempt(
     ending="clean",
     status=200,
     headers=HEADERS,
-    text=REQUEST.compute_expected_text(),
+    texts=REQUEST.compute_expected_texts(),
+    role="assistant",
     first_content_at=100.05,
     marker_parts=["finish_reason", "usage", "done"],
 )
-TRUNCATED = replace(COMPLETE, text=COMPLETE.text[:5], marker_parts=[])
-REFUSED = replace(TRUNCATED, status=429, error_code="over_capacity", text="", first_content_at=None)
+TRUNCATED = replace(COMPLETE, texts={"content": COMPLETE.texts["content"][:5]}, marker_parts=[])
+REFUSED = replace(TRUNCATED, status=429, error_code="over_capacity", texts={}, role="", first_content_at=None)
+TOOL_REQUEST = replace(REQUEST, kind="tools")
+CUT_CALL = replace(
+    COMPLETE,
+    request=TOOL_REQUEST,
+    texts=TOOL_REQUEST.compute_expected_texts(),
+    marker_parts=["call"],
+    ending="broken",
+    error_code="commit_timeout",
+)
+TIMED_OUT = replace(TRUNCATED, ending="timeout")
+HANG = Fault("hang", 10, 200, regions=["us"])
 LAUNCH = {"event": "launch", "time": 0, "machine_id": "m-1", "slot_id": "s-1", "region": "us"}
 STATUS = {"health": "healthy", "reasons": [], "replicas": {}, "regions": {"us": {"replicas": {"ready": 1}}}}
 SERVICE = {"ttft_target_s": 1.5, "min_ready_replicas": 1, "min_regions": 1}
 RECORD = Record(
     SERVICE,
-    load_time_s=5,
+    {"load_time_s": 5, "rated_streams": 1, "prefill_tokens_per_s": 1000},
     start_time=0,
     attempts=[REFUSED, COMPLETE],
     samples=[StatusSample(100, 101, STATUS)],
@@ -37,11 +49,21 @@ RECORD = Record(
 )
 BAD_RECORDS = [
     ("one_completion", {"attempts": [COMPLETE, COMPLETE]}),
-    ("exact_text", {"attempts": [replace(COMPLETE, text=TRUNCATED.text)]}),
-    ("exact_text", {"attempts": [replace(COMPLETE, completion_tokens=4)]}),
+    ("exact_text", {"attempts": [replace(COMPLETE, texts=TRUNCATED.texts)]}),
+    ("exact_text", {"attempts": [replace(COMPLETE, request=replace(REQUEST, kind="reasoning"))]}),
+    ("exact_text", {"attempts": [replace(TRUNCATED, texts={"content": COMPLETE.texts["content"][5:]})]}),
+    ("exact_metadata", {"attempts": [replace(COMPLETE, token_counts=[2, 4])]}),
+    ("exact_metadata", {"attempts": [replace(COMPLETE, token_counts=[3, 3])]}),
+    ("exact_metadata", {"attempts": [replace(COMPLETE, role="assistantassistant")]}),
+    ("exact_metadata", {"attempts": [replace(COMPLETE, finish_reason="stop")]}),
+    ("exact_metadata", {"attempts": [replace(COMPLETE, completion_ids=["a", "b"])]}),
+    ("one_completion", {"attempts": [CUT_CALL, COMPLETE]}),
+    ("explicit_error", {"attempts": [CUT_CALL]}),
+    ("explicit_error", {"attempts": [TIMED_OUT], "faults": [Fault("throttle", 99, 101, "router-1")]}),
+    ("explicit_error", {"attempts": [TIMED_OUT], "faults": [Fault("worker", 90, 110, "router-1")]}),
     ("explicit_error", {"attempts": [TRUNCATED]}),
     ("explicit_error", {"attempts": [replace(TRUNCATED, error_code="router_stopped")]}),
-    ("explicit_error", {"attempts": [replace(TRUNCATED, ending="timeout")]}),
+    ("explicit_error", {"attempts": [TIMED_OUT]}),
     (
         "explicit_error",
         {"attempts": [replace(TRUNCATED, ending="broken")], "faults": [Fault("router", 99, 101, "router-2")]},
@@ -52,10 +74,15 @@ BAD_RECORDS = [
     ("no_double_launch", {"market_events": [LAUNCH, LAUNCH | {"machine_id": "m-2"}]}),
     ("no_untracked", {"market_events": [LAUNCH, LAUNCH | {"machine_id": "m-2", "slot_id": "s-2"}]}),
     ("degraded_status", {"service": SERVICE | {"min_regions": 2}}),
+    ("degraded_status", {"faults": [HANG]}),
+    ("degraded_status", {"faults": [Fault("boot", -1, 5, regions=["us"])]}),
+    ("floor_restored", {"faults": [HANG]}),
+    ("no_refusal_while_idle", {"attempts": [REFUSED]}),
     ("fair_shedding", {"attempts": [REFUSED, replace(COMPLETE, request=replace(REQUEST, tenant="heavy"))]}),
     ("resumption", {"attempts": [replace(TRUNCATED, ending="broken", error_code="replica_failed")]}),
     ("no_delayed_refusal", {"attempts": [replace(REFUSED, ended_at=108)]}),
     ("fast_refusal", {"attempts": [replace(REFUSED, ended_at=100.3)]}),
+    ("fast_refusal", {"attempts": [replace(REFUSED, status=200, ending="broken", ended_at=104)]}),
     ("no_queueing", {"attempts": [replace(COMPLETE, first_content_at=102)]}),
     ("smooth_streams", {"attempts": [replace(COMPLETE, longest_gap_s=0.3)]}),
 ]
