@@ -126,8 +126,8 @@ def check_exact_metadata(record):
         )
         if not is_exact:
             yield (
-                f"usage {attempt.token_counts}, finish_reason {attempt.finish_reason}, role {attempt.role!r}, "
-                f"IDs {attempt.completion_ids}: {describe_attempt(record, attempt)}"
+                f"usage {attempt.token_counts}, finish_reason {attempt.finish_reason}, "
+                f"role {attempt.role!r}, IDs {attempt.completion_ids}: {describe_attempt(record, attempt)}"
             )
 
 
