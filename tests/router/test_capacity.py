@@ -115,6 +115,12 @@ def test_longest_smooth_interval_is_only_for_a_worker_near_its_limit(worker):
     assert worker.model.load > 0.5 and max(worker.gaps_s) < SMOOTH_INTERVAL_S - TOKEN_INTERVAL_S / 2
 
 
+def test_surge_that_saturates_a_slow_machine_early_does_not_lengthen_the_flush_interval(worker):
+    for _ in range(100):
+        worker.run(TICK_S, 3 * SATURATING_RATE, cost_factor=1.6)
+        assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
+
+
 def test_short_stall_changes_nothing(worker):
     worker.run(30, PEAK_RATE)
     interval_s = worker.model.flush_interval_s

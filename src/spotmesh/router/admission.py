@@ -12,7 +12,7 @@ from spotmesh.router.admission_credit import AdmissionCredit
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
 from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.cost_meter import TICK_INTERVAL_S, WINDOW_TICK_COUNT, CostMeter
+from spotmesh.router.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_S, WINDOW_TICK_COUNT, CostMeter
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.shedding import LoadShedder, Tenant
@@ -132,7 +132,7 @@ class Admission:
         load = max(self.capacity.load, self.level is LoadLevel.REFUSING, 2 * loop_lag_s / TICK_INTERVAL_S)
         # Balancers take whole percents, so a higher load would only delay the recovery.
         load = min(load, 10 * BUSY_LOAD)
-        decay = math.exp(-(1 + loop_lag_s / TICK_INTERVAL_S) / WINDOW_TICK_COUNT**2)
+        decay = math.exp(-(1 + loop_lag_s / TICK_INTERVAL_S) / MEAN_TICK_COUNT)
         self._mean_load = load + (self._mean_load - load) * decay
 
     def _is_missing_deadlines(self, now: float) -> bool:

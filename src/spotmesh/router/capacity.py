@@ -15,7 +15,7 @@ deadlines at a longer interval. journal/overload-control.md has the alternatives
 import math
 from collections import deque
 
-from spotmesh.router.cost_meter import TICK_INTERVAL_S, WINDOW_TICK_COUNT, Costs
+from spotmesh.router.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_S, WINDOW_TICK_COUNT, Costs
 from spotmesh.router.shedding import MEMORY_S
 
 MAX_UTILIZATION = 0.8
@@ -46,6 +46,9 @@ class CapacityModel:
         self._stream_counts: deque[float] = deque(maxlen=round(MEMORY_S / TICK_INTERVAL_S))
         self._mean_rate = self._mean_request_cpu_share = 0.0
         """Over the last few windows without a limit on the rate, and hence without the cost of refusals."""
+        self._mean_count = 0.0
+        self._steady_tick_count = 0
+        """Since the last surge or steep rise of the open streams, with which one begins."""
         self._unchanged_tick_count = 0
 
     @property
@@ -68,13 +71,16 @@ class CapacityModel:
         if len(self._stream_counts) == self._stream_counts.maxlen:
             self._baseline_count = max(RATED_STREAMS, min(self._stream_counts))
         self.is_surge = stream_count > self._baseline_count / BUSY_LOAD
+        self._mean_count += (stream_count - self._mean_count) / MEAN_TICK_COUNT
+        is_steady = not self.is_surge and stream_count <= self._mean_count / BUSY_LOAD
+        self._steady_tick_count = self._steady_tick_count + 1 if is_steady else 0
 
     def _update_admission_rate(self, costs: Costs) -> None:
         """Withheld CPU time does not count. Its estimate is noisy, and measured delays judge it better."""
         interval_s = self.smooth_interval_s if self.is_surge else MAX_FLUSH_INTERVAL_S
         cpu_share = self._predict_utilization(costs, interval_s) / costs.slowdown
         if cpu_share < BUSY_LOAD * MAX_UTILIZATION:
-            gain = 1 / WINDOW_TICK_COUNT**2
+            gain = 1 / MEAN_TICK_COUNT
             self._mean_rate += gain * (costs.admission_rate - self._mean_rate)
             self._mean_request_cpu_share += gain * (costs.request_cpu_share - self._mean_request_cpu_share)
             self.max_admission_rate = math.inf
@@ -117,7 +123,8 @@ class CapacityModel:
             min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION)),
         )
         # Exceed the smooth interval only once a round takes longer anyway, and then until there is a reserve.
-        if self.load > (1 if current_s > smooth_s else 1 / MAX_UTILIZATION) and not self.is_surge:
+        max_load = 1 if current_s > smooth_s else 1 / MAX_UTILIZATION
+        if self.load > max_load and self._steady_tick_count >= MEAN_TICK_COUNT:
             required_s = max(required_s, self._find_interval_s(costs, MAX_UTILIZATION))
         if required_s >= current_s:
             return required_s
@@ -127,6 +134,6 @@ class CapacityModel:
         # Frames also cost more at a shorter interval, so assume that every cost grows with their rate.
         utilization = self._predict_utilization(costs, current_s) * (1 + step_s / current_s)
         max_utilization = MAX_UTILIZATION * (1 if current_s > last_step_s else BUSY_LOAD)
-        if utilization < max_utilization and self._unchanged_tick_count >= WINDOW_TICK_COUNT**2:
+        if utilization < max_utilization and self._unchanged_tick_count >= MEAN_TICK_COUNT:
             return max(required_s, (round(current_s / step_s) - 1) * step_s)
         return current_s

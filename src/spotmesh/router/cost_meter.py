@@ -12,6 +12,8 @@ TICK_INTERVAL_S = 0.1
 """Half of the time within which a refusal is due."""
 WINDOW_TICK_COUNT = 5
 """Half a second: several flushes of every link, but too short for a surge to build a backlog."""
+MEAN_TICK_COUNT = WINDOW_TICK_COUNT**2
+"""For slower means, which are to a window as a window is to a tick."""
 SCHEDULER_STATISTICS_FILE = Path("/proc/self/schedstat")
 
 
