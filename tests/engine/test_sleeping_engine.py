@@ -8,6 +8,7 @@ import sys
 
 import pytest
 
+from spotmesh.agent.generation import ForwardedGeneration
 from spotmesh.sim.engine import SleepingEngine
 from spotmesh.sim.records.engine_log import HEADER, RECORD, EngineEvent, compute_request_key
 from tests.support.recorded_generation import RecordedGeneration, assemble_message
@@ -117,6 +118,23 @@ def test_each_kind_labels_the_same_tokens_and_continues_after_any_output(replica
             resumed.ending == uncut.ending == ("tool_calls" if kind == "tools" else "length", 1, max_tokens)
         )
         assert len(resumed.token_times) <= max_tokens - count
+
+
+@pytest.mark.parametrize(("flush_interval_s", "batch_size"), [(0, 1), (2 / 30, 1), (0.1, 2), (1, 3)])
+def test_tokens_are_batched_only_within_a_flush_and_the_answer_ends_on_time(
+    replica, flush_interval_s, batch_size
+):
+    class FlushedGeneration(RecordedGeneration, ForwardedGeneration):
+        pass
+
+    FlushedGeneration.flush_interval_s = flush_interval_s
+    generation = FlushedGeneration({"prompt": "abcd", "max_tokens": 31, "stream": True}, loop=replica.loop)
+    replica.call(replica.engine.start, generation)
+    replica.advance(2)
+    times = generation.token_times
+    assert generation.text == "".join(generate_reference_tokens("abcd", 31))
+    assert max(map(times.count, times)) == batch_size
+    assert [times[0], times[1], times[-1]] == pytest.approx([0.201, 0.234, 1.201], abs=0.002)
 
 
 def test_late_timer_crosses_from_content_into_a_call(replica):

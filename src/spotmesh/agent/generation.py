@@ -49,6 +49,10 @@ class ForwardedGeneration:
         self._first_output_at: float | None = None
         self._is_batched = False
 
+    @property
+    def flush_interval_s(self) -> float:
+        return self._outbox.flush_interval_s
+
     def record_start(self, now: float) -> None:
         """Call before the engine starts it."""
         self._progress = self._meter.record_start(self, self.request.workload.prompt_token_count, now)

@@ -6,7 +6,8 @@ replica needs no other code. One timer serves every stream, and none runs while 
 
 import asyncio
 import math
-from collections.abc import Callable, Collection
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
 from typing import Protocol
@@ -21,18 +22,21 @@ from spotmesh.agent.answer.errors import (
 )
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
+from spotmesh.agent.generation import ForwardedGeneration
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
 from spotmesh.sim.engine_request import parse_engine_request
 from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.prefill_queue import PrefillQueue
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.tokens import TOKEN_FORMAT, count_prompt_tokens
+from spotmesh.sim.tokens import TOKEN_BYTES, TOKEN_FORMAT, count_prompt_tokens
 
 UNHEALTHY_LOAD = 1.5
 CRASH_LOAD = 2.0
 CRASH_DELAY_S = 10.0
 MAX_CATCH_UP_S = 0.5
 """A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
+MAX_BATCH_S = 0.1
+"""Below the agent's sample interval, so that every sample still sees tokens of every stream."""
 _TIMER_RESOLUTION_S = 0.001
 TRAITS = EngineTraits(
     continues_messages=True, keeps_trailing_whitespace=True, continues_reasoning=True, keeps_reasoning=True
@@ -82,8 +86,9 @@ class SleepingEngine:
         self._streams: dict[Generation, EngineStream] = {}
         self._ending: set[Generation] = set()
         self._prefill = PrefillQueue[EngineStream](spec.prefill_tokens_per_s, cache_tokens)
-        self._joining: list[EngineStream] = []
-        self._decoding: list[EngineStream] = []
+        self._step = 0
+        self._due_streams: defaultdict[int, list[EngineStream]] = defaultdict(list)
+        """By the step at which each next passes its tokens on."""
         self._next_step = math.inf
         self._speed = 1.0
         self._engine_time_origin = 0.0
@@ -148,7 +153,7 @@ class SleepingEngine:
         self._ending.discard(generation)
         stream = self._streams.pop(generation, None)
         if stream is not None:
-            stream.stop()
+            stream.remaining_count = 0
             self._log.write(EngineEvent.CANCEL, compute_request_key(generation.request.request_id))
             self._prefill.cancel_prompt(stream, self._get_engine_time())
             self._update_load()
@@ -204,15 +209,15 @@ class SleepingEngine:
             prompt_tokens = count_prompt_tokens(len(prefill.prompt))
             self._log.add_prompt_tokens(prompt_tokens, prefill.cached_tokens)
             stream.answer.record_prompt(prompt_tokens, prefill.cached_tokens)
-            self._emit_tokens([stream], 1)
+            self._emit_tokens(stream, 1)
             if not stream.remaining_count:
                 continue
+            # It skips a step that is already scheduled, which is less than one interval away.
+            stream.emitted_step = self._step + (self._next_step < math.inf)
+            stream.batch_size = self._choose_batch_size(stream.generation)
+            self._due_streams[stream.emitted_step + 1].append(stream)
             if self._next_step == math.inf:
                 self._next_step = first_token_time + self._get_step_interval()
-                self._decoding.append(stream)
-            else:
-                # It skips the next step, which is less than one interval away.
-                self._joining.append(stream)
         self._update_load()
         self._schedule_timer()
 
@@ -220,31 +225,55 @@ class SleepingEngine:
         interval_s = self._get_step_interval()
         self._next_step = max(self._next_step, now - MAX_CATCH_UP_S)
         step_count = 1 + int((now - self._next_step) / interval_s)
-        self._emit_tokens(self._decoding, step_count)
-        if step_count > 1:
-            self._emit_tokens(self._joining, step_count - 1)
-        self._decoding = [stream for stream in self._decoding + self._joining if stream.remaining_count]
-        self._joining = []
-        self._next_step = self._next_step + step_count * interval_s if self._decoding else math.inf
+        first_step, self._step = self._step + 1, self._step + step_count
+        for step in range(first_step, self._step + 1):
+            self._emit_due_tokens(self._due_streams.pop(step, ()))
+        self._next_step = self._next_step + step_count * interval_s if self._due_streams else math.inf
 
-    def _emit_tokens(self, streams: list[EngineStream], step_count: int) -> None:
-        token_count = 0
+    def _choose_batch_size(self, generation: Generation) -> int:
+        """Pass on several steps' tokens at once where the agent would hold them for longer anyway.
+
+        Every flush still has output of the stream, and its first, second and last tokens keep their times.
+        """
+        if not isinstance(generation, ForwardedGeneration):
+            return 1
+        interval_s = self._get_step_interval()
+        return max(1, int(min(MAX_BATCH_S, generation.flush_interval_s - interval_s) / interval_s + 0.01))
+
+    def _emit_due_tokens(self, streams: Iterable[EngineStream]) -> None:
+        step, due_streams, total_count = self._step, self._due_streams, 0
+        # A slowed engine's steps may already be further apart than a flush.
+        is_batching = self._speed >= 1
         for stream in streams:
-            remaining_count = stream.remaining_count
-            if step_count == 1 and remaining_count > 1:
-                # generate_tokens() for one token, inlined: this branch runs 12,000 times a second.
-                state = stream.state
-                token = TOKEN_FORMAT % (state & 0xFFFF)
-                stream.state = crc32(token, state)
-                stream.remaining_count = remaining_count - 1
-                token_count += 1
-                stream.add_text(stream.label, token.decode(), 1)
-            elif remaining_count:
-                stream.emit_tokens(step_count)
-                if not stream.remaining_count and stream.generation in self._streams:
-                    del self._streams[stream.generation]
-                    stream.finish()
-        self._log.add_tokens(token_count)
+            token_count = step - stream.emitted_step
+            remaining_count = stream.remaining_count - token_count
+            if remaining_count > 0:
+                # EngineStream.emit_tokens() inside one phase, inlined: this is the hot path.
+                text = TOKEN_FORMAT % (stream.state & 0xFFFF)
+                state = crc32(text, stream.state)
+                while len(text) < token_count * TOKEN_BYTES:
+                    token = TOKEN_FORMAT % (state & 0xFFFF)
+                    state = crc32(token, state)
+                    text += token
+                stream.state, stream.remaining_count = state, remaining_count
+                total_count += token_count
+                stream.sink.add_text(stream.label, text.decode(), token_count)
+            else:
+                self._emit_tokens(stream, token_count)
+                if not (remaining_count := stream.remaining_count):
+                    continue
+            stream.emitted_step = step
+            batch_size = stream.batch_size if is_batching else 1
+            due_streams[step + (batch_size if batch_size < remaining_count else remaining_count)].append(
+                stream
+            )
+        self._log.add_tokens(total_count)
+
+    def _emit_tokens(self, stream: EngineStream, token_count: int) -> None:
+        stream.emit_tokens(token_count)
+        if not stream.remaining_count and stream.generation in self._streams:
+            del self._streams[stream.generation]
+            stream.finish()
 
     def _update_load(self) -> None:
         load = len(self._streams) / self._spec.rated_streams
@@ -264,11 +293,11 @@ class SleepingEngine:
     def _stop(self, cause: EngineEvent) -> None:
         self._is_ready = False
         for stream in self._streams.values():
-            stream.stop()
+            stream.remaining_count = 0
         self._streams.clear()
         self._ending.clear()
         self._prefill = PrefillQueue(self._spec.prefill_tokens_per_s, self._cache_tokens)
-        self._joining, self._decoding = [], []
+        self._due_streams.clear()
         self._next_step = math.inf
         self._update_load()
         self._schedule_timer()

@@ -1,6 +1,5 @@
 """The tokens of one request in the sleeping engine, and their labels."""
 
-from collections.abc import Callable
 from zlib import crc32
 
 from spotmesh.agent.answer.answer import Answer, Ending, Piece
@@ -13,17 +12,43 @@ ARGUMENTS_START = '{"text":"'
 ARGUMENTS_END = '"}'
 
 
+class _CallWriter:
+    """Puts text into the arguments of one tool call."""
+
+    __slots__ = ("_answer", "_generation", "_is_open", "_log", "_tool_name")
+
+    def __init__(self, generation: Generation, answer: Answer, tool_name: str, log: EngineLogWriter) -> None:
+        self._generation = generation
+        self._answer = answer
+        self._tool_name = tool_name
+        self._log = log
+        self._is_open = False
+
+    def add_text(self, label: str, text: str, token_count: int) -> None:
+        if self._is_open:
+            self._answer.add_arguments(0, text, token_count)
+            return
+        self._is_open = True
+        request = self._generation.request
+        self._log.write(EngineEvent.CALL, compute_request_key(request.request_id))
+        function = {"name": self._tool_name, label: ARGUMENTS_START + text}
+        call = {"index": 0, "id": f"call_{request.completion_id}", "type": "function", "function": function}
+        self._answer.add_piece(Piece({"tool_calls": [call]}, token_count))
+
+
 class EngineStream:
     __slots__ = (
         "_log",
         "_phases",
         "_token_count",
         "_tool_name",
-        "add_text",
         "answer",
+        "batch_size",
+        "emitted_step",
         "generation",
         "label",
         "remaining_count",
+        "sink",
         "state",
     )
 
@@ -33,10 +58,12 @@ class EngineStream:
         self.generation = generation
         self.answer = answer
         self.state = crc32(request.prompt)
+        self.emitted_step = 0
+        self.batch_size = 1
         self.label = ""
         self.remaining_count = 0
         """Of the current phase. It is 0 once the stream has finished or was cancelled."""
-        self.add_text: Callable[[str, str, int], None] = answer.add_text
+        self.sink: Answer | _CallWriter = answer
         self._log = log
         self._tool_name = request.tool_name
         self._token_count = sum(phase.token_count for phase in request.phases)
@@ -52,31 +79,15 @@ class EngineStream:
             is_phase_end = not self.remaining_count
             if is_phase_end and self.label == ARGUMENTS:
                 tokens.append(ARGUMENTS_END.encode())
-            label, add_text = self.label, self.add_text
+            label, sink = self.label, self.sink
             if is_phase_end and self._phases:
                 self._begin_phase()
-            add_text(label, b"".join(tokens).decode(), token_count)
-
-    def stop(self) -> None:
-        self.remaining_count = 0
-        # The bound method would keep this object in a reference cycle.
-        self.add_text = self.answer.add_text
+            sink.add_text(label, b"".join(tokens).decode(), token_count)
 
     def finish(self) -> None:
-        self.stop()
         self.answer.finish(Ending("tool_calls" if self.label == ARGUMENTS else "length", self._token_count))
 
     def _begin_phase(self) -> None:
         self.label, self.remaining_count = self._phases.pop()
         if self.label == ARGUMENTS:
-            self.add_text = self._open_call
-
-    def _open_call(self, label: str, text: str, token_count: int) -> None:
-        self.add_text = self._add_arguments
-        self._log.write(EngineEvent.CALL, compute_request_key(self.generation.request.request_id))
-        function = {"name": self._tool_name, label: ARGUMENTS_START + text}
-        call = {"index": 0, "id": f"call_{self.state:08x}", "type": "function", "function": function}
-        self.answer.add_piece(Piece({"tool_calls": [call]}, token_count))
-
-    def _add_arguments(self, label: str, text: str, token_count: int) -> None:
-        self.answer.add_arguments(0, text, token_count)
+            self.sink = _CallWriter(self.generation, self.answer, self._tool_name, self._log)

@@ -54,6 +54,27 @@ class Ending(NamedTuple):
 class Answer:
     """The constructor raises RequestRejectedError. Other methods raise NotResumableError."""
 
+    __slots__ = (
+        "_arguments",
+        "_cached_tokens",
+        "_generation",
+        "_held",
+        "_held_characters",
+        "_labels",
+        "_last_label",
+        "_open_call_index",
+        "_open_label",
+        "_output",
+        "_prompt_tokens",
+        "_state",
+        "_traits",
+        "_verifier",
+        "_withheld",
+        "_withheld_delta",
+        "prefix",
+        "request",
+    )
+
     def __init__(
         self,
         generation: Generation,

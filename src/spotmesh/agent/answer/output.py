@@ -43,7 +43,7 @@ class AnswerOutput:
     __slots__ = (
         "_entries",
         "_entry_format",
-        "_event_affixes",
+        "_event_format",
         "_events",
         "_head",
         "_needs_role",
@@ -70,15 +70,15 @@ class AnswerOutput:
         self._taken_entries = [start.transcript]
         """Kept for a non-streaming reply."""
         self._entry_format = b""
-        self._event_affixes: tuple[bytes, bytes] | None = None
-        """What surrounds the run's text in an event. None while a flush has more than the run to send."""
+        self._event_format = b""
+        """Makes an event of the run's text. Empty while a flush has more than the run to send."""
 
     def take_output(self) -> tuple[bytes, bytes]:
         """Return whole events and their transcript, and empty the buffer. This is the hot path."""
-        if (affixes := self._event_affixes) and self.text:
+        if self._event_format and self.text:
             text, token_count = _encode_json(self.text), self.token_count
             self.text, self.token_count = "", 0
-            return text.join(affixes), self._entry_format % (token_count, text)
+            return self._event_format % text, self._entry_format % (token_count, text)
         self._close_run()
         events, entries = b"".join(self._events), b"".join(self._entries)
         self._events, self._entries = [], []
@@ -86,8 +86,8 @@ class AnswerOutput:
             self._taken_entries.append(entries)
         elif not self._needs_role and not self.prompt_tokens:
             template = format_event(self._build_event({self.label: _TEXT_PLACEHOLDER}))
-            head, _, tail = template.rpartition(_encode_json(_TEXT_PLACEHOLDER))
-            self._event_affixes, self._entry_format = (head, tail), get_entry_format(self.label)
+            head, _, tail = template.replace(b"%", b"%%").rpartition(_encode_json(_TEXT_PLACEHOLDER))
+            self._event_format, self._entry_format = head + b"%b" + tail, get_entry_format(self.label)
         return events, entries
 
     def begin_run(self, label: str) -> None:
@@ -132,7 +132,7 @@ class AnswerOutput:
         return _encode_json(reply | {"object": "chat.completion"})
 
     def _close_run(self) -> None:
-        self._event_affixes = None
+        self._event_format = b""
         if self.text:
             texts = {self.label: self.text}
             self._append_delta(texts, NO_EXTRAS, Entry(self.token_count, texts))
