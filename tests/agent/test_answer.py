@@ -1,6 +1,7 @@
 """The answer path without an engine."""
 
 import asyncio
+import json
 
 import pytest
 from hypothesis import given, settings
@@ -67,6 +68,32 @@ def test_transcript_describes_what_the_client_has_and_ends_where_an_engine_can_c
     answer.finish(Ending("stop", len(tokens)))
     generation.flush()
     assert generation.message == {name: value for name, value in expected.items() if value}
+
+
+ANY_TEXT = st.text(st.characters(codec="utf-8") | st.sampled_from("%b\0"), min_size=1)
+
+
+@settings(derandomize=True, deadline=None)
+@given(texts=st.lists(ANY_TEXT), model=ANY_TEXT, is_chat=st.booleans(), is_streaming=st.booleans())
+def test_any_text_and_model_name_survive_events_the_transcript_and_the_body(
+    loop, texts, model, is_chat, is_streaming
+):
+    body = (BODY if is_chat else {"prompt": "a"}) | {"model": model, "stream": is_streaming}
+    generation = RecordedGeneration(body, endpoint="chat" if is_chat else "completions", loop=loop)
+    answer = Answer(generation, MESSAGE_TRAITS)
+    for text in texts:
+        answer.add_text("content", text, 1)
+    prefix = decode_transcript(b"".join(entries for _, entries in generation.outputs))
+    assert "".join(texts).startswith(prefix.content)
+    answer.finish(Ending("stop", len(texts)))
+    if is_streaming:
+        assert prefix.content == assemble_message(generation.events).get("content", "")
+        replies, text = generation.events + generation.marker, generation.text
+    else:
+        replies = [json.loads(generation.end)]
+        choice = replies[0]["choices"][0]
+        text = choice["message"]["content"] if is_chat else choice["text"]
+    assert (text, {reply["model"] for reply in replies}) == ("".join(texts), {model})
 
 
 async def test_tokens_of_one_flush_share_one_event():
