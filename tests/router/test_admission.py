@@ -36,8 +36,9 @@ async def admission(tmp_path):
 
 
 def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
-    time_ms = int((time.time() - age_s) * 1000)
-    key = make_request_key(b"key", str(uuid.UUID(int=time_ms << 80 | 7 << 76 | 2 << 62)).encode())
+    time_ms = int((time.time() - (age_s or 0)) * 1000)
+    request_id = "not-a-uuid" if age_s is None else str(uuid.UUID(int=time_ms << 80 | 7 << 76 | 2 << 62))
+    key = make_request_key(b"key", request_id.encode())
     request = CompletionRequest("completions", b"{}", "", 1, 1, True, is_flex=is_flex)
     return admission.choose_link(request, tenant, key)
 
@@ -48,6 +49,7 @@ def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
         (0.5, HEAVY_TENANT, 5, True),
         (0.5, HEAVY_TENANT, -5, False),
         (0.5, HEAVY_TENANT, 0, False),
+        (0.5, HEAVY_TENANT, None, False),
         (0.5, LIGHT_TENANT, 5, False),
         (0.0, HEAVY_TENANT, 5, False),
     ],
@@ -105,3 +107,14 @@ async def test_single_stall_refuses_nothing_but_a_lasting_backlog_of_requests_do
     assert choose_link(admission) is LINK
     admission.poller.get_wait_s = lambda _: 1.5
     assert admission.is_overloaded() and choose_link(admission) is errors.ROUTER_OVERLOADED
+
+
+async def test_streams_that_wait_for_the_ledger_are_no_surge(admission):
+    del admission.capacity.update
+    for index in range(20_000):
+        admission.shedder.add_stream(Tenant(0, str(index)))
+    admission.run_tick(400, 0.0)
+    assert admission.committing_count == 20_000
+    assert not admission.capacity.is_surge and choose_link(admission) is LINK
+    admission.run_tick(20_400, 0.0)
+    assert admission.capacity.is_surge

@@ -7,7 +7,7 @@ import pytest
 
 from spotmesh.router import cost_meter
 from spotmesh.router.capacity import CapacityModel
-from spotmesh.router.cost_meter import CostMeter
+from spotmesh.router.cost_meter import CostMeter, Costs
 from spotmesh.router.send_queue import SendTimes
 
 TICK_S = 0.1
@@ -37,7 +37,7 @@ class SimulatedWorker:
     def thread_time(self):
         return self._cpu_s
 
-    def run(self, duration_s, rate, *, cpu_share=1.0, cost_factor=1.0, stall_s=0.0):
+    def run(self, duration_s, rate, *, cpu_share=1.0, cost_factor=1.0, stall_s=0.0, own_share=1.0):
         """Return the refused share. cost_factor multiplies CPU time, and cpu_share withholds it."""
         refused_count = 0.0
         self.gaps_s.clear()
@@ -58,7 +58,7 @@ class SimulatedWorker:
             self._cpu_s += request_cpu_s + send_cpu_s
             sends = SendTimes(send_cpu_s, send_cpu_s * gap_s, send_cpu_s, send_cpu_s / cpu_share + stall_s)
             costs = self._meter.measure_costs(self.stream_count, admitted_count, sends)
-            self.model.update(costs, self.stream_count, is_refusing=excess_count > 0)
+            self.model.update(costs, own_share * self.stream_count, is_refusing=excess_count > 0)
         return refused_count / (rate * duration_s)
 
 
@@ -119,6 +119,18 @@ def test_surge_that_saturates_a_slow_machine_early_does_not_lengthen_the_flush_i
     for _ in range(100):
         worker.run(TICK_S, 3 * SATURATING_RATE, cost_factor=1.6)
         assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
+
+
+def test_load_taken_over_from_a_slow_sibling_is_no_surge(worker):
+    worker.run(30, PEAK_RATE, cost_factor=1.5)
+    assert worker.run(60, 2 * PEAK_RATE, cost_factor=1.5, own_share=0.5) == 0
+    assert worker.model.load > 1
+
+
+def test_flood_that_is_not_made_of_streams_does_not_lengthen_their_gaps(worker):
+    for _ in range(100):
+        worker.model.update(Costs(0.5, 0.1, 1, 0.0, 1e-4, 0.5, 2.2), 1, is_refusing=False)
+    assert worker.model.load > 1 and worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
 def test_short_stall_changes_nothing(worker):

@@ -229,3 +229,12 @@ async def test_handshake_is_refused_an_expensive_curve(tls_contexts):
         with pytest.raises(OSError):
             await exchange_over_tls(router, client_context, b"/path")
         await wait_until(lambda: not router.applications[0].connections)
+
+
+async def test_mean_stream_count_leaves_out_the_streams_of_a_stopped_worker():
+    with start_router(2) as router:
+        router.group.exchange_stream_count(0, 1000)
+        router.set_levels(LoadLevel.SLOW, LoadLevel.BUSY)
+        assert router.group.exchange_stream_count(1, 5000) == 3000
+        router.group.clear_state(0)
+        assert router.group.exchange_stream_count(1, 5000) == 2500

@@ -52,7 +52,7 @@ def simulate_shortage(clients):
                 shedder.add_stream(tenant)
                 endings[step + random.randrange(1, 2 * MEAN_STREAM_STEPS)].append(tenant)
         open_counts.append(shedder.open_count)
-    return {name: refused[name] / offered[name] for name in clients}, min(open_counts) / STREAM_LIMIT
+    return {name: refused[name] / max(1, offered[name]) for name in clients}, min(open_counts) / STREAM_LIMIT
 
 
 def create_one_user(key_id):
@@ -74,7 +74,7 @@ def restore_random_state():
     random.setstate(state)
 
 
-@pytest.mark.parametrize("other_key_streams", [1, 100])
+@pytest.mark.parametrize("other_key_streams", [0, 1, 100])
 def test_heaviest_tenant_of_a_key_is_capped_and_the_others_are_spared(other_key_streams):
     refused_shares, min_use = simulate_shortage(
         {
@@ -85,7 +85,7 @@ def test_heaviest_tenant_of_a_key_is_capped_and_the_others_are_spared(other_key_
     )
     assert refused_shares["heavy"] > 0.7
     assert refused_shares["light"] < 0.05 and refused_shares["other key"] < 0.05
-    assert min_use > 0.9
+    assert min_use > 0.95
 
 
 @pytest.mark.parametrize("create_heavy_users", [create_new_users, create_many_users, create_one_user])
@@ -98,7 +98,7 @@ def test_key_below_its_equal_share_is_served_whatever_another_key_names_its_user
         {"heavy": (5000, create_heavy_users(1)), "light": (light_streams, create_light_users(2))}
     )
     assert refused_shares["light"] < 0.1
-    assert min_use > 0.9
+    assert min_use > 0.95
 
 
 def test_two_keys_that_both_exceed_the_capacity_get_equal_shares():

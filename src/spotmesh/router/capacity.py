@@ -24,6 +24,7 @@ BUSY_LOAD = 0.75
 """Below this a worker has room: its demand may grow by a third before it reaches its limit."""
 MAX_FLUSH_INTERVAL_S = 1.0
 """Of a slow worker. It delays an answer's end by half of the 2 s that a good request may lose."""
+_HALF_RESERVE = (1 - MAX_UTILIZATION) / 2
 RATED_STREAMS = 3000
 """The least baseline, and the load that docs/scaling.md sizes a worker for. A worker that starts on a slow
 machine has no history by which to tell this load from a surge."""
@@ -55,6 +56,11 @@ class CapacityModel:
     def min_admission_rate(self) -> float:
         return 0 if self.is_surge else RATED_REQUESTS_PER_S
 
+    @property
+    def _is_demand_steady(self) -> bool:
+        """Only then does a high load mean a slow machine, and justify long gaps."""
+        return self._steady_tick_count >= MEAN_TICK_COUNT
+
     def update(self, costs: Costs, demand_count: float, is_refusing: bool) -> None:
         """demand_count is the open streams, without those that the worker took over from siblings."""
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
@@ -77,7 +83,7 @@ class CapacityModel:
 
     def _update_admission_rate(self, costs: Costs) -> None:
         """Withheld CPU time does not count. Its estimate is noisy, and measured delays judge it better."""
-        interval_s = self.smooth_interval_s if self.is_surge else MAX_FLUSH_INTERVAL_S
+        interval_s = MAX_FLUSH_INTERVAL_S if self._is_demand_steady else self.smooth_interval_s
         cpu_share = self._predict_utilization(costs, interval_s) / costs.slowdown
         if cpu_share < BUSY_LOAD * MAX_UTILIZATION:
             gain = 1 / MEAN_TICK_COUNT
@@ -90,8 +96,7 @@ class CapacityModel:
             (costs.admission_rate + 1 / costs.duration_s) / costs.request_cpu_share,
             self._mean_rate / (self._mean_request_cpu_share or math.inf),
         )
-        # The baseline demand may also use half of the reserve.
-        max_cpu_share = MAX_UTILIZATION if self.is_surge else (1 + MAX_UTILIZATION) / 2
+        max_cpu_share = MAX_UTILIZATION + (_HALF_RESERVE if self._is_demand_steady else 0)
         spare_rate = (max_cpu_share - cpu_share) * requests_per_cpu_s
         # A saturated core does not show how far demand exceeds it, so decreases add up from tick to tick.
         rate = costs.admission_rate if spare_rate > 0 else min(costs.admission_rate, self.max_admission_rate)
@@ -124,8 +129,10 @@ class CapacityModel:
         )
         # Exceed the smooth interval only once a round takes longer anyway, and then until there is a reserve.
         max_load = 1 if current_s > smooth_s else 1 / MAX_UTILIZATION
-        if self.load > max_load and self._steady_tick_count >= MEAN_TICK_COUNT:
-            required_s = max(required_s, self._find_interval_s(costs, MAX_UTILIZATION))
+        if self.load > max_load and self._is_demand_steady:
+            # Once the sends take this little, a longer interval would cost gaps and save nothing.
+            useful_s = math.ceil(costs.slowdown * costs.round_cpu_s / _HALF_RESERVE / step_s) * step_s
+            required_s = max(required_s, min(useful_s, self._find_interval_s(costs, MAX_UTILIZATION)))
         if required_s >= current_s:
             return required_s
         if current_s > smooth_s:
