@@ -46,3 +46,16 @@ and one of all members, need no special case.
 - **The demo's first wave took 60% of a region with 8 s of notice and a 12 s load**, from a fleet of 15 with 3
   spares, and 57 of 2,373 requests were refused. That is the correct outcome for such a loss, but larger than the
   wave that spotmesh is designed to hide. It now takes 40%, and the second wave, with a longer notice, 60%.
+
+## Throttling routers
+
+A cgroup quota needs privileges, and a competing busy loop shows as run-queue wait, which a hypervisor's steal time does not. So a separate
+process sends SIGSTOP and SIGCONT on an absolute schedule of exponential periods. At a share of 0.12, saturated workers got 0.09 to 0.11 of a
+core on a virtual machine, so the event is slightly harsher than its figure. The likely cause is the wake-up at the start of each 0.7 ms period.
+
+## Pinning replicas
+
+`harness.pin_cpus` used to pin each replica to one CPU. At full scale a replica takes 0.10 to 0.14 of a core, and the largest region put 69 on
+8 cores, so a CPU with nine was saturated while the kernel could move none. Routers that used those hosts had the most long gaps. Replicas now
+share their host's CPUs; the gain by itself has not been measured. The harness has little else to save there: a market takes 0.02 of a core, and
+the engine's log 1% of a replica's profile. The pass over all streams at each token takes a third.

@@ -60,5 +60,52 @@ somewhat less loaded machine. Peak memory is 2.7 GiB in both.
 
 The hard decision was which attempts a replica's fault excuses. Excusing everything that overlaps any fault would excuse
 most of the peak run. Asking the router would take its word. So engines log each start, and the checker joins those logs
-with the faults. One hole remains: a frozen or dead engine cannot log what was sent to it. There a resume or a
-`replica_failed` error counts, but only while some replica really had a fault. A notice alone excuses nothing.
+with the faults. A notice alone excuses nothing.
+
+A frozen or dead engine cannot log what was sent to it. Three ways to close that hole:
+
+| Evidence | Outcome |
+| --- | --- |
+| The router's resume or `replica_failed` code, while any replica has a fault | The first version. A constructed history with a 9 s first token passed because an unrelated replica died meanwhile. |
+| Engines' logs alone | Not built. A request sent to a paused replica waits out the stall timeout, and would break a promise from which it is exempt. |
+| **A capture in the emulated network** | It sits above TLS, holds references to a connection's last second of writes, and extracts request IDs only after a silence or a close. `examples/short/stream-faults.yaml` recorded 94 IDs among 2,868 requests, and passed. It runs only in scenarios that silence replicas. |
+
+Counting hung replicas as lost opened a new excuse: short pauses within one load time added up to "more than the largest
+cloud". A loss now counts only until its replica is ready again. Timing resumes by every fault within an attempt also
+counted smooth handovers as kills, because the replica died a few seconds later. The first fault now decides.
+
+`refused_with_room_per_million` compares capacity with the streams that clients really asked for, not with their expectation.
+At 10,000 streams, Poisson noise alone is a third of the 3% margin. With these scores the synthetic run takes 57 s and 3.2 GiB.
+
+## Request kinds and merged events
+
+Agents now merge a flush's tokens into one event, so events differ in length and the strided copies no longer apply. They were
+deleted. Judging one answer of 234 tokens, the best of 15 rounds on a machine whose speed varied by a factor of 1.7:
+
+| Events | Strided copies | Every event decoded, with labels and usage |
+| --- | --- | --- |
+| One per token | 66 µs | 384 to 430 µs |
+| One per three tokens | 111 µs | 126 to 194 µs |
+
+Smaller reads pay for that. At 2,300 streams and three tokens per read, alternating three times: 58, 61 and 58% of a core before;
+49, 52 and 53% with merged events; 50, 62 and 68% with one event per token; 50, 60 and 50% with conversations of all kinds (2,100
+streams). The p99 lag was 7 to 8 ms before and 9 to 21 ms after, but the cores were saturated by other work, and in a second
+series the old version reached 23 ms too. The test that counts was 200 s at 25,000 requests/s on 88 generators: a p99 lag of
+4.3 ms, with the busiest at 56% of its core.
+
+## Conversations
+
+25,000 requests/s of coding conversations are 1.7 million users, nearly all idle at any moment. Pinning each user to a generator would
+be cheapest, but would pin it to a router too, which flatters any router that keeps its own prefix tree. So every generator
+enumerates all turns. Offsets are sorted, and each row of the trace keeps a cursor into them, so a slice touches only the rows that are
+due: 1.5% of a core, against 0.6% for Poisson arrivals.
+
+Prompts used to be slices of a 256 KiB corpus, whose 262,144 starts would have made strangers share a cache entry. Each text now begins
+with a digest. The infinite cache of the reference cost starts empty, as the engines' do: on that trace it misses 92% of the tokens at
+time 0, 17% at the end of a 300 s ramp and 7% at 600 s. The steady-state share would have sized the first fleet at a fifth of the need.
+
+## Ephemeral ports
+
+When a throttled router stopped answering, its waiting clients used up the host's 16,384 ephemeral ports within 10 s. Failing `connect()`
+calls then stalled the generators (p99 lag 15 s), and the remaining two minutes of the run meant nothing. Each generator now
+reaches its own host's routers from a loopback address of its own.

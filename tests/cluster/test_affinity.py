@@ -28,8 +28,6 @@ def test_only_workers_run_on_their_cpus(tmp_path):
             assert psutil.Process(worker_pid).nice() == 1
         replica_pids = [machine["pid"] for machine in cluster.list_running_machines()]
         assert replica_pids
-        for pid in replica_pids:
-            (cpu,) = affinities[pid]
-            assert cpu in CPUS[2:]
+        assert all(affinities[pid] == list(CPUS[2:]) for pid in replica_pids)
         for controller in cluster.list_processes("controller"):
             assert affinities[controller["pid"]] == CPUS[2:]

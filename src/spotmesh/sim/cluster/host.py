@@ -104,7 +104,7 @@ class HostProcesses:
         market = None
         if endpoint.role == "market":
             market = MarketArguments(
-                plan.layout.replica_listeners[endpoint.region], plan.secrets.replica_security, cpus
+                plan.layout.replica_listeners[endpoint.region], plan.secrets.replica_security
             )
         spec = ProcessSpec(
             endpoint=endpoint,

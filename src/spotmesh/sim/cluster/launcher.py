@@ -10,10 +10,8 @@ import logging
 import multiprocessing
 import multiprocessing.forkserver
 import os
-import random
 import signal
 import time
-from collections import Counter
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.process import BaseProcess
@@ -40,14 +38,12 @@ class _Machine:
     process: BaseProcess | None = None
     """None while a `kill` event is in force."""
     is_paused: bool = False
-    cpu: int | None = None
 
 
 class ReplicaLauncher:
     def __init__(self, spec: ProcessSpec, arguments: MarketArguments, replica: ReplicaSpec) -> None:
         self._spec = replace(spec, config=replace(spec.config, security=arguments.replica_security))
         self._replica = replica
-        self._cpus = arguments.replica_cpus
         self._machines: dict[str, _Machine] = {}
         listener = arguments.replica_listener
         ports = range(listener.first_port, listener.first_port + listener.port_count)
@@ -111,11 +107,6 @@ class ReplicaLauncher:
         machine.process = self._context.Process(target=run_role, args=(machine.spec,), daemon=True)
         machine.process.start()
         assert machine.process.pid is not None
-        if self._cpus:
-            replica_counts = Counter(other.cpu for other in self._machines.values() if other is not machine)
-            # Ties are broken at random, because the other markets on this host use the same CPUs.
-            machine.cpu = min(self._cpus, key=lambda cpu: (replica_counts[cpu], random.random()))
-            os.sched_setaffinity(machine.process.pid, {machine.cpu})
         return machine.process.pid
 
 

@@ -26,9 +26,9 @@ class HarnessSettings(Section, frozen=True):
     generators: PositiveInt | None = None
     """Traffic generator processes in the whole run."""
     pin_cpus: bool = False
-    """Gives each router worker a CPU of its own, and each generator and replica one of the others. This
-    shortens token gaps at full scale (journal/full-scale.md). It is off because a small host has fewer CPUs
-    than workers."""
+    """Gives each router worker a CPU of its own, and each generator one of the others, which replicas share.
+    This shortens token gaps at full scale (journal/full-scale.md). It is off because a small host has fewer
+    CPUs than workers."""
     router_niceness: Annotated[int, msgspec.Meta(ge=-20, le=19)] = 0
     """Below 0, routers go before the host's other programs, which requires root."""
     start_timeout_s: PositiveFloat = 300.0

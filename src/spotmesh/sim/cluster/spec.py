@@ -29,8 +29,6 @@ ENTRY_POINTS: dict[Role, str] = {
 class MarketArguments(msgspec.Struct, frozen=True):
     replica_listener: Listener
     replica_security: SecurityConfig
-    replica_cpus: tuple[int, ...] = ()
-    """If any, each replica is pinned to one of them."""
 
 
 class ProcessSpec(msgspec.Struct, frozen=True, kw_only=True):
