@@ -13,9 +13,10 @@ from spotmesh.protocol.ledger import Verdict
 
 VerdictCallback = Callable[[Verdict], None]
 
-MIN_BATCH_SIZE = 32
-SLICE_S = 0.003
-PAUSE_S = 0.006
+MIN_BATCH_SIZE = 256
+"""A starved worker's event loop iterates a few times a second, and must still finish its streams."""
+SLICE_S = 0.01
+PAUSE_S = 0.02
 """So verdicts take about a third of the CPU time, which a worker at its usual load has free."""
 
 
