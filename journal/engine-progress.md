@@ -36,7 +36,14 @@ In the first run a short request shared the replica with the long prompt, which 
 was working, so nothing moved. A prompt without a token loses nothing by moving, so the agent now reports it as a stall that
 may move but never fails. Streams that already have tokens stay, and wait for the prefill.
 
+## Comments from a hung server
+
+The independent check hung a mock whose HTTP layer kept sending comments. Status stayed healthy and streams never ended. Comments now explain
+an engine's silence only for a bounded time without any token, during which a probe can supply one: 1.5 s if an answer is in progress, and
+60 s otherwise. If the probe gets tokens, the commenting stream may stay for `opaque_timeout_s`.
+
 ## What remains
 
-An engine that hangs during a long prefill is noticed only when that is due, at twice its predicted time. The idle probe takes a
+Comments that keep arriving during a long prompt's prefill hide a hang for `opaque_timeout_s`. Comments over 8 s apart on a short prompt do not
+prevent a stall, unless the engine answers the probe. An engine that hangs during a long prefill is noticed only when that is due, at twice its predicted time. The idle probe takes a
 slot of llama.cpp every 3 s; the conversation above kept its cache in all 12 turns, with four slots.

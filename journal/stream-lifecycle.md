@@ -36,7 +36,9 @@ The independent check broke the first version twice:
 | Input | Result | Change |
 | --- | --- | --- |
 | A healthy stream moves to the same replica as the crashing request | Blamed, 1 of 18 streams: only "no later than last time" was tested | The comparison above, in both directions |
-| A request takes the whole machine down | 18 machines in 13 s: a resume lost before its first token counted as an eighth of a failure | The agent confirms a resume at once, and only an unconfirmed one is cheap. Two consecutive deaths or hangs before the first token end the request, unless the worker saw another between them, as it does in a wave. |
+| A request takes the whole machine down | 18 machines in 13 s: a resume lost before its first token counted as an eighth of a failure | The agent confirms a resume at once, and only an unconfirmed one is cheap. Three consecutive deaths or hangs before the first token end the request, unless the worker saw another between them, as it does in a wave. |
+| The same rule with a limit of two, and half of six idle engines hung | 2 of 16 healthy requests failed, since they found the hangs themselves | The limit of three |
+| Engines that answer 503, or refuse the connection | 25 attempts per request. With each counted as a failure, a healthy stream alternated between two dead engines. | Each counts, and a stream avoids every replica that it has left |
 
 What remains: a bystander that is as new as the crashing request, and follows it, fails with it. A request that crashes engines
 at a given context length reaches three, and one that takes machines down in mid-answer reaches four.

@@ -49,6 +49,9 @@ class Stream:
         self.failed_link = self.link = self.first_token_at = None
         self.revision = "1"
 
+    def has_left(self, link):
+        return link is self.failed_link
+
 
 class Replica:
     """Streams share the engine, so one counter of generated tokens serves them all."""

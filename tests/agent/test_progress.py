@@ -117,3 +117,24 @@ def test_short_prompt_that_a_later_long_one_blocks_should_move_but_not_fail():
     engine.add_prompt("long", 30_000)
     engine.run(20)
     assert engine.meter.list_stalls(4, 600, engine.now) == [("short", 0)]
+
+
+def test_comments_do_not_hide_a_hang_in_mid_answer():
+    engine = Engine(5)
+    engine.run(1, 32)
+    for _ in range(6):
+        for key in engine.decoding:
+            engine.meter.record_activity(key, engine.now)
+        engine.run(0.5)
+    assert engine.meter.speed == 0
+
+
+def test_comments_keep_a_stream_in_a_working_engine_only_until_the_longest_silence():
+    engine = Engine(2)
+    del engine.decoding[0]
+    for second in range(602):
+        engine.meter.record_activity(0, engine.now)
+        engine.run(1, 32)
+        if second == 590:
+            assert not engine.list_stalled_keys()
+    assert engine.list_stalled_keys() == [0]

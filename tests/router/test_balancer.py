@@ -102,6 +102,7 @@ def create_stream(request, elapsed_s=0.0, failed_link=None, is_resume=False):
         token_count=0,
         revision="1",
         failed_link=failed_link,
+        has_left=lambda link: link is failed_link,
         is_resume=is_resume,
         is_resumable=True,
     )

@@ -227,7 +227,7 @@ async def test_worker_that_wakes_from_a_long_pause_resumes_only_on_new_links(tmp
 
 
 @pytest.mark.parametrize("fault", ["kills_machine", "hangs_engine"])
-async def test_request_that_takes_replicas_down_reaches_only_two(tmp_path, fault):
+async def test_request_that_takes_replicas_down_reaches_only_three(tmp_path, fault):
     def take_down(generation):
         (handle,) = [each for each in plane.replicas if generation in each.replica.engine.generations]
         if fault == "kills_machine":
@@ -240,7 +240,7 @@ async def test_request_that_takes_replicas_down_reaches_only_two(tmp_path, fault
         plane.client.max_retries = 2
         with pytest.raises(openai.APIError):
             await read_text(await plane.open_stream())
-    assert sum(len(engine.requests) for engine in engines) == 2
+    assert sum(len(engine.requests) for engine in engines) == 3
 
 
 async def test_bystander_that_follows_a_crashing_request_is_not_blamed(tmp_path):
@@ -266,3 +266,10 @@ async def test_request_that_engines_refuse_gets_few_attempts_and_their_reason(tm
         with pytest.raises(openai.InternalServerError, match="queue full"):
             await plane.open_stream()
     assert sum(len(engine.requests) for engine in engines) == 4
+
+
+async def test_stream_does_not_return_to_a_replica_that_it_has_left(tmp_path):
+    engines = [ScriptedEngine(lambda generation: generation.cut("unavailable")) for _ in range(3)]
+    async with start_data_plane(tmp_path, engines=[*engines, None]) as plane:
+        for index in range(5):
+            assert await read_text(await plane.open_stream(f"{index}")) == get_expected_text(f"{index}", 20)

@@ -1,5 +1,6 @@
 """A short generation that shows whether the engine works while no client's stream does."""
 
+import math
 import time
 
 import msgspec
@@ -67,7 +68,8 @@ class Prober:
         self._replica = replica
         self._model = model
         self._probe: _Probe | None = None
-        self._started_at = self._measured_at = time.monotonic()
+        self._started_at = -math.inf
+        self._measured_at = time.monotonic()
 
     def run_tick(self, now: float) -> None:
         replica, meter = self._replica, self._replica.meter
@@ -77,7 +79,7 @@ class Prober:
                 self.cancel()
         elif meter.is_measuring:
             self._measured_at = now
-            if is_due and meter.has_missed_sample:
+            if is_due and meter.needs_probe:
                 self._start_probe(PROBE_TOKEN_COUNT, now)
         elif meter.speed < HEALTHY_SPEED:
             if is_due:
@@ -85,7 +87,7 @@ class Prober:
         elif replica.stream_count >= replica.bounds.rated_streams:
             # Streams that are silent by design may fill all of the engine's slots, so a probe would queue.
             return
-        elif now - max(self._started_at, self._measured_at) >= IDLE_PROBE_INTERVAL_S:
+        elif now - self._measured_at >= IDLE_PROBE_INTERVAL_S:
             self._start_probe(1, now)
 
     def cancel(self) -> None:
@@ -94,6 +96,8 @@ class Prober:
             self._probe.end()
 
     def _start_probe(self, token_count: int, now: float) -> None:
-        self._started_at = now
+        self._measured_at = now
+        if token_count == PROBE_TOKEN_COUNT:
+            self._started_at = now
         self._probe = _Probe(self._replica, self._model, token_count, now)
         self._replica.engine.start(self._probe)

@@ -22,6 +22,10 @@ MIN_EXPECTED_TOKENS = 6.0
 DURATION_TOLERANCE = 2.0
 """A prefill, or the interval between two signs of work, may take this many times as long as predicted."""
 MIN_ACTIVITY_INTERVAL_S = 0.6
+MAX_DECODE_SILENCE_S = 1.5
+MAX_PREFILL_SILENCE_S = 60.0
+"""A server's HTTP layer may send comments while its model hangs. So they explain only this long without a
+token for anyone, probes included: the first during an answer, and the second otherwise."""
 
 
 @dataclass(slots=True, eq=False)
@@ -31,6 +35,8 @@ class Progress:
     due_at: float
     """By this time, a working engine has sent the first token or another sign of work."""
     active_at: float
+    silent_since: float
+    """The last token, or the time by which the first was due. Signs of work do not advance it."""
     has_long_prompt: bool
     is_predicted_long: bool
     """The prompt is long even without the part that is probably cached."""
@@ -60,6 +66,10 @@ class ProgressMeter:
         self._sampled_at = now
         self._explained_at = now
         """When the engine last had a reason to generate less."""
+        self._generated_at = now
+        """When the engine last had a token, a long prefill or nothing to do."""
+        self._accepts_activity = True
+        self._is_awaiting_proof = False
         self._samples: deque[tuple[int, float]] = deque()
 
     @property
@@ -67,18 +77,21 @@ class ProgressMeter:
         return any(not progress.is_silent for progress in self._progresses.values())
 
     @property
-    def has_missed_sample(self) -> bool:
-        """Tokens were expected in the last two samples, and there were none."""
+    def needs_probe(self) -> bool:
+        """Tokens were expected in the last two samples, and there were none or only signs of work."""
         recent = list(self._samples)[-2:]
-        return len(recent) == 2 and all(expected and not count for count, expected in recent)
+        has_missed = len(recent) == 2 and all(expected and not count for count, expected in recent)
+        return has_missed or self._is_awaiting_proof
 
     def record_start(self, key: Hashable, prompt_token_count: int, now: float) -> Progress:
         """Call after the prompt has joined the prefill queue. prompt_token_count includes cached tokens."""
         tokens_per_s = min(self._prefill.tokens_per_s, self.probed_prefill_tokens_per_s)
         cold_s = DURATION_TOLERANCE * prompt_token_count / tokens_per_s
         wait_s = self._prefill.get_wait_s(now) * self._prefill.tokens_per_s / tokens_per_s
+        due_at = now + wait_s + cold_s + DURATION_TOLERANCE * self._replica.first_token_s
         progress = self._progresses[key] = Progress(
-            due_at=now + wait_s + cold_s + DURATION_TOLERANCE * self._replica.first_token_s,
+            due_at=due_at,
+            silent_since=due_at,
             active_at=now,
             has_long_prompt=cold_s > SPEED_WINDOW_S,
             is_predicted_long=min(cold_s, wait_s) > SPEED_WINDOW_S,
@@ -96,7 +109,7 @@ class ProgressMeter:
         interval_s = max(now - progress.active_at, MIN_ACTIVITY_INTERVAL_S)
         progress.due_at = max(progress.due_at, now + DURATION_TOLERANCE * interval_s)
         progress.active_at, progress.has_activity = now, True
-        if self.speed < HUNG_SPEED:
+        if self.speed < HUNG_SPEED and self._accepts_activity:
             self.reset_speed()
 
     def expect_silence(self, key: Hashable) -> None:
@@ -116,7 +129,10 @@ class ProgressMeter:
         """Take one sample. The speed keeps its value while there is nothing to measure."""
         token_count, stream_s, waiting = self._collect_tokens(now)
         self.token_count += token_count
-        if any(_explains_delay(progress, token_count, now) for progress in waiting):
+        is_prefilling = any(_is_long_prefill(progress, token_count, now) for progress in waiting)
+        if token_count or is_prefilling or (not self.is_measuring and self.speed >= HUNG_SPEED):
+            self._generated_at = now
+        if self._has_recent_activity(waiting, now) or is_prefilling:
             self._explained_at = now
         elif self._explained_at < self._sampled_at:
             if not token_count:
@@ -144,9 +160,23 @@ class ProgressMeter:
             has_reason = progress.may_be_silent or (
                 progress.has_long_prompt and progress.first_token_at is None
             )
-            if progress.is_silent and duration_s >= (max_silence_s if has_reason else min_duration_s):
+            if now - progress.silent_since >= max_silence_s:
+                stalls.append((key, now - progress.silent_since))
+            elif progress.is_silent and duration_s >= min_duration_s and not has_reason:
                 stalls.append((key, duration_s))
         return stalls
+
+    def _has_recent_activity(self, waiting: list[Progress], now: float) -> bool:
+        measured = [progress for progress in waiting if not progress.is_silent]
+        is_decoding = any(progress.first_token_at is not None for progress in measured)
+        silence_s = now - self._generated_at
+        max_silence_s = (
+            MAX_DECODE_SILENCE_S + self._replica.first_token_s if is_decoding else MAX_PREFILL_SILENCE_S
+        )
+        self._accepts_activity = silence_s < max_silence_s
+        has_activity = any(progress.has_activity and now <= progress.due_at for progress in measured)
+        self._is_awaiting_proof = has_activity and silence_s > SPEED_WINDOW_S + self._replica.first_token_s
+        return has_activity and self._accepts_activity and silence_s > 0
 
     def _collect_tokens(self, now: float) -> tuple[int, float, list[Progress]]:
         """Return the new tokens, the stream-seconds that should have had some, and who had none."""
@@ -157,14 +187,14 @@ class ProgressMeter:
                 token_count += count
                 largest_count = max(largest_count, count)
                 progress.sampled_token_count, progress.missed_token_count = progress.token_count, 0
-                progress.active_at = progress.due_at = now
+                progress.active_at = progress.due_at = progress.silent_since = now
                 progress.is_silent = progress.has_activity = False
             elif end_at == now:
                 waiting.append(progress)
             if progress.first_token_at is not None and not progress.is_silent:
                 stream_s += end_at - max(self._sampled_at, progress.first_token_at)
         for progress in waiting:
-            if now > progress.due_at:
+            if now > progress.silent_since:
                 progress.missed_token_count += largest_count
                 progress.is_silent |= progress.missed_token_count > 2 * MIN_EXPECTED_TOKENS
         return token_count, stream_s, waiting
@@ -190,11 +220,8 @@ class ProgressMeter:
             samples.clear()
 
 
-def _explains_delay(progress: Progress, engine_token_count: int, now: float) -> bool:
+def _is_long_prefill(progress: Progress, engine_token_count: int, now: float) -> bool:
     """A prompt that was predicted to be cached may not be, so it explains silence, but not slowness."""
-    if now > progress.due_at:
+    if now > progress.due_at or progress.first_token_at is not None:
         return False
-    is_prefilling = progress.first_token_at is None
-    if engine_token_count:
-        return is_prefilling and progress.is_predicted_long
-    return progress.has_activity or (is_prefilling and progress.has_long_prompt)
+    return progress.is_predicted_long if engine_token_count else progress.has_long_prompt

@@ -192,7 +192,7 @@ class Balancer:
             link = self._ranking.find_successor(request.affinity_key)
             if (
                 link
-                and link is not stream.failed_link
+                and not stream.has_left(link)
                 and self._has_room(link, request, duration_s)
                 and is_candidate(link)
             ):
@@ -201,7 +201,7 @@ class Balancer:
         def get_cost(link: ReplicaLink) -> tuple[bool, float]:
             # A request without a first token has used its time for round trips. Only its delay counts.
             delay_s = link.round_trip_s + link.load.prefill_wait_s
-            return link is stream.failed_link, link.load.cost if stream.is_resume else delay_s
+            return stream.has_left(link), link.load.cost if stream.is_resume else delay_s
 
         return min(filter(is_candidate, self.links), key=get_cost, default=None)
 

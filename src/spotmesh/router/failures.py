@@ -4,7 +4,7 @@ A request may be what crashes or hangs its replicas. Then its attempts fail alik
 on those replicas the failures come at random.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 MAX_FAILURES = 3
 MAX_REJECTIONS = 3
@@ -17,8 +17,11 @@ class FailureHistory:
     weight: float = 0.0
     rejection_count: int = 0
     """An agent that had no room. It did no work, so this is not a failure."""
+    slot_ids: set[str] = field(default_factory=set)
+    """The replicas that the stream has left."""
     _engine_failure: tuple[float, bool] | None = None
     _outage_index: int | None = None
+    _outage_count: int = 0
 
     @property
     def is_exhausted(self) -> bool:
@@ -39,12 +42,12 @@ class FailureHistory:
     def is_cause_of_outage(self, outage_index: int) -> bool:
         """Call when a replica dies or hangs before the request's first token.
 
-        A worker numbers such outages. In a wave, others come between the two that a stream meets.
+        A worker numbers such outages. In a wave, others come between those that a stream meets.
         """
-        if self._outage_index == outage_index - 1:
-            return True
-        self._outage_index = outage_index
-        return False
+        if self._outage_index != outage_index:
+            self._outage_count = self._outage_count + 1 if self._outage_index == outage_index - 1 else 1
+            self._outage_index = outage_index
+        return self._outage_count >= MAX_FAILURES
 
     def add_rejection(self) -> bool:
         """Return whether another agent may be tried."""

@@ -136,7 +136,7 @@ class Resumer:
         return failures.is_cause_of_outage(index)
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
-        """In a fleet that is short, a slow replica keeps its streams: the slack is for those that have none."""
+        """In a shortage, a slow replica keeps its streams: the slack is for those that have none."""
         return link.load.relative_speed == 1 and link.load.has_stream_room(1, self._bounds.rated_streams)
 
     def _handle_rejection(self, stream: Stream, *, may_retry: bool) -> None:

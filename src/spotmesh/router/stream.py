@@ -150,6 +150,11 @@ class Stream:
     def is_resumable(self) -> bool:
         return not (self._is_sealed and self._has_head)
 
+    def has_left(self, link: StreamLink) -> bool:
+        return link is self.failed_link or (
+            self.failures is not None and link.slot_id in self.failures.slot_ids
+        )
+
     def claim(self, key: RequestKey) -> None:
         self._key = key
         self._is_claim_pending = True
@@ -171,6 +176,8 @@ class Stream:
         self.is_resume |= was_accepted
         if self.failures is None:
             self.failures = FailureHistory()
+        if was_accepted:
+            self.failures.slot_ids.add(link.slot_id)
         return self.failures
 
     def prepare_resume(self) -> None:
