@@ -139,8 +139,8 @@ def test_hits_and_misses_teach_how_much_new_text_evicts_a_prefix(driver):
         return is_predicted
 
     assert not serve_after_others(create_prompt(1), 10, 2000)
-    assert serve_after_others(create_prompt(2), 8, 0)
-    assert not serve_after_others(create_prompt(3), 8, 0)
+    assert serve_after_others(create_prompt(2), 7, 0)
+    assert not serve_after_others(create_prompt(3), 7, 0)
     assert serve_after_others(create_prompt(4), 4, 2000)
 
 

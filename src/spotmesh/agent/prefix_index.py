@@ -9,8 +9,8 @@ BLOCK_GROWTH_DIVISOR = 16
 """A block is this fraction of the text before it, so a prompt of 1 MB has only about 100 blocks."""
 MAX_GENERATION_BLOCKS = 50_000
 """The index keeps two generations of blocks, about 8 MB."""
-RETENTION_AFTER_MISS = 0.8
-"""Of the missed prefix's age. A wrongly predicted hit delays every prompt behind it, so this errs low."""
+RETENTION_MARGIN = 0.8
+"""Of the age of a hit or a miss. A wrongly predicted hit delays every prompt behind it, so this errs low."""
 
 
 class PrefixMatch(NamedTuple):
@@ -70,12 +70,12 @@ class PrefixIndex:
         if not match.matched_share:
             return
         if cached_share is None or cached_share > match.matched_share / 2:
-            self._retention = max(self._retention, match.age)
+            self._retention = max(self._retention, RETENTION_MARGIN * match.age)
             if match.age >= self._shortest_miss_age:
                 self._shortest_miss_age = math.inf
         else:
             self._shortest_miss_age = min(self._shortest_miss_age, match.age)
-            self._retention = min(self._retention, RETENTION_AFTER_MISS * match.age - 1)
+            self._retention = min(self._retention, RETENTION_MARGIN * match.age - 1)
 
     def clear(self) -> None:
         """Call when the engine restarts."""

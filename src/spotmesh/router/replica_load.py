@@ -12,7 +12,7 @@ if TYPE_CHECKING:
 NO_NOTICE = float("inf")
 REFUSAL_DEADLINE_S = 0.18
 """After this, a refusal would not reach the client within the promised 200 ms."""
-EVICTION_COST_S = 0.03
+EVICTION_COST_S = 0.05
 """Less than a round trip between geographies, so flex streams never push standard ones away from home."""
 SLOWNESS_COST_S = 0.5
 
@@ -110,5 +110,6 @@ class ReplicaLoad:
         self.total_stream_count = stream_count + self.flex_stream_count
         self.congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
         if self.flex_stream_count and self.total_stream_count >= rated_streams:
-            self.congestion_s += EVICTION_COST_S
+            would_evict = self.total_stream_count >= self._bounds.eviction_streams
+            self.congestion_s += EVICTION_COST_S if would_evict else EVICTION_COST_S / 2
         self.cost = self._round_trip_s + self.prefill_wait_s + self.congestion_s
