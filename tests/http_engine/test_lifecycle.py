@@ -53,6 +53,18 @@ async def test_attached_server_fails_by_repeated_errors_or_a_closed_port():
         assert "cannot connect" in await asyncio.wait_for(engine.wait_until_failed(), 30)
 
 
+async def test_refused_connection_fails_the_engine_without_a_poll_and_tells_the_client_no_address(
+    monkeypatch,
+):
+    async with open_engine() as (server, engine):
+        monkeypatch.setattr("spotmesh.agent.http_engine.engine.POLL_INTERVAL_S", 600)
+        failure = asyncio.create_task(engine.wait_until_failed())
+        server.server.close()
+        generation, outcome = await run_generation(engine, CHAT_BODY)
+        assert (outcome, generation.cut_message) == ("unavailable", "")
+        assert "cannot connect" in await asyncio.wait_for(failure, 30)
+
+
 async def test_api_key_is_sent_to_the_server(tmp_path):
     (tmp_path / "key").write_text("0123456789abcdef\n")
     async with open_engine() as (server, _):

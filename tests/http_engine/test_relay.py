@@ -122,14 +122,14 @@ async def test_unknown_event_fields_reach_the_client_without_sealing():
     assert (generation.events[0]["citations"], generation.is_sealed) == ([1], False)
 
 
-async def test_comments_pings_and_prefill_progress_are_activity_and_not_output():
+async def test_comments_pings_and_prefill_progress_are_activity_and_not_output(caplog):
     progress = build_event(
         {"role": "assistant"}, prompt_progress={"processed": 5}, timings={"predicted_n": 0}
     )
     reply = b": ping\n\nevent: ping\ndata: alive\n\ndata:\n\n" + format_events([progress])
     generation, _ = await relay_reply(200, reply, has_timings=True)
     assert generation.activity_count and (generation.outputs, generation.token_times) == ([], [])
-    assert "ended before" in generation.cut_message
+    assert "ended before" in caplog.text
 
 
 async def test_event_of_twenty_megabytes_arrives_whole():

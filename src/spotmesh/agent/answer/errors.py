@@ -20,6 +20,10 @@ class EngineUnavailableError(EngineError):
     """The engine did not take the request, which is therefore not to blame."""
 
 
+class EngineUnreachableError(EngineUnavailableError):
+    """The agent cannot connect to the engine, which has probably died."""
+
+
 class NotResumableError(Exception):
     """The engine cannot continue the prefix without repeating or losing output."""
 
@@ -37,15 +41,16 @@ class RequestRejectedError(Exception):
 
 
 def end_with_error(generation: Generation, error: Exception) -> None:
+    """Pass on only the engine's own words. The agent's may name an internal address."""
     if isinstance(error, RequestRejectedError):
         body = error.body
         if generation.request.endpoint == "messages":
             body = ApiError(error.status, "engine_rejected", error.engine_message).encode("messages")
         generation.respond(error.status, body)
     elif isinstance(error, NotResumableError):
-        generation.cut("not_resumable", str(error))
+        generation.cut("not_resumable")
     elif isinstance(error, EngineError):
         cause: CutCause = "unavailable" if isinstance(error, EngineUnavailableError) else "engine_failure"
-        generation.cut(cause, error.engine_message or str(error))
+        generation.cut(cause, error.engine_message)
     else:
-        generation.cut("engine_failure", f"the agent failed ({type(error).__name__})")
+        generation.cut("engine_failure")

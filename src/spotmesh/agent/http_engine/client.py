@@ -7,7 +7,7 @@ import aiohttp
 import msgspec
 
 from spotmesh.agent.answer.deltas import JsonObject
-from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError
+from spotmesh.agent.answer.errors import EngineError, EngineUnreachableError
 from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS
 from spotmesh.agent.http_engine.replies import create_reply_error, get_payload, parse_reply
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, MAX_EVENT_BYTES, EventParser, ServerEvent
@@ -130,7 +130,7 @@ class ServerClient:
                     raise create_reply_error(reply.status, await _read_body(reply))
                 yield reply
         except aiohttp.ClientConnectorError as error:
-            raise EngineUnavailableError(f"cannot connect to {self.url}: {error.strerror}") from None
+            raise EngineUnreachableError(f"cannot connect to {self.url}: {error.strerror}") from None
         except aiohttp.ClientError as error:
             # aiohttp's messages may quote the bytes of a reply.
             raise EngineError(f"the connection to the server failed ({type(error).__name__})") from None

@@ -1,6 +1,7 @@
 """Runs each generation as one HTTP request, and watches the server's health."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
@@ -8,7 +9,13 @@ import socket
 
 import aiohttp
 
-from spotmesh.agent.answer.errors import EngineError, NotResumableError, RequestRejectedError, end_with_error
+from spotmesh.agent.answer.errors import (
+    EngineError,
+    EngineUnreachableError,
+    NotResumableError,
+    RequestRejectedError,
+    end_with_error,
+)
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
@@ -50,6 +57,7 @@ class HttpEngine:
         self.max_model_len: int | None = None
         self.prefill_tokens_per_s = math.inf
         self.last_error: str | None = None
+        self._connection_failed = asyncio.Event()
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = ServerClient(self._url, model, api_key)
@@ -97,7 +105,10 @@ class HttpEngine:
         error_count = 0
         timeout = aiohttp.ClientTimeout(total=HEALTH_TIMEOUT_S)
         while error_count < MAX_CONSECUTIVE_HEALTH_ERRORS:
-            await asyncio.sleep(POLL_INTERVAL_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(POLL_INTERVAL_S):
+                    await self._connection_failed.wait()
+            self._connection_failed.clear()
             if (exit_code := self._process.get_exit_code()) is not None:
                 return f"engine.command exited with code {exit_code}"
             try:
@@ -140,6 +151,8 @@ class HttpEngine:
         error = None if task.cancelled() else task.exception()
         if self._tasks.pop(generation, None) is None or not isinstance(error, Exception):
             return
+        if isinstance(error, EngineUnreachableError):
+            self._connection_failed.set()
         if not isinstance(error, RequestRejectedError):
             is_expected = isinstance(error, EngineError | NotResumableError)
             logger.warning(
