@@ -133,6 +133,14 @@ def test_flood_that_is_not_made_of_streams_does_not_lengthen_their_gaps(worker):
     assert worker.model.load > 1 and worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
+def test_burst_of_work_does_not_lengthen_the_flush_interval_beyond_smooth(worker):
+    worker.run(30, PEAK_RATE)
+    for _ in range(15):
+        worker.run(TICK_S, PEAK_RATE, cost_factor=3, cpu_share=0.75)
+        assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
+    assert worker.model.load > 1
+
+
 def test_short_stall_changes_nothing(worker):
     worker.run(30, PEAK_RATE)
     interval_s = worker.model.flush_interval_s

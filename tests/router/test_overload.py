@@ -4,6 +4,7 @@ import socket
 import openai
 
 from spotmesh.config.base import split_address
+from spotmesh.router.siblings import LoadLevel
 from tests.support.data_plane import (
     format_request,
     get_expected_text,
@@ -63,3 +64,15 @@ async def test_client_that_never_reads_gets_an_error_and_frees_its_replica(tmp_p
             reply = await reader.read()
             writer.close()
     assert b'"client_too_slow"' in reply[-400:]
+
+
+async def test_worker_without_replicas_asks_its_siblings_to_take_its_requests(tmp_path):
+    async with start_data_plane(tmp_path, router={"worker_count": 2}) as plane:
+        group, listener = plane.worker._group, plane.worker._listener
+        plane.replicas[0].kill()
+
+        def is_handing_off():
+            group.publish_state(1, LoadLevel.SLOW, 1.0)
+            return listener.handoff_target is group.siblings[1]
+
+        await wait_until(is_handing_off)

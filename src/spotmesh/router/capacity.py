@@ -50,6 +50,7 @@ class CapacityModel:
         self._mean_count = 0.0
         self._steady_tick_count = 0
         """Since the last surge or steep rise of the open streams, with which one begins."""
+        self._saturated_tick_count = 0
         self._unchanged_tick_count = 0
 
     @property
@@ -64,6 +65,7 @@ class CapacityModel:
     def update(self, costs: Costs, demand_count: float, is_refusing: bool) -> None:
         """demand_count is the open streams, without those that the worker took over from siblings."""
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
+        self._saturated_tick_count = (self._saturated_tick_count + 1) * (self.load * MAX_UTILIZATION > 1)
         self._update_baseline(demand_count, is_refusing)
         self._update_admission_rate(costs)
         interval_s = self._choose_flush_interval_s(costs) if self.smooth_interval_s else 0.0
@@ -115,6 +117,15 @@ class CapacityModel:
         interval_s = costs.round_cpu_s / (utilization / costs.slowdown - costs.request_cpu_share)
         return math.ceil(interval_s / self._token_interval_s) * self._token_interval_s
 
+    def _needs_long_interval(self, costs: Costs) -> bool:
+        """Exceed the smooth interval only once a round takes longer anyway, and then until there is room."""
+        if not self._is_demand_steady:
+            return False
+        if self.flush_interval_s > self.smooth_interval_s:
+            return self.load > 1
+        # A worker that has most of its core may only be working off a burst, such as a storm of reconnects.
+        return self._saturated_tick_count > (0 if costs.slowdown > 2 else MEAN_TICK_COUNT)
+
     def _choose_flush_interval_s(self, costs: Costs) -> float:
         """Lengthen the interval at once, and shorten it in steps, as the effect of each is measured."""
         if costs.last_tick_s > MAX_FLUSH_INTERVAL_S / 2:
@@ -127,9 +138,7 @@ class CapacityModel:
             min(last_step_s, self._find_interval_s(costs, BUSY_LOAD * MAX_UTILIZATION)),
             min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION)),
         )
-        # Exceed the smooth interval only once a round takes longer anyway, and then until there is a reserve.
-        max_load = 1 if current_s > smooth_s else 1 / MAX_UTILIZATION
-        if self.load > max_load and self._is_demand_steady:
+        if self._needs_long_interval(costs):
             # Once the sends take this little, a longer interval would cost gaps and save nothing.
             useful_s = math.ceil(costs.slowdown * costs.round_cpu_s / _HALF_RESERVE / step_s) * step_s
             required_s = max(required_s, min(useful_s, self._find_interval_s(costs, MAX_UTILIZATION)))

@@ -6,6 +6,7 @@ import itertools
 import socket
 import sys
 import time
+from functools import partial
 
 import msgspec
 
@@ -18,7 +19,7 @@ from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
 from spotmesh.router.poll_pacer import PollPacer
-from spotmesh.router.siblings import SiblingGroup
+from spotmesh.router.siblings import LoadLevel, SiblingGroup
 from spotmesh.router.subset import LinkSubset
 from spotmesh.router.tls_handshake import create_client_tls_context
 from spotmesh.runtime.credentials import load_credentials
@@ -88,7 +89,7 @@ class Worker:
             self._listener = listener = Listener(
                 self._group, self._index, self._admission.poller, self._tls_context, self._api
             )
-            self.dispatcher.on_pause = listener.accept_connections
+            self.dispatcher.on_pause = partial(self._handle_pause, listener)
             try:
                 done, _ = await asyncio.wait(
                     [*background, supervisor_closed], return_when=asyncio.FIRST_COMPLETED
@@ -128,13 +129,19 @@ class Worker:
                 for connection in [each for each in self._api.connections if each.deadline < now]:
                     connection.handle_deadline()
 
+    def _handle_pause(self, listener: Listener) -> None:
+        """The links are about to be closed, so siblings should take the requests until new ones are open."""
+        listener.run_tick(LoadLevel.REFUSING, 0.0)
+        listener.accept_connections()
+
     def _adapt_to_load(self) -> None:
         admission, listener = self._admission, self._listener
         self.dispatcher.set_flush_interval(admission.capacity.flush_interval_s)
         if listener is not None:
             stream_count = len(self.dispatcher.streams) - admission.committing_count
             admission.mean_stream_count = self._group.exchange_stream_count(self._index, stream_count)
-            listener.run_tick(admission.level, admission.get_weight())
+            level = admission.level if self.dispatcher.balancer.links else LoadLevel.REFUSING
+            listener.run_tick(level, admission.get_weight())
             admission.prefers_sibling = self._tls_context is not None and listener.handoff_target is not None
             self.dispatcher.counters.totals["handoffs"] += listener.handoff_count
             listener.handoff_count = 0
