@@ -37,6 +37,8 @@ GROWTH_LIMITS = {
     "ledger_store etcd": ETCD_LIMITS,
 }
 """By how much the median of the last quarter of a process's life may exceed that of its second quarter."""
+MAX_STEP_MB = 3
+"""The largest step that is excused. Those of a paused or starved worker measured 1.9 to 2.3 MB."""
 LEVEL_SAMPLE_COUNT = 6
 """A level is the median of 30 s. A step is a rise of all later levels above all earlier ones."""
 
@@ -70,7 +72,7 @@ def compute_growth_without_step(resident_samples, allocated_samples):
     indexes = range(size, len(levels))
     step = max(min(levels[index:]) - max(levels[: index - size + 1]) for index in indexes)
     trend = median(levels[index] - levels[index - size] for index in indexes) / size * count / 2
-    return min(growth, max(growth - step, trend, compute_growth(allocated_samples)))
+    return min(growth, max(growth - min(step, MAX_STEP_MB), trend, compute_growth(allocated_samples)))
 
 
 def check_resources(samples):

@@ -46,6 +46,7 @@ def add_steps(*times_s):
         pytest.param(add_steps(1000), lambda _: 15, 0, id="one burst"),
         pytest.param(add_steps(1000), add_steps(1000), 1, id="sudden leak"),
         pytest.param(add_steps(950, 1300), lambda _: 15, 1, id="two steps"),
+        pytest.param(lambda time_s: 20 + 5.1 * (time_s > 1000), lambda _: 15, 1, id="large step"),
         pytest.param(add_steps(1000), None, 1, id="no evidence"),
         pytest.param(lambda time_s: 2.01 * time_s / 900, lambda _: 15, 1, id="steady fragmentation"),
         pytest.param(lambda time_s: 2.1 * time_s / 900 + add_steps(1000)(time_s), lambda _: 15, 1, id="both"),
