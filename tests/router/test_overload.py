@@ -2,6 +2,7 @@ import asyncio
 import socket
 
 import openai
+import pytest
 
 from spotmesh.config.base import split_address
 from spotmesh.router.siblings import LoadLevel
@@ -76,3 +77,16 @@ async def test_worker_without_replicas_asks_its_siblings_to_take_its_requests(tm
             return listener.handoff_target is group.siblings[1]
 
         await wait_until(is_handing_off)
+
+
+@pytest.mark.parametrize(("wait_s", "expected_advice"), [(1.0, "true"), (5.0, "false")])
+async def test_worker_that_cannot_keep_up_with_its_refusals_stops_inviting_retries(
+    tmp_path, wait_s, expected_advice
+):
+    async with start_data_plane(tmp_path) as plane:
+        plane.worker.dispatcher.admission.poller.get_wait_s = lambda _: wait_s
+        with pytest.raises(openai.InternalServerError) as raised:
+            await plane.open_stream()
+    headers = raised.value.response.headers
+    assert raised.value.code == "router_overloaded" and int(headers["retry-after"]) >= 1
+    assert headers["x-should-retry"] == expected_advice

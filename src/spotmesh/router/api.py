@@ -209,7 +209,8 @@ class Api:
         headers = _format_id_header(request)
         if error.status == 405:
             headers += b"Allow: %b\r\n" % b", ".join(routes.get_allowed_methods(request.path))
-        connection.respond_error(error, headers)
+        invites_retry = error is not errors.ROUTER_OVERLOADED or self._admission.can_afford_retries()
+        connection.respond_error(error, headers, invites_retry=invites_retry)
 
     def _count_demand(self, request: HttpRequest, key: RequestKey | None, prompt_token_count: int) -> None:
         counters = self._counters

@@ -135,12 +135,11 @@ class HttpConnection(RequestReader):
         response = format_response(status, body, headers)
         self.end_response(response.removesuffix(body) if request.method == b"HEAD" else response)
 
-    def respond_error(self, error: ApiError, headers: bytes = b"") -> None:
+    def respond_error(self, error: ApiError, headers: bytes = b"", *, invites_retry: bool = True) -> None:
         assert self._request is not None
         self._application.count_error(error)
-        self.respond(
-            error.status, error.encode(self._request.endpoint), headers + format_error_headers(error)
-        )
+        headers += format_error_headers(error, invites_retry=invites_retry)
+        self.respond(error.status, error.encode(self._request.endpoint), headers)
 
     def end_response(self, data: bytes) -> None:
         if not self._keeps_alive or (self._has_eof and not self._queue):

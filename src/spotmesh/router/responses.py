@@ -25,8 +25,7 @@ RETRY_DELAY_RANGE_MS = (1000, 3000)
 """The SDKs add no jitter to a server's hint, so the hint carries it."""
 
 _RETRY_HEADERS = [
-    b"Retry-After: %d\r\nretry-after-ms: %d\r\nx-should-retry: true\r\n"
-    % (math.ceil(delay_ms / 1000), delay_ms)
+    b"Retry-After: %d\r\nretry-after-ms: %d\r\n" % (math.ceil(delay_ms / 1000), delay_ms)
     for delay_ms in range(*RETRY_DELAY_RANGE_MS, 10)
 ]
 _REASONS = {status.value: status.phrase.encode() for status in HTTPStatus}
@@ -42,9 +41,10 @@ def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
     )
 
 
-def format_error_headers(error: ApiError) -> bytes:
+def format_error_headers(error: ApiError, *, invites_retry: bool = True) -> bytes:
     if error.status in (429, 503, 504) or error.code == "request_in_progress":
-        return _RETRY_HEADERS[int(random.random() * len(_RETRY_HEADERS))]
+        advice = b"x-should-retry: true\r\n" if invites_retry else b"x-should-retry: false\r\n"
+        return _RETRY_HEADERS[int(random.random() * len(_RETRY_HEADERS))] + advice
     if error.status == 401:
         return b"WWW-Authenticate: Bearer\r\n"
     return b"x-should-retry: false\r\n" if error.status in (409, 502) else b""
