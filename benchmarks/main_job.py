@@ -1,7 +1,7 @@
 """Plays a scenario on any checkout, and prints its scores and each role's CPU time as one line of JSON.
 
-    python benchmarks/main_job.py CHECKOUT main-job --stream-scale 0.05 --store etcd
-    python benchmarks/main_job.py CHECKOUT one-worker --flush-interval-s 0.17 --store etcd
+    python benchmarks/main_job.py CHECKOUT main-job --stream-scale 0.05
+    python benchmarks/main_job.py CHECKOUT one-worker --flush-interval-s 0.17
 
 CHECKOUT needs its own .venv. The scenarios come from this checkout, so that every commit gets the same input.
 Other options go to `spotmesh run`. journal/main-job-timing.md has the results.
@@ -40,7 +40,12 @@ SCENARIOS = {
             )
         ],
     },
-    "one-worker": {"extends": str(BENCHMARKS_DIRECTORY / "scenarios" / "one-worker.yaml"), "duration_s": 35},
+    "one-worker": {
+        "extends": str(BENCHMARKS_DIRECTORY / "scenarios" / "one-worker.yaml"),
+        "duration_s": 35,
+        "service": {"min_regions": 1},
+        "regions": {"gcp-virginia": None, "azure-virginia": None},
+    },
 }
 INTERVAL_METHODS = {
     "batching.py": "BatchingController.update_interval_s",
