@@ -1,5 +1,7 @@
 """Checks a Record against the promises. Each check yields one message per violation."""
 
+import math
+from bisect import bisect_left, bisect_right
 from collections import Counter
 
 from tests.audit.record import COMPLETION_KINDS
@@ -207,26 +209,30 @@ def check_floor_restored(record):
             yield f"below the floor at {sample.requested_at - record.start_time:.1f} s"
 
 
+def create_overlap_counter(attempts):
+    """Return a function that counts those of attempts that were open at some time during another."""
+    starts, ends = sorted(each.sent_at for each in attempts), sorted(each.ended_at for each in attempts)
+    return lambda other: bisect_right(starts, other.ended_at) - bisect_left(ends, other.sent_at)
+
+
 def check_no_refusal_while_idle(record):
     """With half of the floor's streams free, and no long prompt for half of its replicas, there is room."""
-    replica_count = record.service["min_ready_replicas"]
+    admitted = [attempt for attempt in record.attempts if attempt.status != 429]
+    count_open = create_overlap_counter(admitted)
+    count_long = create_overlap_counter(
+        [attempt for attempt in admitted if compute_prefill_s(record, attempt) > REFUSAL_TIMEOUT_S]
+    )
+    replica_count = record.service["min_ready_replicas"] / 2
+    fault_times = [fault.started_at for fault in record.faults if fault.role in DATA_PLANE_ROLES]
     for attempt in record.attempts:
-        is_after_fault = any(
-            fault.role in DATA_PLANE_ROLES and fault.started_at <= attempt.ended_at for fault in record.faults
-        )
-        if attempt.error_code not in CAPACITY_CODES or attempt.request.is_flex or is_after_fault:
-            continue
-        others = [
-            each
-            for each in record.attempts
-            if each.sent_at <= attempt.ended_at and attempt.sent_at <= each.ended_at and each.status != 429
-        ]
-        long_count = sum(compute_prefill_s(record, each) > REFUSAL_TIMEOUT_S for each in others)
         if (
-            len(others) < replica_count * record.replica["rated_streams"] / 2
-            and long_count < replica_count / 2
+            attempt.error_code in CAPACITY_CODES
+            and not attempt.request.is_flex
+            and attempt.ended_at < min(fault_times, default=math.inf)
+            and count_open(attempt) < replica_count * record.replica["rated_streams"]
+            and count_long(attempt) < replica_count
         ):
-            yield f"{len(others)} open requests, {long_count} long: {describe_attempt(record, attempt)}"
+            yield f"{count_open(attempt)} open requests: {describe_attempt(record, attempt)}"
 
 
 def check_resumption(record):
