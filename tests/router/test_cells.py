@@ -25,7 +25,7 @@ def create_global_config(directory, routers_per_geography=1):
     router = {"address": "127.0.0.1:1", "admin_address": "127.0.0.1:2", "worker_count": 8}
     return create_config(
         directory,
-        replica={"rated_streams": 400},
+        replica={"rated_streams": 400, "load_time_s": 360},
         regions={name: {**region, "provider": "", "geography": name} for name in GEOGRAPHIES},
         routers={
             f"{name}-{index}": {**router, "region": name}

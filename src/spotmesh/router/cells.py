@@ -21,8 +21,9 @@ MAX_LOCAL_UTILIZATION = 0.2
 MAX_SPANNED_REPLICAS = 256
 """Up to this fleet size, a worker links to every replica. The conversations of a lost replica are then spread
 over all others, which keeps the cells balanced without moving any other conversation."""
-VACANCY_RANGE_S = (120, 720)
-"""In such a fleet, a lost replica stays in the division for this long, so that a wave is undone gradually."""
+VACANCY_LOAD_TIME_RANGE = (2, 5)
+"""In such a fleet, a lost replica stays in the division for this many load times. Its removal moves
+conversations, which the fleet can afford only one replica at a time, and after the replacements are warm."""
 
 
 class CellPlan(NamedTuple):
@@ -64,8 +65,9 @@ class Cell:
         """Call when the replicas or the demand change, and after expires_at."""
         for slot_id, (entry, expires_at) in list(self._members.items()):
             if expires_at == math.inf:
-                shortest_s, longest_s = VACANCY_RANGE_S
-                expires_at = now + shortest_s + zlib.crc32(slot_id.encode()) % (longest_s - shortest_s)
+                lowest, highest = VACANCY_LOAD_TIME_RANGE
+                factor = lowest + (highest - lowest) * zlib.crc32(slot_id.encode()) / 2**32
+                expires_at = now + factor * self._config.replica.load_time_s
                 self._members[slot_id] = (entry, expires_at)
             elif expires_at <= now:
                 del self._members[slot_id]
