@@ -153,7 +153,9 @@ class ProgressMeter:
         stalls = []
         is_blocked = self._explained_at == self._sampled_at
         for key, progress in self._progresses.items():
-            is_queued = progress.first_token_at is None and not progress.is_silent and now > progress.due_at
+            # A prompt that is only a little late would lose more by leaving its cache.
+            is_late = now > progress.due_at + 2 * SPEED_WINDOW_S
+            is_queued = is_late and progress.first_token_at is None and not progress.is_silent
             if is_blocked and is_queued:
                 stalls.append((key, 0.0))
             duration_s = now - max(progress.active_at, progress.due_at, self._explained_at)
