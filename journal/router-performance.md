@@ -323,3 +323,22 @@ per token against 15.3 to 17.6. The whole of `overload.yaml` on 24 cores then ha
   the router 3,192 at 1.2, which would have read as 2.07 times HAProxy. Capacity now requires at most 1.05.
 - With all agents in one process they flushed together, which added about 55 ms to the merged p99 delay.
 - With an engine that answers instantly, the ledger's claim appeared as 50 ms of TTFT. Engines now take 100 ms.
+
+## Events in batches
+
+With wire-ready chunks alone, a worker at peak load (3,125 streams, 36 links with mutual TLS, a fixed 136 ms flush) took 1,588 and 1,582 µs
+per request against 1,692 and 1,558 for 8852ef3. Cache routing and the new front end had used up the saving. The profile was flat: sends took
+42% of the CPU time, reading and admitting requests 17%, frames 11%, and the event loop with link TLS 20%. A request took about 275 µs, several
+times its cost in a tight loop, because each of 2,000 wake-ups a second runs cold code.
+
+| The event loop polls | µs per request, one run each, in sequence |
+| --- | --- |
+| At every event | 1,640 |
+| Every 8 ms | 1,542 |
+| Every 17 ms | 1,434 |
+| **Every 15 ms, and at once while work remains (kept)** | 1,408 |
+| 8852ef3 | 1,778 |
+
+It adds 10 ms to the p99 gap and 20 ms to the p99 TTFT, and applies only while the worker batches tokens. A fixed number of iterations per
+batch would have limited a TLS upload to 1.6 MB/s, by arithmetic. The sections above on overload describe the design that
+[overload-control.md](overload-control.md) replaced.

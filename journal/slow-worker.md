@@ -1,5 +1,7 @@
 # One slow router worker
 
+[overload-control.md](overload-control.md) has the design that replaced this one.
+
 ## Problem
 
 Nearly every bad request of the [full-scale runs](full-scale.md) was a refusal by a router on a slow machine, while the fleet

@@ -25,7 +25,7 @@ class RouterConfig(Section, frozen=True):
     allow_plaintext: bool = False
     """For a router behind a load balancer that terminates TLS on a trusted network."""
     max_flush_interval_s: Annotated[float, msgspec.Meta(ge=0, le=0.2)] = 0.17
-    """A busy worker asks agents to batch tokens for up to this long. 0 disables that batching."""
+    """Agents batch tokens for up to this long while a worker keeps up. 0 disables that batching."""
     drain_timeout_s: PositiveFloat = 600.0
     """After SIGTERM, open streams have this long to finish."""
 
