@@ -120,3 +120,41 @@ The table gives medians of 400 s, in MB, for the process of each role that lived
   with entries of 6 KB, a member grew to 77 MB in the first 6,000, and stayed at 76 to 79 MB for the next 24,000, in two
   runs. With etcd's default `--snapshot-count` it reached 365 MB. That is
   `test_etcd_memory_stops_growing_once_its_retained_entries_are_full`.
+
+## Settling the four limits
+
+Runs A to C failed on a worker, a controller, a ledger and the two stores' etcd. A thread in each process now records the
+bytes that are allocated, beside the resident size, which separates three causes.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| etcd's 5,100 retained entries take hours to fill | With 100 empty writes/s they fill during warm-up. The stores then grew by 1.2 to 4.8 MB. | The soak writes that filler. The limit stays 10 MB. |
+| Reference cycles of failed gRPC calls | Each restart of an etcd member left 0.2 to 0.3 MB in a ledger, which a collection freed. No ledger or controller had run a full collection in 24 minutes. | Both collect every 30 s. Workers do not, since it would pause their streams. |
+| Free memory after a burst | A ledger's resident size rose by 4.7 MB when its store paused, with no more allocated. A starved worker kept 2.3 MB with its allocated bytes flat. | Every process calls `malloc_trim` every 30 s, which returned most of the first. CPython's own arenas cannot be trimmed, so the check changed. |
+
+**The criterion changed.** If a Python process exceeds its 2 MB, one lasting step of at most 3 MB is excused. The growth
+that counts is still at least that of the allocated bytes, and at least the median slope over the same time. So a leak fails
+as before, steady or sudden, and so does continuing fragmentation. My first version had no cap, and a second reading found
+that a step of 900 MB would have passed. Judging by allocated bytes alone was rejected: it would have missed the first bug
+on this page, and it moves by 256 KiB with each TLS link.
+
+These runs used seed 1 and etcd 3.5.16, on nine cores that other work kept at a machine load of 60 to 190. **All are invalid
+as scenarios**: the generators lagged, and `fast_refusal` and `smooth_streams` failed. They show memory under harsher bursts
+than the soak intends. Every probed ID was kept and then trimmed. Figures are the largest growth in MB by the old criterion,
+and in parentheses by the new one where it differs.
+
+| Role, and its limit | D: filler and `malloc_trim` | E: collection too, and the new data plane |
+| --- | --- | --- |
+| Worker, 2 | **2.1** | 0.5 |
+| Controller, 2 | 1.2 | **2.4** |
+| Ledger, 2 | **3.2** | **2.2** (1.2) |
+| Replica, 2 | 0.5 | **4.9** |
+| Control store's etcd, 10 | 1.2 | 4.8 |
+| Ledger store's etcd, 10 | 3.7 | 3.2 |
+
+- **Replicas** in E filled the new prefix index: 6 MB in ten minutes, then level for up to twenty more, at two generations of
+  50,000 blocks. The soak now divides that bound by 20, as it shortens the ledger's retention.
+- **The controller** in E stepped by 2 MB after its pause, and then held seven more descriptors. That fits seven TLS buffers,
+  and was not traced. All three controllers also gained about 0.1 MB a minute, of which the dashboard's hour of history is a part.
+- **Ledgers** still gain 0.5 to 1.2 MB of allocated memory at some faults, which no collection frees. In a separate test, each
+  fault of the store left about 50 KB. Neither was traced, so the ledger is not shown to be bounded.

@@ -8,7 +8,12 @@ import threading
 import time
 from pathlib import Path
 
+from spotmesh.agent import prefix_index
+
 SAMPLE_INTERVAL_S = 5
+
+# As with the ledger's retention, a lower bound is reached during warm-up. The real one takes 10 minutes.
+prefix_index.MAX_GENERATION_BLOCKS //= 20
 
 
 class MallocInfo(ctypes.Structure):
