@@ -252,6 +252,24 @@ def test_second_choice_is_stable_and_is_the_warmed_successor(fleet):
     assert fleet.balancer.choose_for_resume(create_stream(request, 5, first_link, True)) is second_link
 
 
+@pytest.mark.parametrize(("wait_s", "is_moved"), [(0.3, True), (0.85, False)])
+def test_conversation_is_refused_rather_than_moved_while_all_queues_are_long(fleet, wait_s, is_moved):
+    fleet.add_links(20, wait_s=wait_s)
+    for _ in range(2):
+        fleet.choose(create_turn("topic", 2, messages=[{"role": "user", "content": "x" * 200}])).report(
+            streams=200
+        )
+    link = fleet.choose(create_turn("topic", 2, messages=[{"role": "user", "content": "x" * 200}]))
+    assert (link is not None) == is_moved
+
+
+@pytest.mark.parametrize(("wait_s", "is_moved"), [(0.0, True), (0.3, False)])
+def test_conversation_leaves_a_replica_at_its_rated_streams_only_if_prefill_is_spare(fleet, wait_s, is_moved):
+    fleet.add_links(20, wait_s=wait_s)
+    link = fleet.choose(create_turn("topic", 2)).report(streams=102, wait_s=wait_s)
+    assert (fleet.choose(create_turn("topic", 3)) is not link) == is_moved
+
+
 def test_only_a_lost_replicas_conversations_move_and_they_spread_over_the_fleet(fleet):
     links = fleet.add_links(20)
     fleet.balancer.set_cell(CellPlan({link.entry.slot_id: 1.0 for link in links[:5]}, 1, True))

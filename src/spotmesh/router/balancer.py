@@ -37,6 +37,8 @@ MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
 MAX_FAR_PREFILL_OCCUPANCY = 0.7
 """Above this, a conversation that a far replica rejects might find no other in time."""
+MAX_SPILL_PREFILL_OCCUPANCY = 0.4
+"""Above this, a conversation is refused rather than moved: its prefill would displace many cached turns."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
 MAX_SLOWDOWN_S = 2.0
@@ -152,6 +154,8 @@ class Balancer:
                     and not (self._has_spare_prefill and link.load.stream_count >= self._bounds.rated_streams)
                 ):
                     return link
+            if self._prefill_occupancy > MAX_SPILL_PREFILL_OCCUPANCY:
+                return None
         return self._choose_by_load(request, duration_s, elapsed_s)
 
     def _choose_by_load(
