@@ -61,7 +61,7 @@ def create_engine_rejection(status: int, body: bytes) -> ApiError:
 
 def create_engine_failure(engine_message: str) -> ApiError:
     """Clients are told not to retry it, since each attempt may crash an engine."""
-    message = "Two engines failed on this request" + (f": {engine_message}" if engine_message else ".")
+    message = "Several engines failed on this request" + (f": {engine_message}" if engine_message else ".")
     return ApiError(502, "engine_failed", message)
 
 
