@@ -1,0 +1,86 @@
+# Routing by conversation
+
+## Problem
+
+In a public trace of coding conversations, 97% of prompt tokens repeat an earlier turn. Least-loaded placement scatters the
+turns, so engines prefill most of them again. Prefill was also charged by estimate and never refunded: two prompts that the
+engine rejected blocked an idle fleet, and 10 of 12 turns with one cached system prompt were refused.
+[The manual](../docs/routing.md) has the rules that resulted.
+
+## Method
+
+The workload is that trace with prompts, prefill rate (10,000 tokens/s) and cache (2.25 million tokens) scaled down together.
+Load rises for 300 s. At 420 s, 20% of the replicas get 30 s of notice, and cold ones return at about 840 s. Fleet scale 0.1 is
+2,500 requests/s on 68 replicas in four geographies.
+
+`experiments/routing/simulate.py` runs the product's balancer, shedder and agent admission in virtual time, around the sleeping
+engine's cache. It has no sockets, tokens or client retries. `peer.py` plays the same traffic in real time through sglang-router
+0.3.2, over HTTP servers with the same queue and cache.
+
+```sh
+python -m experiments.routing.simulate SCENARIO --one-geography --workers 4 --replicas 20 --duration 540 \
+    --fleet-scale 0.03 --variant product
+python -m experiments.routing.peer SCENARIO --python PYTHON --replicas 20 --duration 540 --fleet-scale 0.01 --routers 1
+```
+
+## Each idea by itself
+
+One geography, 20 replicas of which 4 are reclaimed, 540 s, one seed. Cells give requests/s, and bad requests per million in
+parentheses. A run has 50,000 to 330,000 requests, so figures near 100 rest on a few events. † marks an earlier revision of the rules.
+
+| Variant | Highest load with at most 100 | Lowest load above 100 | Cached |
+| --- | --- | --- | --- |
+| **Product** | **750 (45)** | 775 (10,710)† | 81% |
+| Least loaded, the previous rule, with today's prefill accounting | 150 (16)† | 162 (409) | 25% |
+| No prefix index: admission counts whole prompts | 200 (48) | 250 (237)† | 82% |
+| No warming | 625 (38) | 675 (297) | 82% |
+| No early handover | none tried | 400 (1,271) | 83% |
+| Neither: plain hashing | none tried | 300 (1,451) | 82% |
+| No warming of idle conversations | 750 (19) | not tried | 81% |
+| No stable second choice | 750 (29)† | not tried | 81% |
+| sglang-router, one | 125 (39) | 250 (1,784; 1,005 before the wave) | 82% |
+| sglang-router, four | 100 (0) | 175 (860; 1,010 before the wave) | 58% |
+
+The product carries 5 times the load of least-loaded placement, and 1.2 times that of hashing without warming. The last two of
+its rules gain nothing here. Idle warming is for small deployments, where a conversation often sends no turn during a notice. The
+second choice is for the return of cold replicas, which these runs end before.
+
+One sglang-router finds as many hits as we do. It has no admission, so a few large misses in a row make a queue late at any
+load, and that sets its figure. At 625 requests/s it collapsed during the ramp on 17 and on 21 replicas, with or without its
+imbalance test. It was told of each reclaim 9 s ahead and its streams were allowed to finish, which favors it. Two of its runs at
+intermediate loads fell behind real time and were discarded.
+
+## What went wrong on the way
+
+Unless stated, these are at fleet scale 0.1 with 14 of 68 replicas reclaimed. Each change was measured on top of the ones above it.
+
+| Observation | Cause | Change and result |
+| --- | --- | --- |
+| With hashing and warming, everything was refused at the end of the notice (34 replicas, one geography). | About 450 long answers were handed over at once, and cost 2.6 s of the whole fleet's prefill. | Hand them over during the notice: from a collapse to 17 refusals. |
+| Four geographies still collapsed. The hit rate fell from 90% to 85% at the notice. | A wave takes uneven numbers from small geographies. Dividing the replicas anew moved conversations whose replicas had survived. | Keep the division, and hash displaced conversations over the whole fleet: 88%. |
+| The fleet then stayed at 100% prefill and 77% hits. | Every spill is a miss that costs 25 hits, and causes more spills. | Skip a replica only when it would be late: from over 3,000 refusals to about 300. Admit hits and far requests by their own TTFT budget: 180, or a collapse on another seed. Discount queued streams: 18 and 37. |
+| **Failed:** let cheap prompts leave busy replicas first (at 20 times their prefill). | More spills. | The collapse came 14 to 23 s sooner. |
+| Long answers ended late, about 30 every 10 s. | Hashing leaves some replicas above their rated streams. | **Failed:** a limit of 1.01, which restarted the collapse. Applying it only while a quarter of the queues are empty: about 1 every 10 s. |
+| Queues were underestimated by 10%. | Counting only whole blocks overstated every prompt, which raised the learned rate. | Count half of the block after the last match: 2%. |
+| Predicted hits missed during the wave. | Retention in seconds shrinks when prefill is busy. | Measure age in tokens prefilled since, with a margin of 20%. |
+| With 18 of 68 reclaimed, 4 to 31 refusals in 10 s were late. | Rejected requests made a second and third long round trip. | One long round trip at most while queues are long, then the nearest slack: none in 80 s. |
+| Prefill rose from 0.65 to 0.85 four minutes after the wave. | Vacancies expired while the fleet was short. | They last 2 to 5 load times. |
+| On llama.cpp the learned rate was 1,089 tokens/s for a true 90. | Hits that the index had not dared to predict. | Such prompts are no rate samples. |
+| In an overload (20 replicas, 800 requests/s), spills displaced hits. | | Refuse instead of spilling while most queues are long: 20,215 to 17,970 per million. |
+
+A geography borrowed replicas only above 40% load at first. The ramp crossed that level while caches were filling, and the moves made
+requests late, so it is 20% now.
+
+## Not built
+
+- A replacement could inherit the hash position of the replica that it replaces, so that only displaced conversations move. That needs
+  an index in the slot record.
+- Each replica could publish a price that steers keys. Prices that follow load move keys all the time, and the hit rate can afford
+  about 0.1% a second.
+- Prompt credit cannot count uncached tokens, which only the agent knows, and 16 workers' shares are smaller than one prompt. So
+  conversations use none, and their promise of a fast refusal rests on the agents' slack.
+
+## Real engine
+
+Three llama.cpp replicas of SmolLM2-135M served three conversations. One replica got 30 s of notice while its two conversations were
+idle, and was then killed. Their next turns reported 505 and 504 of 532 prompt tokens cached, and the third conversation 514.
