@@ -35,7 +35,7 @@ REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
 MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
-MAX_FAR_PREFILL_OCCUPANCY = 0.7
+MAX_FAR_PREFILL_OCCUPANCY = 0.5
 """Above this, a conversation that a far replica rejects might find no other in time."""
 MAX_SPILL_PREFILL_OCCUPANCY = 0.4
 """Above this, a conversation is refused rather than moved: its prefill would displace many cached turns."""

@@ -10,8 +10,8 @@ if TYPE_CHECKING:
     from spotmesh.router.stream import Stream
 
 NO_NOTICE = float("inf")
-REFUSAL_DEADLINE_S = 0.18
-"""After this, a refusal would not reach the client within the promised 200 ms."""
+REFUSAL_DEADLINE_S = 0.15
+"""After this, a refusal might not reach the client within the promised 200 ms if the worker is busy."""
 EVICTION_COST_S = 0.05
 """Less than a round trip between geographies, so flex streams never push standard ones away from home."""
 SLOWNESS_COST_S = 0.5
@@ -52,7 +52,7 @@ class ReplicaLoad:
         kind: WorkloadKind = "hashed" if request.affinity_key else "balanced"
         if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
             kind = "committed"
-        max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > REFUSAL_DEADLINE_S / 3
+        max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > 0.4 * REFUSAL_DEADLINE_S
         workload = Workload(token_count, kind, request.choice_count, request.is_flex, max_delay_s, is_far)
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
