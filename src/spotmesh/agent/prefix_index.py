@@ -43,16 +43,16 @@ class PrefixIndex:
             hashes.append(checksum)
             # If this is the last block that matches, the prompts differ somewhere in the next one.
             sizes.append((start + min(end, len(prompt))) // 2)
-        matched_share, matched_age = 0.0, math.inf
-        for checksum, size in zip(reversed(hashes), reversed(sizes), strict=True):
+        matched_share, matched_age, cached_share = 0.0, math.inf, 0.0
+        # From the start, so that a hash collision in a later block is no match.
+        for checksum, size in zip(hashes, sizes, strict=True):
             used_at = self._used_at.get(checksum) or self._previous_used_at.get(checksum)
-            if used_at is not None:
-                share = size / max(len(prompt), byte_count)
-                if not matched_share:
-                    matched_share, matched_age = share, self._clock - used_at
-                if self._clock - used_at <= self._retention:
-                    return PrefixMatch(hashes, matched_share, matched_age, share)
-        return PrefixMatch(hashes, matched_share, matched_age, 0.0)
+            if used_at is None:
+                break
+            matched_share, matched_age = size / max(len(prompt), byte_count), self._clock - used_at
+            if matched_age <= self._retention:
+                cached_share = matched_share
+        return PrefixMatch(hashes, matched_share, matched_age, cached_share)
 
     def is_uncertain(self, match: PrefixMatch) -> bool:
         """Return whether much of the prompt has an age at which the engine has neither hit nor missed."""

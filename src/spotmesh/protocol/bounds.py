@@ -19,7 +19,7 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
 
     rated_streams: int
     flex_streams: int
-    """Flex requests are admitted up to this."""
+    """Flex requests are admitted up to this: half a standard deviation below the rated streams."""
     eviction_streams: int
     """Flex streams are evicted above this. The gap lets them end by themselves when standard load varies."""
     target_streams: int
@@ -49,7 +49,7 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
     credit_wait_s = max_wait_s * 0.85
     return ReplicaBounds(
         rated_streams=rated_streams,
-        flex_streams=max(1, int(rated_streams * 0.97)),
+        flex_streams=max(1, round(rated_streams - 0.5 * rated_streams**0.5)),
         eviction_streams=(rated_streams + int(rated_streams * TARGET_UTILIZATION) + 1) // 2,
         target_streams=int(rated_streams * TARGET_UTILIZATION),
         credit_streams=int(rated_streams * 1.25),
