@@ -144,6 +144,16 @@ def test_hits_and_misses_teach_how_much_new_text_evicts_a_prefix(driver):
     assert serve_after_others(create_prompt(4), 4, 2000)
 
 
+def test_hit_on_a_shared_system_prompt_proves_nothing_about_the_older_rest(driver):
+    system_prompt, old_rest = create_prompt(0, 1200), create_prompt(1, 800)
+    driver.serve(system_prompt + old_rest, 0)
+    driver.serve(create_prompt(2), 0)
+    for seed in range(10, 30):
+        driver.serve(system_prompt + create_prompt(seed, 800), 1200)
+    driver.serve(system_prompt + old_rest, 1200)
+    assert driver.predict_prefill_s(system_prompt + create_prompt(20, 800)) > 0.7
+
+
 def test_choices_count_as_streams_and_any_number_runs_alone(driver):
     key = driver.start(1, stream_count=16)
     assert driver.capacity.stream_count == 16

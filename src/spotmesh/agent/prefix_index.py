@@ -9,6 +9,8 @@ BLOCK_GROWTH_DIVISOR = 16
 """A block is this fraction of the text before it, so a prompt of 1 MB has only about 100 blocks."""
 MAX_GENERATION_BLOCKS = 50_000
 """The index keeps two generations of blocks, about 8 MB."""
+MIN_EVIDENCE_SHARE = 0.25
+"""A smaller part of a prompt is within the error of blocks, templates and token estimates."""
 RETENTION_MARGIN = 0.8
 """Of the age of a hit or a miss. A wrongly predicted hit delays every prompt behind it, so this errs low."""
 
@@ -21,6 +23,8 @@ class PrefixMatch(NamedTuple):
     """The tokens that the engine has prefilled since it last used that part."""
     cached_share: float
     """The part that the engine has probably not evicted."""
+    younger_share: float
+    """The part that is much younger than age, such as a system prompt. Its hit proves nothing at that age."""
 
 
 class PrefixIndex:
@@ -43,20 +47,25 @@ class PrefixIndex:
             hashes.append(checksum)
             # If this is the last block that matches, the prompts differ somewhere in the next one.
             sizes.append((start + min(end, len(prompt))) // 2)
-        matched_share, matched_age, cached_share = 0.0, math.inf, 0.0
+        matched_share, matched_age, cached_share, younger_share = 0.0, math.inf, 0.0, 0.0
         # From the start, so that a hash collision in a later block is no match.
         for checksum, size in zip(hashes, sizes, strict=True):
             used_at = self._used_at.get(checksum) or self._previous_used_at.get(checksum)
             if used_at is None:
                 break
+            if self._clock - used_at > 2 * matched_age:
+                younger_share = matched_share
             matched_share, matched_age = size / max(len(prompt), byte_count), self._clock - used_at
             if matched_age <= self._retention:
                 cached_share = matched_share
-        return PrefixMatch(hashes, matched_share, matched_age, cached_share)
+        return PrefixMatch(hashes, matched_share, matched_age, cached_share, younger_share)
 
     def is_uncertain(self, match: PrefixMatch) -> bool:
         """Return whether much of the prompt has an age at which the engine has neither hit nor missed."""
-        return match.matched_share - match.cached_share > 0.25 and match.age < self._shortest_miss_age
+        return (
+            match.matched_share - match.cached_share > MIN_EVIDENCE_SHARE
+            and match.age < self._shortest_miss_age
+        )
 
     def add_prompt(self, match: PrefixMatch, token_count: int) -> None:
         """Call once the engine has prefilled the prompt."""
@@ -67,9 +76,9 @@ class PrefixIndex:
 
     def record_usage(self, match: PrefixMatch, cached_share: float | None) -> None:
         """Learn the retention. An engine that reports no cached tokens is assumed to cache, as most do."""
-        if not match.matched_share:
+        if match.matched_share - match.younger_share < MIN_EVIDENCE_SHARE:
             return
-        if cached_share is None or cached_share > match.matched_share / 2:
+        if cached_share is None or cached_share > (match.matched_share + match.younger_share) / 2:
             self._retention = max(self._retention, RETENTION_MARGIN * match.age)
             if match.age >= self._shortest_miss_age:
                 self._shortest_miss_age = math.inf
