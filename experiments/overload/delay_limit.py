@@ -22,13 +22,12 @@ SHORTENING_TICK_COUNT = 20
 class DelayLimit(CapacityModel):
     """Keeps only the model's baseline of sustained streams."""
 
-    def __init__(self, token_interval_s, get_delay_s):
+    def __init__(self, token_interval_s):
         super().__init__(token_interval_s)
-        self._get_delay_s = get_delay_s
         self._delays_s = deque([0.0], maxlen=DELAY_TICK_COUNT)
 
-    def update(self, costs, demand_count, is_refusing):
-        self._delays_s.append(self._get_delay_s())
+    def update(self, costs, demand_count, backlog_s, is_refusing):
+        self._delays_s.append(backlog_s)
         delay_s = min(self._delays_s)
         self._update_baseline(demand_count, is_refusing)
         self.load = max(delay_s / SURGE_DELAY_S, self.flush_interval_s / (self.smooth_interval_s or math.inf))
@@ -54,4 +53,4 @@ class DelayLimit(CapacityModel):
 class Admission(admission.Admission):
     def __init__(self, config, *arguments):
         super().__init__(config, *arguments)
-        self.capacity = DelayLimit(1 / config.replica.tokens_per_s, lambda: self.backlog_s)
+        self.capacity = DelayLimit(1 / config.replica.tokens_per_s)

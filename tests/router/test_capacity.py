@@ -58,7 +58,8 @@ class SimulatedWorker:
             self._cpu_s += request_cpu_s + send_cpu_s
             sends = SendTimes(send_cpu_s, send_cpu_s * gap_s, send_cpu_s, send_cpu_s / cpu_share + stall_s)
             costs = self._meter.measure_costs(self.stream_count, admitted_count, sends)
-            self.model.update(costs, own_share * self.stream_count, is_refusing=excess_count > 0)
+            backlog_s = stall_s + (round_s if round_s > self.model.flush_interval_s else 0.0)
+            self.model.update(costs, own_share * self.stream_count, backlog_s, excess_count > 0)
         return refused_count / (rate * duration_s)
 
 
@@ -129,7 +130,7 @@ def test_load_taken_over_from_a_slow_sibling_is_no_surge(worker):
 
 def test_flood_that_is_not_made_of_streams_does_not_lengthen_their_gaps(worker):
     for _ in range(100):
-        worker.model.update(Costs(0.5, 0.1, 1, 0.0, 1e-4, 0.5, 2.2), 1, is_refusing=False)
+        worker.model.update(Costs(0.5, 0.1, 1, 0.0, 1e-4, 0.5, 2.2), 1, 0.3, is_refusing=False)
     assert worker.model.load > 1 and worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
@@ -139,6 +140,14 @@ def test_burst_of_work_does_not_lengthen_the_flush_interval_beyond_smooth(worker
         worker.run(TICK_S, PEAK_RATE, cost_factor=3, cpu_share=0.75)
         assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
     assert worker.model.load > 1
+
+
+def test_short_contention_does_not_multiply_the_gaps_that_it_causes(worker):
+    worker.run(30, PEAK_RATE)
+    worker.run(1, PEAK_RATE, cpu_share=0.3)
+    worker.run(3, PEAK_RATE)
+    assert max(worker.gaps_s) < 2 * MAX_GAP_S
+    assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
 def test_short_stall_changes_nothing(worker):
@@ -152,7 +161,7 @@ def test_short_stall_changes_nothing(worker):
 def test_long_tick_lengthens_the_flush_interval_at_once_and_briefly(worker):
     worker.run(30, PEAK_RATE)
     worker.run(TICK_S, PEAK_RATE, stall_s=1)
-    assert worker.model.flush_interval_s > 2 * SMOOTH_INTERVAL_S
+    assert SMOOTH_INTERVAL_S <= worker.model.flush_interval_s <= 2 * SMOOTH_INTERVAL_S
     assert worker.run(3, PEAK_RATE) == 0
     assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 

@@ -93,9 +93,10 @@ class Admission:
             generating_count, self._admitted_count, self._send_queue.take_times()
         )
         self._admitted_count = 0
-        self.capacity.update(
-            costs, min(generating_count, self.mean_stream_count), is_refusing=self.level is LoadLevel.REFUSING
-        )
+        send_wait_s = self._send_queue.get_longest_wait_s(now)
+        self.backlog_s = max(loop_lag_s, send_wait_s, self.poller.get_wait_s(now))
+        demand_count = min(generating_count, self.mean_stream_count)
+        self.capacity.update(costs, demand_count, self.backlog_s, self.level is LoadLevel.REFUSING)
         rate = self.capacity.max_admission_rate
         # Saved credit lets a surge overshoot. It covers what a stall has delayed, and a rated burst.
         stall_s = max(0.0, costs.duration_s - WINDOW_TICK_COUNT * TICK_INTERVAL_S)
@@ -103,11 +104,9 @@ class Admission:
         self._credit.set_rate(rate, (2 * TICK_INTERVAL_S + stall_s) * rate + burst_count, now)
         self._send_queue.flush_interval_s = self.capacity.flush_interval_s
 
-        send_wait_s = self._send_queue.get_longest_wait_s(now)
         self._late_send_tick_count = (
             self._late_send_tick_count + 1 if send_wait_s > MAX_FLUSH_INTERVAL_S else 0
         )
-        self.backlog_s = max(loop_lag_s, send_wait_s, self.poller.get_wait_s(now))
         self.level = self._choose_level(now)
         self._update_mean_load(loop_lag_s)
 

@@ -62,13 +62,15 @@ class CapacityModel:
         """Only then does a high load mean a slow machine, and justify long gaps."""
         return self._steady_tick_count >= MEAN_TICK_COUNT
 
-    def update(self, costs: Costs, demand_count: float, is_refusing: bool) -> None:
+    def update(self, costs: Costs, demand_count: float, backlog_s: float, is_refusing: bool) -> None:
         """demand_count is the open streams, without those that the worker took over from siblings."""
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
         self._saturated_tick_count = (self._saturated_tick_count + 1) * (self.load * MAX_UTILIZATION > 1)
+        is_limiting = is_refusing and self.max_admission_rate < math.inf
         self._update_baseline(demand_count, is_refusing)
-        self._update_admission_rate(costs)
-        interval_s = self._choose_flush_interval_s(costs) if self.smooth_interval_s else 0.0
+        self._update_steadiness(demand_count, is_limiting)
+        self._update_admission_rate(costs, is_limiting)
+        interval_s = self._choose_flush_interval_s(costs, backlog_s) if self.smooth_interval_s else 0.0
         self._unchanged_tick_count = (self._unchanged_tick_count + 1) * (interval_s == self.flush_interval_s)
         self.flush_interval_s = interval_s
 
@@ -79,15 +81,19 @@ class CapacityModel:
         if len(self._stream_counts) == self._stream_counts.maxlen:
             self._baseline_count = max(RATED_STREAMS, min(self._stream_counts))
         self.is_surge = stream_count > self._baseline_count / BUSY_LOAD
+
+    def _update_steadiness(self, stream_count: float, is_limiting: bool) -> None:
         self._mean_count += (stream_count - self._mean_count) / MEAN_TICK_COUNT
         is_steady = not self.is_surge and stream_count <= self._mean_count / BUSY_LOAD
+        # While a surge is being refused, the open streams are steady only because of the limit.
+        is_steady &= self._is_demand_steady or not is_limiting
         self._steady_tick_count = self._steady_tick_count + 1 if is_steady else 0
 
-    def _update_admission_rate(self, costs: Costs) -> None:
+    def _update_admission_rate(self, costs: Costs, is_limiting: bool) -> None:
         """Withheld CPU time does not count. Its estimate is noisy, and measured delays judge it better."""
         interval_s = MAX_FLUSH_INTERVAL_S if self._is_demand_steady else self.smooth_interval_s
         cpu_share = self._predict_utilization(costs, interval_s) / costs.slowdown
-        if cpu_share < BUSY_LOAD * MAX_UTILIZATION:
+        if cpu_share < BUSY_LOAD * MAX_UTILIZATION and not is_limiting:
             gain = 1 / MEAN_TICK_COUNT
             self._mean_rate += gain * (costs.admission_rate - self._mean_rate)
             self._mean_request_cpu_share += gain * (costs.request_cpu_share - self._mean_request_cpu_share)
@@ -117,36 +123,41 @@ class CapacityModel:
         interval_s = costs.round_cpu_s / (utilization / costs.slowdown - costs.request_cpu_share)
         return math.ceil(interval_s / self._token_interval_s) * self._token_interval_s
 
-    def _needs_long_interval(self, costs: Costs) -> bool:
-        """Exceed the smooth interval only once a round takes longer anyway, and then until there is room."""
-        if not self._is_demand_steady:
-            return False
-        if self.flush_interval_s > self.smooth_interval_s:
-            return self.load > 1
-        # A worker that has most of its core may only be working off a burst, such as a storm of reconnects.
-        return self._saturated_tick_count > (0 if costs.slowdown > 2 else MEAN_TICK_COUNT)
-
-    def _choose_flush_interval_s(self, costs: Costs) -> float:
-        """Lengthen the interval at once, and shorten it in steps, as the effect of each is measured."""
+    def _find_long_interval_s(self, costs: Costs, backlog_s: float) -> float:
+        """Return 0 unless gaps are long anyway. From then on, keep a long interval until there is room."""
+        current_s, step_s = self.flush_interval_s, self._token_interval_s
         if costs.last_tick_s > MAX_FLUSH_INTERVAL_S / 2:
-            # Frames may arrive faster than they are read. The next tick would then come too late to act.
-            return MAX_FLUSH_INTERVAL_S
+            # Frames may arrive faster than they are read. The costs would then be known too late to act.
+            return min(MAX_FLUSH_INTERVAL_S, max(self.smooth_interval_s, 2 * current_s))
+        if current_s > self.smooth_interval_s:
+            is_needed = self.load > 1
+        else:
+            # A worker that has most of its core may only be working off a burst, such as reconnects.
+            is_saturated = self._saturated_tick_count > (0 if costs.slowdown > 2 else MEAN_TICK_COUNT)
+            is_needed = is_saturated and backlog_s > self.smooth_interval_s / 2
+        if not (is_needed and self._is_demand_steady):
+            return 0.0
+        # Once the sends take this little, a longer interval would cost gaps and save nothing.
+        useful_s = math.ceil(costs.slowdown * costs.round_cpu_s / _HALF_RESERVE / step_s) * step_s
+        delayed_s = current_s + backlog_s // step_s * step_s
+        return min(useful_s, delayed_s, self._find_interval_s(costs, MAX_UTILIZATION))
+
+    def _choose_flush_interval_s(self, costs: Costs, backlog_s: float) -> float:
+        """Lengthen the interval at once, and shorten it in steps, as the effect of each is measured."""
         current_s, smooth_s, step_s = self.flush_interval_s, self.smooth_interval_s, self._token_interval_s
         # The last smooth step leaves the least of a gap for stalls, so it waits for a higher utilization.
         last_step_s = (max(1, round(smooth_s / step_s)) - 1) * step_s
         required_s = max(
             min(last_step_s, self._find_interval_s(costs, BUSY_LOAD * MAX_UTILIZATION)),
             min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION)),
+            self._find_long_interval_s(costs, backlog_s),
         )
-        if self._needs_long_interval(costs):
-            # Once the sends take this little, a longer interval would cost gaps and save nothing.
-            useful_s = math.ceil(costs.slowdown * costs.round_cpu_s / _HALF_RESERVE / step_s) * step_s
-            required_s = max(required_s, min(useful_s, self._find_interval_s(costs, MAX_UTILIZATION)))
         if required_s >= current_s:
             return required_s
         if current_s > smooth_s:
-            is_settled = self._unchanged_tick_count >= WINDOW_TICK_COUNT
-            return max(required_s, smooth_s, current_s / 2) if is_settled else current_s
+            if self._unchanged_tick_count < WINDOW_TICK_COUNT:
+                return current_s
+            return max(required_s, smooth_s, current_s / 2 if self.load > BUSY_LOAD else 0.0)
         # Frames also cost more at a shorter interval, so assume that every cost grows with their rate.
         utilization = self._predict_utilization(costs, current_s) * (1 + step_s / current_s)
         max_utilization = MAX_UTILIZATION * (1 if current_s > last_step_s else BUSY_LOAD)
