@@ -36,6 +36,13 @@ In the first run a short request shared the replica with the long prompt, which 
 was working, so nothing moved. A prompt without a token loses nothing by moving, so the agent now reports it as a stall that
 may move but never fails. Streams that already have tokens stay, and wait for the prefill.
 
+## A frozen reading
+
+The first version dropped every sample that a long prefill excused. In the first full-scale run of conversations such prompts were nearly
+always pending, so one low reading stayed in force until routers moved the replica's streams, which then missed their caches. One of 28 routers
+logged 2,541 moves for slowness and 1,845 for stalls in 450 s, with no slow replica. An excused sample now counts if it raises the speed,
+and a late prompt moves only from a queue of several seconds.
+
 ## Comments from a hung server
 
 The independent check hung a mock whose HTTP layer kept sending comments. Status stayed healthy and streams never ended. Comments now explain

@@ -138,3 +138,11 @@ def test_comments_keep_a_stream_in_a_working_engine_only_until_the_longest_silen
         if second == 590:
             assert not engine.list_stalled_keys()
     assert engine.list_stalled_keys() == [0]
+
+
+def test_low_reading_does_not_outlast_its_cause_while_long_prompts_keep_arriving():
+    engine = Engine(5)
+    engine.run(1, 8)
+    engine.add_prompt("long", 30_000)
+    engine.run(1, 32)
+    assert engine.meter.speed == pytest.approx(1)

@@ -134,12 +134,16 @@ class ProgressMeter:
             self._generated_at = now
         if self._has_recent_activity(waiting, now) or is_prefilling:
             self._explained_at = now
-        elif self._explained_at < self._sampled_at:
-            if not token_count:
-                # While others get tokens, a late prompt is queued in a working engine.
-                stream_s += self._sum_overdue_s(waiting, now)
-            share = min(1.0, self._replica.rated_streams / max(1, stream_count))
-            self._add_sample(token_count, stream_s * share * self._replica.tokens_per_s)
+        if not token_count:
+            # While others get tokens, a late prompt is queued in a working engine.
+            stream_s += self._sum_overdue_s(waiting, now)
+        share = min(1.0, self._replica.rated_streams / max(1, stream_count))
+        expected_count = stream_s * share * self._replica.tokens_per_s
+        # A sample with an excuse is still a lower bound. Without it, one low reading could last indefinitely.
+        if self._explained_at < self._sampled_at or (
+            self.speed < 1 and token_count > self.speed * expected_count
+        ):
+            self._add_sample(token_count, expected_count)
         self._sampled_at = now
 
     def list_stalls(
@@ -148,14 +152,12 @@ class ProgressMeter:
         """Return the generations that a working engine leaves without tokens, and for how long it has.
 
         One that has a reason to be silent is listed only after max_silence_s. A prompt that is late because
-        of another's long prefill is listed with a duration of 0: it should move, but never fail.
+        of a prefill of over min_duration_s is listed with 0: it should move, but never fail.
         """
         stalls = []
-        is_blocked = self._explained_at == self._sampled_at
+        is_blocked = self._explained_at == self._sampled_at and self._prefill.get_wait_s(now) > min_duration_s
         for key, progress in self._progresses.items():
-            # A prompt that is only a little late would lose more by leaving its cache.
-            is_late = now > progress.due_at + 2 * SPEED_WINDOW_S
-            is_queued = is_late and progress.first_token_at is None and not progress.is_silent
+            is_queued = now > progress.due_at and progress.first_token_at is None and not progress.is_silent
             if is_blocked and is_queued:
                 stalls.append((key, 0.0))
             duration_s = now - max(progress.active_at, progress.due_at, self._explained_at)

@@ -10,6 +10,7 @@ from spotmesh.router import errors
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.counters import Counters
 from spotmesh.router.failures import MAX_FAILURES
+from spotmesh.router.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.stream import Stream
 
@@ -87,10 +88,8 @@ class Resumer:
                 self._resume_stream(stream, "link_closed", is_charged=was_accepted)
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
-        if (
-            not self._move_stream(stream, link, "stalled")
-            and duration_s >= self._config.limits.stall_timeout_s
-        ):
+        cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
+        if not self._move_stream(stream, link, cause) and duration_s >= self._config.limits.stall_timeout_s:
             stream.fail(errors.STREAM_STALLED)
 
     def evacuate_link(self, link: ReplicaLink) -> None:
