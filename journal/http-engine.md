@@ -1,5 +1,7 @@
 # Resuming an answer on a real model server
 
+This describes the first design, for plain text. resumable-answers.md replaced its handling of whitespace and token IDs.
+
 ## Problem
 
 A router resumes a cut stream from the text that the client has seen. The simulated engine continues exactly. Real
@@ -29,8 +31,8 @@ error, which was the right way to be wrong. The probe now streams, and the stand
 
 ## Counting tokens
 
-`experiments/http_engine/resume_sweep.py` resumes three greedy answers of 48 tokens at every event boundary, and
-compares text and usage with the uncut answer.
+A script (`experiments/http_engine/resume_sweep.py` at 8852ef3) resumed three greedy answers of 48 tokens at every event
+boundary, and compared text and usage with the uncut answer.
 
 | Counts from | Python answer | Shell answer | Japanese answer |
 | --- | --- | --- | --- |

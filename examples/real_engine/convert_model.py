@@ -1,6 +1,7 @@
-"""Write a SmolLM2 or SmolLM3 model as Q8_0 GGUF, without the PyTorch that llama.cpp's converter needs.
+"""Write a SmolLM2 or SmolLM3 model as GGUF, without the PyTorch that llama.cpp's converter needs.
 
-Usage: python convert_model.py MODEL OUTPUT_FILE (MODEL is a directory, or a name on Hugging Face)
+Usage: python convert_model.py MODEL OUTPUT_FILE F32|Q8_0
+MODEL is a directory, or a name on Hugging Face. With Q8_0, greedy answers vary with the batch's shape.
 """
 
 import json
@@ -50,7 +51,7 @@ def read_tensors(model_directory):
         yield from deserialize(shard_file.read_bytes())
 
 
-def write_tensors(writer, config, model_directory):
+def write_tensors(writer, config, model_directory, matrix_type):
     tensor_names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
     head_counts = {"q_proj": config["num_attention_heads"], "k_proj": config["num_key_value_heads"]}
     for name, tensor in read_tensors(model_directory):
@@ -61,12 +62,12 @@ def write_tensors(writer, config, model_directory):
             # llama.cpp rotates adjacent dimensions; Transformers rotates the two halves of a head.
             halves = weights.reshape(head_count, 2, -1, weights.shape[1])
             weights = halves.swapaxes(1, 2).reshape(weights.shape)
-        data_type = gguf.GGMLQuantizationType.Q8_0 if weights.ndim == 2 else gguf.GGMLQuantizationType.F32
+        data_type = matrix_type if weights.ndim == 2 else gguf.GGMLQuantizationType.F32
         gguf_name = tensor_names.get_name(name, try_suffixes=(".weight",))
         writer.add_tensor(gguf_name, gguf.quantize(weights, data_type), raw_dtype=data_type)
 
 
-def convert_model(model, output_file):
+def convert_model(model, output_file, matrix_type):
     model_directory = Path(model)
     if not model_directory.is_dir():
         model_directory = Path(snapshot_download(model, allow_patterns=MODEL_FILES))
@@ -75,7 +76,7 @@ def convert_model(model, output_file):
     writer = gguf.GGUFWriter(partial_file, config["model_type"])
     write_hyperparameters(writer, config)
     write_vocabulary(writer, config, model_directory)
-    write_tensors(writer, config, model_directory)
+    write_tensors(writer, config, model_directory, matrix_type)
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
     writer.write_tensors_to_file()
@@ -84,4 +85,4 @@ def convert_model(model, output_file):
 
 
 if __name__ == "__main__":
-    convert_model(sys.argv[1], Path(sys.argv[2]))
+    convert_model(sys.argv[1], Path(sys.argv[2]), gguf.GGMLQuantizationType[sys.argv[3]])

@@ -18,7 +18,7 @@ if [ ! -e "$cache_directory/installed" ]; then
   "$cache_directory/venv/bin/pip" install --quiet --constraint "$example_directory/../../requirements.lock" \
     gguf huggingface_hub openai safetensors
   "$cache_directory/venv/bin/python" "$example_directory/convert_model.py" \
-    HuggingFaceTB/SmolLM2-135M-Instruct "$cache_directory/model.gguf"
+    HuggingFaceTB/SmolLM2-135M-Instruct "$cache_directory/model.gguf" F32
   npm install --silent --prefix "$cache_directory" openai
   touch "$cache_directory/installed"
 fi
