@@ -78,14 +78,23 @@ def test_early_first_token_frees_the_queue(driver):
 
 
 def test_overdue_prompt_keeps_others_out_until_its_first_token(driver):
-    key = driver.start(100)
+    key = driver.start(2000)
     driver.now += 5
     assert driver.start(1) is None
     driver.emit_first_token(key)
     assert driver.start(1)
 
 
-@pytest.mark.parametrize("actual_tokens_per_s", [100, 10_000])
+def test_output_that_the_engine_holds_back_blocks_nothing_and_gives_no_rate(driver):
+    keys = [driver.start(50) for _ in range(4)]
+    driver.now += 1
+    assert driver.get_wait_s() == 0
+    for key in keys:
+        driver.emit_first_token(key, 7)
+    assert driver.capacity.prefill.tokens_per_s == 1000
+
+
+@pytest.mark.parametrize("actual_tokens_per_s", [300, 10_000])
 def test_rate_converges_to_the_observed_one(driver, actual_tokens_per_s):
     for _ in range(20):
         key = driver.start(5000)
@@ -99,9 +108,9 @@ def test_measurement_at_the_start_replaces_the_rated_figure_once(driver):
     prefill.apply_measured_rate(20_000)
     key = driver.start(10_000)
     assert driver.get_wait_s() == pytest.approx(0.5)
-    driver.emit_first_token(key, 5)
+    driver.emit_first_token(key, 1.5)
     prefill.apply_measured_rate(20_000)
-    assert prefill.tokens_per_s < 5000
+    assert prefill.tokens_per_s < 15_000
 
 
 def test_fixed_latency_of_short_prompts_does_not_lower_the_rate(driver):

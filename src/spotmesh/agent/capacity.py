@@ -65,7 +65,13 @@ class Capacity:
             self._admissions[key] = _Admission(workload, match)
             self.stream_count += workload.stream_count
             self.flex_stream_count += workload.stream_count * workload.is_flex
-            self.prefill.add_prompt(key, token_count, now, is_sampled=not self.index.is_uncertain(match))
+            self.prefill.add_prompt(
+                key,
+                token_count,
+                now,
+                cached_token_count=workload.prompt_token_count - token_count,
+                is_sampled=not self.index.is_uncertain(match),
+            )
         return has_room
 
     def has_stream(self, key: Hashable) -> bool:

@@ -19,6 +19,11 @@ MAX_SPEEDUP_PER_SAMPLE = 4.0
 """A prompt that was cached against the prediction must not make cold prompts look free."""
 
 
+MAX_OVERDUE_FACTOR = 3.0
+"""Of a prompt's whole cold prefill. Later than that, the engine is not prefilling it but holding its output
+back, as some do with a tool call. An engine that hangs is found by its speed instead."""
+
+
 @dataclass(slots=True)
 class _Prompt:
     token_count: int
@@ -26,6 +31,7 @@ class _Prompt:
     arrived_at: float
     ends_at: float
     is_sampled: bool
+    max_overdue_s: float
 
 
 class PrefillQueue:
@@ -50,6 +56,7 @@ class PrefillQueue:
 
     def get_wait_s(self, now: float) -> float:
         """Return how long a new prompt would queue."""
+        self._remove_silent_prompts(now)
         for oldest in self._prompts.values():
             overdue_s = now - max(oldest.ends_at + self._first_token_s, self._progressed_at)
             # The queue has not advanced while its oldest prompt was overdue, which may need as long again.
@@ -59,12 +66,29 @@ class PrefillQueue:
     def count_queued_prompts(self, now: float) -> int:
         return sum([prompt.ends_at > now for prompt in self._prompts.values()])
 
-    def add_prompt(self, key: Hashable, token_count: int, now: float, *, is_sampled: bool = True) -> None:
-        """Pass is_sampled=False if token_count is too uncertain to measure the rate."""
+    def add_prompt(
+        self,
+        key: Hashable,
+        token_count: int,
+        now: float,
+        *,
+        cached_token_count: int = 0,
+        is_sampled: bool = True,
+    ) -> None:
+        """token_count is the uncached part. is_sampled is False if it is too uncertain to give a rate."""
+        tokens_per_s = self.tokens_per_s
+        if self._measured_tokens_per_s < math.inf:
+            tokens_per_s = max(tokens_per_s, self._measured_tokens_per_s)
+        max_overdue_s = (
+            MAX_OVERDUE_FACTOR * (token_count + cached_token_count) / tokens_per_s + self._first_token_s
+        )
+        # The time of a mostly cached prompt is mostly not prefill.
+        is_sampled &= token_count >= cached_token_count
         self._ends_at = max(now, self._ends_at) + token_count / self.tokens_per_s
-        self._prompts[key] = _Prompt(token_count, now, self._ends_at, is_sampled)
+        self._prompts[key] = _Prompt(token_count, now, self._ends_at, is_sampled, max_overdue_s)
 
     def record_first_token(self, key: Hashable, now: float) -> None:
+        self._remove_silent_prompts(now)
         is_oldest = next(iter(self._prompts), None) is key
         if (prompt := self._prompts.pop(key, None)) is None:
             return
@@ -83,6 +107,17 @@ class PrefillQueue:
             if is_oldest:
                 self._free_at = max(self._free_at, now - self._first_token_s, min(now, prompt.ends_at))
             self._update_end_times()
+
+    def _remove_silent_prompts(self, now: float) -> None:
+        while self._prompts:
+            key, oldest = next(iter(self._prompts.items()))
+            if now <= oldest.ends_at + self._first_token_s + oldest.max_overdue_s:
+                return
+            del self._prompts[key]
+            self._free_at = oldest.ends_at
+            if self._prompts:
+                # When its prefill ended is unknown, so the time of the next one gives no rate.
+                next(iter(self._prompts.values())).is_sampled = False
 
     def _sample_rate(self, prompt: _Prompt, ended_at: float) -> None:
         expected_s = prompt.token_count / self.tokens_per_s
