@@ -65,7 +65,9 @@ def run_conversation(client):
 
 
 def run_long_prompts(client):
-    _, usage, ttft_s = stream_answer(client, [{"role": "user", "content": create_text(SLOW_PROMPT_WORD_COUNT, 1)}], "agent")
+    _, usage, ttft_s = stream_answer(
+        client, [{"role": "user", "content": create_text(SLOW_PROMPT_WORD_COUNT, 1)}], "agent"
+    )
     print(f"slow prefill: {usage.prompt_tokens} tokens, TTFT {ttft_s:.1f} s")
     for seed in (2, 3):
         try:

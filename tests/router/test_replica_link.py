@@ -1,4 +1,4 @@
-"""Whatever the timing of frames, sends and a cut, a stream's transcript describes exactly what its client got."""
+"""However frames, sends and a cut interleave, a transcript describes exactly what its client got."""
 
 import random
 from types import SimpleNamespace

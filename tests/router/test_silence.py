@@ -1,4 +1,4 @@
-"""An engine that works keeps its request however long it is silent, and the client gets comments meanwhile."""
+"""A working engine keeps its request through a long silence, and the client gets comments meanwhile."""
 
 import asyncio
 import contextlib
