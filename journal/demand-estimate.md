@@ -97,3 +97,32 @@ is 7%, against 3% at 1,250 requests/s. With every ID sampled, the replay gives 8
 An earlier pair shared ten cores with each other, with offline simulations and with a third cluster, which was a mistake. Both runs were invalid, with
 generators 3 s behind, and both violated `explicit_error` (client timeouts), `fast_refusal` and `smooth_streams`. They cost 0.740 before and **0.874 after**,
 where the forecast reached 101 and 110 during the stalls. That was not traced; the correction can only lower a sample.
+
+## A shortage
+
+In live storms the forecast still ran up to 15% above the demand that came. Three things look like growth then, and a trend is extrapolated about four times.
+
+- **Sampling noise.** With 30% of attempts refused at 1,250 requests/s, the share of first attempts has 3% of noise, against under 1% before. The
+  forecaster estimated noise from a median over 24 minutes, and took the new noise for a trend. The estimator now passes its standard error along.
+  In 8 simulated shortages of 240 s, the worst forecast fell from 1.21 times the demand to 1.002.
+- **Slow replicas** lengthen streams. The duration is now also divided by their slowdown, since the policy buys their missing capacity separately.
+- **Any other drift in the duration.** The history is rescaled whenever the duration changes, so only the request rate has a trend. A drift of 5% in 100 s is
+  followed and not extrapolated. The forecast of a true ramp moved by under 0.5%.
+
+Correcting each replica for its own utilization was tried after all, and was wrong as predicted: six full survivors beside idle replacements lowered the
+demand by a third, and two of them were drained.
+
+## Cached prompts
+
+Prefill demand is the offered prompt tokens that a warm cache misses. The cached share comes from the engines' usage, as the 90th percentile of 10 s samples over
+1.5 load times. A mean would rise with each wave and buy machines that arrive after the caches are warm. The price is that a lasting fall is followed only after
+most of that time. Counting what an infinite cache would miss was rejected, because it never notices caches that are too small.
+
+Two allowances scale with the cached share, so traffic without reuse is sized as before. Utilization is planned at 67% for 89% cached, where a prototype collapsed.
+The routing simulator later ran clean at 70%, and reached 95% on the survivors of a sudden 20% loss from 42%. Headroom grows by up to 30% for such losses. Neither
+figure was tuned on a real engine.
+
+One live run at a tenth of the fleet had autoscaling, conversations that grow fivefold in 300 s, and `peak`'s waves. New users miss the cache, so the ramp really needed more prefill,
+and 55 replicas carried the full load at 77% utilization with about 550 bad requests per million. But the forecast peaked at 95 replicas and took until 1,170 s to come down to 54, or 73
+with headroom. That run used the upper quartile, which trails a rising share, and the forecast then held its peak for a load time. Now the percentile is higher and a warming cache lowers
+the forecast at once. **Those two changes have not run live**, and the smallest fixed fleet that meets the target was not measured.

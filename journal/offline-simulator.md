@@ -31,3 +31,8 @@ draws Poisson arrivals for each measurement. The second row is a single run.
 
 Each second's need is filled from the cheapest capacity that could be ready, allowing for notices and the load time. It leaves out the bill for
 loading, so it is a true but loose bound: 0.333 on ample and 0.335 on tight. A linear program would tighten it, at the price of a solver as a dependency.
+
+## Against a live cluster
+
+Five reclaim waves and a stockout, at 80 replicas of demand and 20 streams per replica, cost 0.4154 live and 0.4147 offline, and ready replicas differed by 0.6 on average.
+A total stockout in which a floor of 80 sets the fleet cost 1.25 live and 0.99 offline.

@@ -126,3 +126,38 @@ The second moves `replacement_launch_s` and nothing that a client sees, so it wa
 A zone that has capacity at first contact is treated as 4 hours old, which gives the traces' mean rate. Treating it as new would predict
 eight times that. The share of drops that empty a zone is 1.0, 0.48, 0.39 and 0.27 in the four recordings, so its prior is weak.
 Offline, 25 minutes at 500 replicas through seven partial waves cost 0.393 with nothing unserved, and a ramp of a third in 15 minutes 0.407.
+
+## Rollouts without successors, and churn
+
+- An outdated replica was retired while the ready count exceeded the size below which on-demand is bought. That is less than the target, so a rollout during a pause or
+  a stockout shrank the fleet. It is now retired only above the target, and never during a pause. On-demand stands in for a successor that spot refuses.
+- With all spot reclaimed every 45 s, a floor of 2 was bought again each time. A zone that loses all its ready replicas three times, each within a load time plus
+  5 minutes, is now closed for that long, doubling up to 8 times. In 19 such waves, launches fell from 41 to 21, and the time below the floor from 266 s to 83 s. `tight` is unchanged.
+  Counting only zones with no replica at all failed, because successors were launched there between two notices.
+
+Storms have [their own entry](storms.md). The figures above and below predate it.
+
+## Results before the storm reserve
+
+Both scenarios run for 7 days on 29 zones in 12 regions, with daily demand between 170 and 500 replicas, a 360 s load, spot
+at a third of the on-demand price, and no warm-up. Spot capacity averages 2.2 times peak demand in *ample* and 1.2 times in *tight*.
+Zones replay the first halves of the traces published with SkyServe (Mao et al., EuroSys 2025), which are not in this
+repository. Those were probed with 1 to 16 machines, so scaled up most drops empty a zone. That is harsher than partial reclaims.
+
+| default settings | relative cost | unserved per million | best SpotHedge variant at that cost | clairvoyant bound on cost |
+| --- | --- | --- | --- | --- |
+| ample, 5 seeds | 0.419 | 68 (65 to 73) | 551, or 8.1 times more | 0.333 |
+| tight, 5 seeds | 0.412 | 93 (89 to 100) | 283, or 3.0 times more | 0.335 |
+| ample, 10 validation weeks | 0.379 | 109 (57 to 186) | 853 | |
+| tight, 10 validation weeks | 0.381 | 92 (41 to 164) | 660 | |
+
+Seeds replay the same traces, so they understate the variation. Validation weeks replay the last 40% of each trace, which tuning
+did not use, with other offsets and with capacities, prices and traffic changed by up to 20%. SpotHedge ignores prices, which widens
+its gap there. `experiments/placement/spothedge_variants.py` prints these figures, and `spotmesh what-if` draws the plots.
+
+| `availability_target` | ample: cost, unserved per million | tight |
+| --- | --- | --- |
+| 0.99 | 0.343, 10,947 | 0.341, 9,936 |
+| 0.999 | 0.381, 1,021 | 0.371, 1,491 |
+| 0.9999 | 0.419, 63 | 0.412, 87 |
+| 0.99999 | 0.464, 0.1 | 0.457, 5.5 |

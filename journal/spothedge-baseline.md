@@ -56,3 +56,17 @@ The risk policy is no bargain at this size. It is asked for 99.99% of demand, wh
 on-demand replicas as spares, and on AWS1 ends up costing more than on-demand alone. It has no rule for giving up spot altogether.
 With 29 zones it wins at small sizes too: on three days of ample at 2% scale (6 replicas on average) it had 60 unserved at 0.513, and
 SpotHedge 103 at 0.541; at 10% scale, 39 at 0.445 against 251 at 0.453.
+
+## How published systems decide
+
+The SkyServe and Karpenter rows come from their code, and the others from abstracts or documentation.
+
+| system | placement | spare capacity | fallback |
+| --- | --- | --- | --- |
+| SpotHedge, in SkyServe | avoids zones that failed; treats the rest alike | a fixed number | on-demand for all spot that is not ready |
+| Tributary | predicted preemption probability over partly independent pools | sized for a latency objective | |
+| SpotWeb, ExoSphere | a portfolio that trades cost against risk | | |
+| Snape | | from predicted evictions | a learned share of on-demand |
+| SpotServe | repartitions the model over the surviving GPUs | | migrates during the notice |
+| EC2 Fleet | the deepest pools, then the cheapest | early replacement on a risk signal | |
+| Karpenter | skips a refused offering for 3 minutes | | |

@@ -22,7 +22,7 @@ IDEAS = {
     "placement": (sizing, "STORM_WEIGHT_EXPONENT", 0.0),
     "attribution": (hazard, "STORM_DROP_PROBABILITY", 2.0),
 }
-TARGETS = [PolicyConfig(availability_target=target) for target in (0.99997, 0.99998)]
+TARGETS = [PolicyConfig(availability_target=target) for target in (0.99998, 0.99999)]
 STRICT_TARGETS = [PolicyConfig(availability_target=target) for target in (0.99999, 0.999995)]
 # Each case, with its settings and the ideas that it switches off.
 CASES = {

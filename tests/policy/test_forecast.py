@@ -108,3 +108,12 @@ def test_sampling_error_in_a_shortage_is_not_taken_for_growth():
         error = 0.04 if now > 1400 else 0.0
         demand = Demand(40_000 * generator.gauss(1, error), 0, {}, relative_error=error)
         assert forecaster.update_forecast(now, demand).replicas < 105
+
+
+def test_forecast_falls_at_once_when_caches_warm_up():
+    forecaster = DemandForecaster(CONFIG)
+    forecasts = [
+        forecaster.update_forecast(now, Demand(400, 1000e6, {}, 0.8 if now < 600 else 0.9)).replicas
+        for now in range(620)
+    ]
+    assert forecasts[-1] < 0.55 * forecasts[599]

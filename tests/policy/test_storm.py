@@ -1,5 +1,7 @@
 """The risk policy in overlapping waves, on 12 zones in 6 regions."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
@@ -84,3 +86,12 @@ def test_ready_surplus_is_kept_during_a_wave_but_not_for_ever(capacity_type):
         if policy.plan(Snapshot(now, replicas, Demand(24 * 400, 0, {}), events, set(), 0)).retirements:
             retirement_times.append(now)
     assert retirement_times[0] == 1120
+
+
+def test_state_stored_without_storms_is_restored(storm_run, caplog):
+    state = json.loads(storm_run[1].policy.export_state())
+    del state["storm"], state["forecast"]["loss_factor"]
+    successor = create_scenario_policy(build_storm_scenario(), PolicyConfig())
+    successor.restore_state(json.dumps(state).encode())
+    assert json.loads(successor.export_state())["hazard"] == state["hazard"]
+    assert not caplog.text

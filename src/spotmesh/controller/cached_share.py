@@ -1,7 +1,7 @@
 """The share of prompt tokens that warm prefix caches hold, from the usage that engines report. No I/O.
 
-A reclaim empties caches, and they are warm again before a machine could load. So the estimate is the upper
-quartile of several minutes of samples: a fall counts as growth in prefill work only if it lasts.
+A reclaim empties caches, and they are warm again before a machine could load. So the estimate is the 90th
+percentile of several minutes of samples: a fall counts as growth in prefill work only if it lasts.
 """
 
 from collections import deque
@@ -9,8 +9,8 @@ from collections import deque
 from spotmesh.protocol.control import DemandReport
 
 MIN_SAMPLE_DURATION_S = 10.0
-MIN_SAMPLE_REQUEST_COUNT = 50
-"""The upper quartile of smaller samples would be well above their mean."""
+MIN_SAMPLE_REQUEST_COUNT = 100
+"""The 90th percentile of smaller samples would be well above their mean."""
 MIN_HISTORY_S = 300.0
 HISTORY_LOAD_TIMES = 1.5
 
@@ -42,7 +42,7 @@ class CachedShareEstimator:
 
     def estimate_share(self) -> float:
         shares = sorted(share for _, share in self._samples)
-        return shares[3 * len(shares) // 4] if shares else self._get_current_share()
+        return shares[9 * len(shares) // 10] if shares else self._get_current_share()
 
     def _get_current_share(self) -> float:
         return min(self._cached_token_count / max(self._prompt_token_count, 1), 1.0)

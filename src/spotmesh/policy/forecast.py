@@ -122,6 +122,11 @@ class DemandForecaster:
             ratio = work_factor / previous_factor
             self.state.bucket_demands = [ratio * demand for demand in self.state.bucket_demands]
             self._samples = [(time, ratio * demand) for time, demand in self._samples]
+            if is_prefill_bound:
+                # Caches that warm up are no dip in the reports, so the forecast may fall at once.
+                self.state.replicas *= ratio
+                estimates = self.state.recent_estimates
+                self.state.recent_estimates = [(time, ratio * estimate) for time, estimate in estimates]
 
     def _add_sample(self, now: float, replicas: float) -> None:
         state = self.state

@@ -1,0 +1,121 @@
+# Storms: overlapping reclaim waves
+
+## Problem
+
+The risk policy won on weeks of traces, and lost to a constant in storms: three to six waves within ten minutes, after
+2 to 60 minutes of calm, while demand grows. At a mean cost of 0.41 it left about twice the unserved demand of a fixed spare count.
+Its headroom was lowest before the storm, when the spare replicas were needed. It was highest for the hour after it, because every zone
+that had been hit counted as young. The target was half of the best fixed count's unserved demand, and a fifth of SpotHedge's.
+
+## What a reaction can gain
+
+With a constant 22% of headroom, **60% of the unserved demand falls within one load time of the first notice** (96 storms). No launch
+that follows a notice changes that part. So most of the protection must be ready beforehand, and a reaction can gain 40% at most,
+less its own cost. Near 0.41, unserved demand halves for each 0.015 of cost, or 4.5% of headroom.
+
+## Decision
+
+1. **Reserve.** Headroom is at least what a storm needs, which follows from the target, the regions, their notices and the load time.
+2. **Surge.** When drops are too many or too wide for the learned hazards, 60% of the reserve is launched on top, and withdrawn over 450 s.
+3. **Attribution.** A drop inside a storm does not change its zone's hazard.
+4. **Placement.** While the reserve exceeds what the learned hazards need, placement follows price and the size of regions.
+
+## Result: the target of one half is missed
+
+400 storms that tuning never used, from `experiments/placement/storms.py`. Each figure is interpolated between two settings on either side of 0.41.
+
+| policy | unserved per million at cost 0.41 | risk over this | target |
+| --- | --- | --- | --- |
+| risk, `availability_target` between 0.99998 and 0.99999 | 896 | | |
+| fixed spare count | 1,354 | **0.66** | 0.5, missed |
+| SpotHedge | 5,153 | 0.17 | 0.2, met |
+
+A few storms dominate each mean. Two other sets of 160 gave ratios of 0.52 and 0.87 to the fixed count. Placement by price makes the worst ones worse,
+when the waves hit the cheap regions. The default target costs 0.373 and leaves 5,333 unserved. `min_headroom_share: 0.35` costs 0.442 and leaves 197.
+
+Each idea, on the 96 tuning storms, as unserved demand per million at 0.41. The fixed count leaves 1,276, the policy without any of the four 2,668, and the whole 932.
+The surge and placement act only through the reserve. Figures whose two settings do not bracket 0.41 are extrapolated, and marked with *.
+
+| idea | added alone | added to the reserve | removed from the whole |
+| --- | --- | --- | --- |
+| reserve | 1,661* | | |
+| attribution | 1,397* | 1,377* | 1,193* |
+| surge | | 1,250* | 1,185 |
+| placement | | 1,478* | 1,033* |
+
+Other shapes, from `storm_shapes.py`, 32 seeds each. Their demand changes independently of their waves. The first design was tried on 24 other seeds of the first two.
+
+| shape | risk | fixed | ratio |
+| --- | --- | --- | --- |
+| a wave every 2 minutes for 10 to 40 minutes | 1,158 | 1,638 | 0.71 |
+| cascades, in which each wave causes others | 1,112 | 1,290 | 0.86 |
+| 6 to 12 single zones emptied | 75 | 125 | 0.60 |
+| one cloud takes a share of all its regions | 439 | 389 | **1.13** |
+| independent waves | 63 | 50* | **1.26** |
+
+The last two lose. Independent waves make each surge a false alarm, and placement does not spread over clouds beyond the floor.
+
+The default target keeps its other results, offline:
+
+| scenario | before: cost, unserved per million | after |
+| --- | --- | --- |
+| `ample`, 5 seeds | 0.419, 68 | 0.419, 69 |
+| `tight`, 5 seeds | 0.412, 93 | 0.412, 90 |
+| `peak`'s reclaims and stockout, 8 seeds | 0.393, 0 | 0.393, 0 |
+| `ramp`, 8 seeds | 0.408, 0 | 0.415, 0 |
+
+The prior share of drops that empty a zone went from 0.7 to 0.5, the mean of the four recordings, which leaves more room for placement by price. That thinned `ramp`'s
+margin from 1.3% to 0.5%, so the prior deviation of the trend went from 5.5% to 6%.
+
+## What failed
+
+These were measured while tuning, on seeds 1 to 64 or 1 to 96, as unserved demand at 0.41 over that of a fixed count on the same seeds.
+
+| attempt | ratio | why |
+| --- | --- | --- |
+| The released policy at a stricter target | 1.8 | See above. |
+| Headroom as a quantile of a mixture of calm and storm, weighted by the posterior | 2.3 to 3.7 | The correct model for storms of exponential duration. It held 50% of headroom for ten minutes after the last wave, and its own replicas raised the loss that it predicted. Above a weight of 0.01, `peak` cost over 0.40. |
+| The same, with a weight that decays with the storm's age | 1.6 to 2.0 | One storm doubled the learned rate of storms, and the headroom stayed 40 replicas higher. |
+| A surge that restarts at each notice and decays in 200 s | 1.1 | It cancelled loading replicas between waves, and bought after the last one. |
+| Prices raised to a power of 2 to 8 in placement | 0.93 to 0.86 | On traces with unequal prices it cost 0.003 to 0.013 more. Hence the rule in decision 4. |
+| Cancelling loading surplus at all times | 1.0 | `tight` rose from 91 to 100 unserved per million. It now applies only during a surge. |
+| Removing the one replica per zone | | `tight` rose from 88 to 104. |
+
+Three signals that come before the first notice were tried on a prototype with a ratio of 0.70:
+
+| the surge also starts at | ratio |
+| --- | --- |
+| a refused launch in a zone that is not full | 0.61 |
+| 2.5% of growth in the forecast | 0.56 |
+| any stockout, seen within 20 s, as by launching and cancelling probes | 0.45 |
+
+**All three were left out.** They gain only because the generator starts a stockout, and growth, at about the time of the waves. In it the regions that
+stock out are unrelated to those that are hit, and the public traces show no such warning across regions. On real clouds a probe is billed for a minute.
+Avoiding the geography of recent waves, and an extra preference for long notices, gained 3% each, which is within the noise.
+
+## What is assumed
+
+Storms are too rare to learn their shape. A wave per region every 20 minutes, a duration of 10 minutes and one storm in 55 hours are assumptions,
+and only the last is updated. That figure was chosen to keep `peak`, which is a mild storm of 25 minutes, below its cost limit at the default
+target. So the default is little better in a storm than before. The gain comes with a stricter target, or with `min_headroom_share`.
+
+## Losses that only a live run shows
+
+| loss | cause | now |
+| --- | --- | --- |
+| Survivors at 60% speed started no launch | A replica counted as one or as none. | What slow replicas lack is added to the demand. They are retired first, and only as surplus. |
+| Replicas were retired in the middle of a wave | The headroom for an unknown trend expires after 3 minutes, wave or not. | No ready replica is surplus within 45 s of a preemption, unless it has been for a load time. On `ample` and `tight` that changes the cost by under 0.0002. |
+| The forecast ran 15% over in a shortage | See [the demand estimate](demand-estimate.md#a-shortage). | |
+| A zone's only replica was launched and cancelled 52 times in 7 s | Scale-in did not know that it measures the zone. | It is never surplus. |
+
+## Live runs
+
+One storm ran at full fleet and a twentieth of the streams, with an earlier tuning. **Both runs were invalid**, because their hosts were overloaded (generator lag of 75 ms and 252 ms),
+and both violated `fast_refusal` and `smooth_streams`. They show the controller's side only.
+
+| setting | cost: live, offline | capacity short, per million | refused with room | bad per million | served cost |
+| --- | --- | --- | --- | --- | --- |
+| default | 0.355, 0.348 | 1,341 | 0 | 5,246 | 0.359 |
+| 35% of headroom, and flex | 0.414, 0.405 | 0 | 0 | 17,085, all late | 0.335 |
+
+In a shortage of a quarter at 12% of the fleet, also invalid, the forecast with the slow replicas' missing capacity peaked 8% above the demand.
