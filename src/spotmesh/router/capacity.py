@@ -35,7 +35,7 @@ RATED_REQUESTS_PER_S = 500
 class CapacityModel:
     def __init__(self, token_interval_s: float) -> None:
         self.smooth_interval_s = 0.0
-        """The router's max_flush_interval_s. If it is 0, so is flush_interval_s."""
+        """The longest interval of a worker that keeps up. If it is 0, so is flush_interval_s."""
         self.flush_interval_s = 0.0
         self.load = 0.0
         self.max_admission_rate = math.inf
@@ -149,7 +149,7 @@ class CapacityModel:
         last_step_s = (max(1, round(smooth_s / step_s)) - 1) * step_s
         required_s = max(
             min(last_step_s, self._find_interval_s(costs, BUSY_LOAD * MAX_UTILIZATION)),
-            min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION)),
+            min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION + _HALF_RESERVE)),
             self._find_long_interval_s(costs, backlog_s),
         )
         if required_s >= current_s:
@@ -160,7 +160,8 @@ class CapacityModel:
             return max(required_s, smooth_s, current_s / 2 if self.load > BUSY_LOAD else 0.0)
         # Frames also cost more at a shorter interval, so assume that every cost grows with their rate.
         utilization = self._predict_utilization(costs, current_s) * (1 + step_s / current_s)
-        max_utilization = MAX_UTILIZATION * (1 if current_s > last_step_s else BUSY_LOAD)
+        is_last_step = current_s > last_step_s
+        max_utilization = MAX_UTILIZATION + _HALF_RESERVE if is_last_step else MAX_UTILIZATION * BUSY_LOAD
         if utilization < max_utilization and self._unchanged_tick_count >= MEAN_TICK_COUNT:
             return max(required_s, (round(current_s / step_s) - 1) * step_s)
         return current_s

@@ -18,7 +18,7 @@ from spotmesh.router.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
-from spotmesh.router.poll_pacer import PollPacer
+from spotmesh.router.poll_pacer import POLL_INTERVAL_S, PollPacer
 from spotmesh.router.siblings import LoadLevel, SiblingGroup
 from spotmesh.router.subset import LinkSubset
 from spotmesh.router.tls_handshake import create_client_tls_context
@@ -62,7 +62,9 @@ class Worker:
         self._tls_context = create_client_tls_context(router.tls) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
         self._admission = self.dispatcher.admission
-        self._admission.capacity.smooth_interval_s = router.max_flush_interval_s
+        # Polling in batches delays tokens too, and the setting bounds the sum.
+        poll_delay_s = min(POLL_INTERVAL_S, router.max_flush_interval_s / 2)
+        self._admission.capacity.smooth_interval_s = router.max_flush_interval_s - poll_delay_s
         self._api = Api(config, self.dispatcher)
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(self._api, self._subset)
