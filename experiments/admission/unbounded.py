@@ -13,8 +13,8 @@ def return_true(*arguments):
     return True
 
 
-def return_none(*arguments):
-    return None
+def return_zero(*arguments):
+    return 0.0
 
 
 def choose_least_loaded(balancer, stream):
@@ -30,7 +30,7 @@ def patch_worker():
     patch("spotmesh.router.balancer.Balancer._has_room", has_time_left).start()
     patch("spotmesh.router.balancer.Balancer._is_assured", return_true).start()
     patch("spotmesh.router.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
-    patch("spotmesh.router.shedding.LoadShedder.update_pressure", return_none).start()
+    patch("spotmesh.router.shedding.LoadShedder.get_pressure", return_zero).start()
 
 
 def patch_agent():
