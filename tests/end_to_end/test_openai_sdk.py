@@ -27,7 +27,7 @@ def stream_choices(client, model):
 
 
 def test_answers_survive_killed_replicas_until_none_is_left(tmp_path):
-    expected_text = Request(None, PROMPT, TOKEN_COUNT).compute_expected_text()
+    expected_text = Request(None, PROMPT, TOKEN_COUNT).compute_expected_texts()["content"]
     with start_cluster(tmp_path, SCENARIO) as cluster:
         client = openai.OpenAI(
             base_url=cluster.router_urls[0] + "/v1", api_key=cluster.api_key, max_retries=0

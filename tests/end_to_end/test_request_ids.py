@@ -18,7 +18,7 @@ async def test_id_sent_to_every_router_at_once_completes_exactly_once(tmp_path):
             request = Request(f"id-{index}", "prompt", 1 + index % 2 * 9, is_streaming=index % 4 < 2)
             attempts = await send_to_all_routers(cluster.manifest, request)
             (winner,) = [attempt for attempt in attempts if attempt.is_marked_complete]
-            assert winner.text == request.compute_expected_text()
+            assert winner.texts == request.compute_expected_texts()
             error_codes = {attempt.error_code for attempt in attempts if attempt is not winner}
             assert error_codes <= {"request_in_progress", "request_completed"}
 

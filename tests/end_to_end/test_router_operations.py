@@ -41,7 +41,7 @@ async def check_answer(client, model, request):
         extra_headers={"Idempotency-Key": request.request_id},
     )
     parts = [part async for part in response] if request.is_streaming else [response]
-    assert "".join(part.choices[0].text for part in parts) == request.compute_expected_text()
+    assert "".join(part.choices[0].text for part in parts) == request.compute_expected_texts()["content"]
     assert parts[-1].choices[0].finish_reason == "length"
 
 

@@ -29,6 +29,6 @@ async def test_routers_serve_with_all_controllers_and_the_control_store_down(tmp
             )
             for attempt in await asyncio.gather(*sends):
                 assert attempt.is_marked_complete, attempt
-                assert attempt.text == attempt.request.compute_expected_text()
+                assert attempt.texts == attempt.request.compute_expected_texts()
 
         assert json.loads(cluster.run_command("status", "--json").stdout)["source"] == "routers"
