@@ -122,7 +122,7 @@ Two allowances scale with the cached share, so traffic without reuse is sized as
 The routing simulator later ran clean at 70%, and reached 95% on the survivors of a sudden 20% loss from 42%. Headroom grows by up to 30% for such losses. Neither
 figure was tuned on a real engine.
 
-One live run at a tenth of the fleet had autoscaling, conversations that grow fivefold in 300 s, and `peak`'s waves. New users miss the cache, so the ramp really needed more prefill,
-and 55 replicas carried the full load at 77% utilization with about 550 bad requests per million. But the forecast peaked at 95 replicas and took until 1,170 s to come down to 54, or 73
-with headroom. That run used the upper quartile, which trails a rising share, and the forecast then held its peak for a load time. Now the percentile is higher and a warming cache lowers
+One live run at a tenth of the fleet had autoscaling, conversations that grow fivefold in 300 s, and `peak`'s waves. It was invalid, with generators 58 ms behind, had 2,710 bad requests
+per million, and violated `fast_refusal` and `smooth_streams`. New users miss the cache, so the ramp really needed more prefill, yet 55 replicas carried the full load at about 77% utilization.
+The forecast peaked at 95 replicas and took until 1,170 s to come down to 54. The run ended with 64 ready, and **cost 0.97**, because spot ran out and on-demand was bought. That run used the upper quartile, which trails a rising share, and the forecast then held its peak for a load time. Now the percentile is higher and a warming cache lowers
 the forecast at once. **Those two changes have not run live**, and the smallest fixed fleet that meets the target was not measured.
