@@ -146,3 +146,14 @@ def test_low_reading_does_not_outlast_its_cause_while_long_prompts_keep_arriving
     engine.add_prompt("long", 30_000)
     engine.run(1, 32)
     assert engine.meter.speed == pytest.approx(1)
+
+
+def test_probe_decides_whether_an_engine_whose_streams_may_be_silent_has_hung():
+    engine = Engine(5)
+    for progress in engine.decoding.values():
+        progress.may_be_silent = True
+    engine.run(1, 32)
+    assert engine.run(1) == pytest.approx(1)
+    assert engine.meter.needs_probe
+    engine.add_prompt("probe", 3)
+    assert engine.run(1) == 0

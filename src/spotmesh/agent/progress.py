@@ -136,7 +136,7 @@ class ProgressMeter:
             self._explained_at = now
         if not token_count:
             # While others get tokens, a late prompt is queued in a working engine.
-            stream_s += self._sum_overdue_s(waiting, now)
+            stream_s = self._sum_silence_s(waiting, now)
         share = min(1.0, self._replica.rated_streams / max(1, stream_count))
         expected_count = stream_s * share * self._replica.tokens_per_s
         # A sample with an excuse is still a lower bound. Without it, one low reading could last indefinitely.
@@ -179,7 +179,10 @@ class ProgressMeter:
         )
         self._accepts_activity = silence_s < max_silence_s
         has_activity = any(progress.has_activity and now <= progress.due_at for progress in measured)
-        self._is_awaiting_proof = has_activity and silence_s > SPEED_WINDOW_S + self._replica.first_token_s
+        is_withholding = any(progress.may_be_silent and now > progress.due_at for progress in measured)
+        self._is_awaiting_proof = (is_withholding and silence_s > 1.5 * SAMPLE_INTERVAL_S) or (
+            has_activity and silence_s > SPEED_WINDOW_S + self._replica.first_token_s
+        )
         return has_activity and self._accepts_activity and silence_s > 0
 
     def _collect_tokens(self, now: float) -> tuple[int, float, list[Progress]]:
@@ -203,11 +206,19 @@ class ProgressMeter:
                 progress.is_silent |= progress.missed_token_count > 2 * MIN_EXPECTED_TOKENS
         return token_count, stream_s, waiting
 
-    def _sum_overdue_s(self, waiting: list[Progress], now: float) -> float:
+    def _sum_silence_s(self, waiting: list[Progress], now: float) -> float:
+        """Where only generations that may be silent are, a probe decides."""
         return sum(
-            max(0.0, now - max(self._sampled_at, progress.due_at))
+            max(
+                0.0,
+                now
+                - max(
+                    self._sampled_at,
+                    progress.due_at if progress.first_token_at is None else progress.first_token_at,
+                ),
+            )
             for progress in waiting
-            if progress.first_token_at is None and not progress.is_silent
+            if not (progress.is_silent or progress.may_be_silent)
         )
 
     def _add_sample(self, token_count: int, expected_count: float) -> None:
