@@ -238,3 +238,17 @@ async def test_mean_stream_count_leaves_out_the_streams_of_a_stopped_worker():
         assert router.group.exchange_stream_count(1, 5000) == 3000
         router.group.clear_state(0)
         assert router.group.exchange_stream_count(1, 5000) == 2500
+
+
+async def test_after_a_pause_new_requests_go_before_those_that_waited():
+    with start_router() as router:
+        application = router.applications[0]
+        clients = [router.connect() for _ in range(200)]
+        await wait_until(lambda: len(application.connections) == 200)
+        for client in clients:
+            client.sendall(format_get(b"/waited"))
+            router.connect(b"/waited")
+        router.listeners[0].defer_waiting_clients()
+        router.connect(b"/new")
+        await router.wait_for_requests(b"/waited", 400)
+        assert application.paths.index(b"/new") < 50

@@ -5,12 +5,14 @@ clients keep retrying. On a starved worker one iteration then takes seconds (jou
 """
 
 import asyncio
+import functools
 import math
 import os
 import select
 import time
 import weakref
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Collection
 
 TIME_SLICE_S = 0.01
 """Of CPU time for reads, before sends and timers get a turn. It is 100 ms on a tenth of a core."""
@@ -29,6 +31,7 @@ class ClientPoller:
         self.batch_count = 0
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], None]] = {}
+        self._deferred: deque[Callable[[], object]] = deque()
         self._loop = asyncio.get_running_loop()
 
     def add_reader(self, descriptor: int, callback: Callable[[], None]) -> None:
@@ -43,6 +46,31 @@ class ClientPoller:
             self._epoll.unregister(descriptor)
             if not self._callbacks:
                 self._loop.remove_reader(self._epoll.fileno())
+
+    def defer(self, callback: Callable[[], object]) -> None:
+        """Run callback later, a few per iteration of the event loop, so that new requests go first."""
+        if not self._deferred:
+            self._loop.call_soon(self._run_deferred)
+        self._deferred.append(callback)
+
+    def defer_readable(self, exempt_descriptors: Collection[int]) -> None:
+        """Take the sockets that are readable now out of the queue, and return them through defer()."""
+        for descriptor, _ in self._epoll.poll(0, len(self._callbacks) + 1):
+            if descriptor in self._callbacks and descriptor not in exempt_descriptors:
+                self._epoll.modify(descriptor, select.EPOLLONESHOT)
+                self.defer(functools.partial(self._restore_reader, descriptor))
+
+    def _restore_reader(self, descriptor: int) -> None:
+        if descriptor in self._callbacks:
+            self._epoll.modify(descriptor, select.EPOLLIN)
+
+    def _run_deferred(self) -> None:
+        self.batch_count += 1
+        callbacks = [self._deferred.popleft() for _ in range(min(len(self._deferred), _EVENTS_PER_POLL // 2))]
+        if self._deferred:
+            self._loop.call_soon(self._run_deferred)
+        for callback in callbacks:
+            callback()
 
     def get_wait_s(self, now: float) -> float:
         """Return how long a readable socket waits for its turn."""

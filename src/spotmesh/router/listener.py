@@ -9,6 +9,7 @@ import socket
 import ssl
 import struct
 import time
+from collections.abc import Iterator
 from functools import partial
 
 from spotmesh.protocol.openai import ApiError
@@ -83,7 +84,7 @@ class Listener:
         if not self._is_accepting:
             self._is_accepting = True
             # Clients of a slow worker open connections faster than it could accept them.
-            accept_slice = partial(self.accept_connections, self._own, TIME_SLICE_S)
+            accept_slice = partial(self._serve_accepts, self._own, TIME_SLICE_S)
             self._poller.add_reader(self._own.listening_socket.fileno(), accept_slice)
         self._group.publish_state(self._index, level, weight)
         self.handoff_target = self._group.choose_handoff_target(level)
@@ -100,26 +101,39 @@ class Listener:
         self._own.stop_listening()
         self._group.close()
 
-    def accept_connections(self, sibling: Sibling | None = None, max_cpu_s: float = math.inf) -> None:
-        """Empty an accept queue, by default this worker's own."""
-        deadline = time.thread_time() + max_cpu_s
-        listening_socket = (sibling or self._own).listening_socket
+    def defer_waiting_clients(self) -> None:
+        """After a long pause, serve new requests before those that waited, which are late in any case."""
+        own_descriptors = (self._own.listening_socket.fileno(), self._own.handoff_reader.fileno())
+        self._poller.defer_readable(own_descriptors)
+        # A full accept queue would drop a new client's SYN, which costs it a second.
+        for accepted in self._accept_sockets(self._own):
+            self._poller.defer(partial(self._serve_accepted, accepted))
+
+    def _accept_sockets(self, sibling: Sibling) -> Iterator[socket.socket]:
         for _ in range(0 if self._is_closed else ACCEPT_QUEUE_LENGTH + 1):
             try:
-                accepted = listening_socket.accept()[0]
+                accepted = sibling.listening_socket.accept()[0]
             except OSError as error:
                 # EINVAL is from a sibling that does not listen.
                 if error.errno not in (errno.EAGAIN, errno.EINVAL):
                     logger.warning("accept failed, and is paused until the next tick: %s", error)
                     self._poller.remove_reader(self._own.listening_socket.fileno())
                     self._is_accepting = False
-                break
-            if _is_abandoned(accepted) or self._pass_descriptor(accepted.fileno()):
-                accepted.close()
-            else:
-                self._create_connection(accepted)
+                return
+            yield accepted
+
+    def _serve_accepts(self, sibling: Sibling, max_cpu_s: float = math.inf) -> None:
+        deadline = time.thread_time() + max_cpu_s
+        for accepted in self._accept_sockets(sibling):
+            self._serve_accepted(accepted)
             if time.thread_time() > deadline:
-                break
+                return
+
+    def _serve_accepted(self, accepted: socket.socket) -> None:
+        if _is_abandoned(accepted) or self._pass_descriptor(accepted.fileno()):
+            accepted.close()
+        else:
+            self._create_connection(accepted)
 
     def _serve_handoffs(self, sibling: Sibling) -> None:
         """Read each request at once, so that none is passed twice."""
@@ -130,7 +144,7 @@ class Listener:
     def _serve_stopped_siblings(self) -> None:
         for sibling in self._group.list_stopped_siblings():
             self._serve_handoffs(sibling)
-            self.accept_connections(sibling)
+            self._serve_accepts(sibling)
 
     def _pass_descriptor(self, descriptor: int) -> bool:
         is_passed = self.handoff_target is not None and self.handoff_target.send_connection(descriptor)

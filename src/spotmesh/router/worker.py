@@ -133,8 +133,8 @@ class Worker:
 
     def _handle_pause(self, listener: Listener) -> None:
         """The links are about to be closed, so siblings should take the requests until new ones are open."""
+        listener.defer_waiting_clients()
         listener.run_tick(LoadLevel.REFUSING, 0.0)
-        listener.accept_connections()
 
     def _adapt_to_load(self) -> None:
         admission, listener = self._admission, self._listener
