@@ -85,16 +85,23 @@ def test_overdue_prompt_keeps_others_out_until_its_first_token(driver):
     assert driver.start(1)
 
 
-def test_output_that_the_engine_holds_back_blocks_nothing_and_gives_no_rate(driver):
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_output_that_the_engine_holds_back_blocks_nothing_and_gives_no_rate(driver, is_announced):
     keys = [driver.start(50) for _ in range(4)]
-    driver.now += 1
+    driver.now += 0.1
+    if is_announced:
+        for key in keys:
+            driver.capacity.prefill.expect_silence(key)
+        driver.now += 1
+    else:
+        driver.emit_first_token(driver.start(1), 1)
     assert driver.get_wait_s() == 0
     for key in keys:
         driver.emit_first_token(key, 7)
     assert driver.capacity.prefill.tokens_per_s == 1000
 
 
-@pytest.mark.parametrize("actual_tokens_per_s", [300, 10_000])
+@pytest.mark.parametrize("actual_tokens_per_s", [100, 10_000])
 def test_rate_converges_to_the_observed_one(driver, actual_tokens_per_s):
     for _ in range(20):
         key = driver.start(5000)

@@ -5,7 +5,7 @@ lasts only while its prompt is pending. A prompt that ends without a token costs
 """
 
 import math
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 from spotmesh.config.service import ReplicaConfig
@@ -19,11 +19,6 @@ MAX_SPEEDUP_PER_SAMPLE = 4.0
 """A prompt that was cached against the prediction must not make cold prompts look free."""
 
 
-MAX_OVERDUE_FACTOR = 3.0
-"""Of a prompt's whole cold prefill. Later than that, the engine is not prefilling it but holding its output
-back, as some do with a tool call. An engine that hangs is found by its speed instead."""
-
-
 @dataclass(slots=True)
 class _Prompt:
     token_count: int
@@ -31,7 +26,8 @@ class _Prompt:
     arrived_at: float
     ends_at: float
     is_sampled: bool
-    max_overdue_s: float
+    is_silent: bool = False
+    """No first token will show the end of its prefill."""
 
 
 class PrefillQueue:
@@ -56,7 +52,7 @@ class PrefillQueue:
 
     def get_wait_s(self, now: float) -> float:
         """Return how long a new prompt would queue."""
-        self._remove_silent_prompts(now)
+        self._remove_oldest_prompts(lambda prompt: prompt.is_silent and prompt.ends_at < now)
         for oldest in self._prompts.values():
             overdue_s = now - max(oldest.ends_at + self._first_token_s, self._progressed_at)
             # The queue has not advanced while its oldest prompt was overdue, which may need as long again.
@@ -76,22 +72,17 @@ class PrefillQueue:
         is_sampled: bool = True,
     ) -> None:
         """token_count is the uncached part. is_sampled is False if it is too uncertain to give a rate."""
-        tokens_per_s = self.tokens_per_s
-        if self._measured_tokens_per_s < math.inf:
-            tokens_per_s = max(tokens_per_s, self._measured_tokens_per_s)
-        max_overdue_s = (
-            MAX_OVERDUE_FACTOR * (token_count + cached_token_count) / tokens_per_s + self._first_token_s
-        )
         # The time of a mostly cached prompt is mostly not prefill.
         is_sampled &= token_count >= cached_token_count
         self._ends_at = max(now, self._ends_at) + token_count / self.tokens_per_s
-        self._prompts[key] = _Prompt(token_count, now, self._ends_at, is_sampled, max_overdue_s)
+        self._prompts[key] = _Prompt(token_count, now, self._ends_at, is_sampled)
 
     def record_first_token(self, key: Hashable, now: float) -> None:
-        self._remove_silent_prompts(now)
-        is_oldest = next(iter(self._prompts), None) is key
-        if (prompt := self._prompts.pop(key, None)) is None:
+        if (prompt := self._prompts.get(key)) is None:
             return
+        is_oldest = next(iter(self._prompts)) is key
+        del self._prompts[key]
+        self.remove_overtaken_prompts(prompt.arrived_at, now)
         self._progressed_at = now
         if is_oldest:
             ended_at = max(now - self._first_token_s, prompt.arrived_at, self._free_at)
@@ -108,10 +99,24 @@ class PrefillQueue:
                 self._free_at = max(self._free_at, now - self._first_token_s, min(now, prompt.ends_at))
             self._update_end_times()
 
-    def _remove_silent_prompts(self, now: float) -> None:
+    def expect_silence(self, key: Hashable) -> None:
+        """Charge the prompt by its estimate alone."""
+        if prompt := self._prompts.get(key):
+            prompt.is_silent = True
+
+    def remove_overtaken_prompts(self, arrived_at: float, now: float) -> None:
+        """Call when a request that arrived at arrived_at has its first token.
+
+        An earlier prompt that is overdue then blocks nothing: the engine holds its output back, as some do
+        with a tool call. Time alone would not tell that from an engine that has become slow.
+        """
+        due_at = now - self._first_token_s
+        self._remove_oldest_prompts(lambda prompt: prompt.arrived_at < arrived_at and prompt.ends_at < due_at)
+
+    def _remove_oldest_prompts(self, is_finished: Callable[[_Prompt], bool]) -> None:
         while self._prompts:
             key, oldest = next(iter(self._prompts.items()))
-            if now <= oldest.ends_at + self._first_token_s + oldest.max_overdue_s:
+            if not is_finished(oldest):
                 return
             del self._prompts[key]
             self._free_at = oldest.ends_at
