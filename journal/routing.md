@@ -71,6 +71,31 @@ Unless stated, these are at fleet scale 0.1 with 14 of 68 replicas reclaimed. Ea
 A geography borrowed replicas only above 40% load at first. The ramp crossed that level while caches were filling, and the moves made
 requests late, so it is 20% now.
 
+A prompt whose first token was long overdue made an idle replica refuse everyone, although its engine was only buffering a tool call.
+**Failed:** dropping such a prompt after 3 times its cold prefill. An engine that had become 8 times slower then lost its real queue, and
+first tokens took 19 s. It is now dropped only when a later request or the probe overtakes it, and the slow engine settles at 1.5 s.
+
+## Whole runs
+
+Revisions differ, since the rules changed between runs. The reclaim is rounded up in each of the 12 regions, so at fleet scale 0.1
+the unchanged scenario takes 18 of 68 replicas, and leaves exactly the rated streams. A variant with a fraction of 0.166 takes 14.
+
+| Run | Bad per million | Cached | Promises |
+| --- | --- | --- | --- |
+| Virtual time, 0.1, 14 reclaimed, 960 s, three seeds | 101, 93, 171 | 82% | No late refusal |
+| Real processes, variant, 900 s, before the fixes to vacancies, retention and moves of queued prompts | 465 | 81% | 221 requests waited past the target |
+| Real processes, variant, 720 s, after them | **65** | 82% | 1 request waited past the target; 1.6% of streams had a long gap, where 1% is allowed |
+| Real processes, unchanged, 0.1, two runs on too few CPUs (invalid) | 122,000 and 130,000 | 76% | `fast_refusal` and `smooth_streams` violated |
+| Real processes, unchanged, full scale, two runs, stopped early and not scored | **Missed**; see below | | |
+| Real processes, 14 cold replicas at twice their prefill capacity, on 6 shared cores | 184,000 | | 112 of 8,359 refusals took 200 to 380 ms; `smooth_streams` violated |
+| Real processes, no reuse, 0.1, 3% spare (invalid: too few CPUs) | 0 of 409,622 | | `smooth_streams` violated |
+
+In the second full-scale run, 1,900 requests per million were bad before the wave, but only 14 in Europe and Asia: the American replicas'
+hosts were saturated, so links went silent. From the wave at 420 s until the stop at 570 s, 28% were bad in every geography. **The fleet does not
+recover from the cliff by itself while it is this full.** Whether it enters the cliff on hosts with enough CPU is unknown. The rules for fleets
+above 256 replicas have had no other run through a wave. The cold overload has 2 late refusals in virtual time, when the last attempt goes to a far
+replica; the others are probably the host's delays.
+
 ## Not built
 
 - A replacement could inherit the hash position of the replica that it replaces, so that only displaced conversations move. That needs
