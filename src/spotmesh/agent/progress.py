@@ -102,6 +102,8 @@ class ProgressMeter:
         progress = self._progresses[key]
         if progress.first_token_at is None:
             progress.first_token_at = now
+            if not progress.has_activity:
+                self._prefill.remove_overtaken_prompts(progress.active_at, now)
 
     def record_activity(self, key: Hashable, now: float) -> None:
         """The engine sent something other than a token."""
@@ -116,6 +118,7 @@ class ProgressMeter:
         """The engine will send nothing before its whole reply."""
         progress = self._progresses[key]
         progress.is_silent = progress.may_be_silent = True
+        self._prefill.expect_silence(key)
 
     def record_end(self, key: Hashable, now: float) -> None:
         if progress := self._progresses.pop(key, None):
