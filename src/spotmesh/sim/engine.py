@@ -214,7 +214,7 @@ class SleepingEngine:
                 continue
             # It skips a step that is already scheduled, which is less than one interval away.
             stream.emitted_step = self._step + (self._next_step < math.inf)
-            stream.batch_size = self._choose_batch_size(stream.generation)
+            stream.steady_batch_size = self._choose_batch_size(stream.generation)
             self._due_streams[stream.emitted_step + 1].append(stream)
             if self._next_step == math.inf:
                 self._next_step = first_token_time + self._get_step_interval()
@@ -233,7 +233,7 @@ class SleepingEngine:
     def _choose_batch_size(self, generation: Generation) -> int:
         """Pass on several steps' tokens at once where the agent would hold them for longer anyway.
 
-        Every flush still has output of the stream, and its first, second and last tokens keep their times.
+        Every flush still has output of the stream, and its first three tokens and its last keep their times.
         """
         if not isinstance(generation, ForwardedGeneration):
             return 1
@@ -264,6 +264,7 @@ class SleepingEngine:
                     continue
             stream.emitted_step = step
             batch_size = stream.batch_size if is_batching else 1
+            stream.batch_size = stream.steady_batch_size
             due_streams[step + (batch_size if batch_size < remaining_count else remaining_count)].append(
                 stream
             )

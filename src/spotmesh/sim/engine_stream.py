@@ -50,6 +50,7 @@ class EngineStream:
         "remaining_count",
         "sink",
         "state",
+        "steady_batch_size",
     )
 
     def __init__(
@@ -59,7 +60,7 @@ class EngineStream:
         self.answer = answer
         self.state = crc32(request.prompt)
         self.emitted_step = 0
-        self.batch_size = 1
+        self.batch_size = self.steady_batch_size = 1
         self.label = ""
         self.remaining_count = 0
         """Of the current phase. It is 0 once the stream has finished or was cancelled."""
