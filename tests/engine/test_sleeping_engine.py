@@ -134,7 +134,7 @@ def test_tokens_are_batched_only_within_a_flush_and_the_answer_ends_on_time(
     times = generation.token_times
     assert generation.text == "".join(generate_reference_tokens("abcd", 31))
     assert max(map(times.count, times)) == batch_size
-    assert [times[0], times[1], times[-1]] == pytest.approx([0.201, 0.234, 1.201], abs=0.002)
+    assert [*times[:3], times[-1]] == pytest.approx([0.201, 0.234, 0.268, 1.201], abs=0.002)
 
 
 def test_late_timer_crosses_from_content_into_a_call(replica):
