@@ -90,3 +90,15 @@ async def test_worker_that_cannot_keep_up_with_its_refusals_stops_inviting_retri
     headers = raised.value.response.headers
     assert raised.value.code == "router_overloaded" and int(headers["retry-after"]) >= 1
     assert headers["x-should-retry"] == expected_advice
+
+
+async def test_busy_tls_worker_announces_a_close_and_leaves_it_to_the_client(tmp_path):
+    async with start_data_plane(tmp_path) as plane:
+        plane.worker._adapt_to_load = lambda: None
+        plane.worker.dispatcher.admission.prefers_sibling = True
+        reader, writer = await plane.connect()
+        for _ in range(2):
+            writer.write(format_request({"prompt": "p", "stream": True, "max_tokens": 2}, closes=False))
+            response = await asyncio.wait_for(reader.readuntil(b"\r\n0\r\n\r\n"), 30)
+            assert b"Connection: close" in response and b"[DONE]" in response
+        writer.close()

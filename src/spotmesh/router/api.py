@@ -129,7 +129,7 @@ class Api:
         if b"anthropic-version" in headers:
             request.response_headers += b"request-id: %b\r\n" % request.request_id
         if self._admission.prefers_sibling:
-            connection.disable_keep_alive()
+            connection.request_reconnect()
         try:
             if error is not None:
                 self._reject_request(connection, request, error)

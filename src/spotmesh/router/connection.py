@@ -65,6 +65,7 @@ class HttpConnection(RequestReader):
     __slots__ = (
         "_acknowledged_size",
         "_application",
+        "_asks_to_reconnect",
         "_has_eof",
         "_has_stream_head",
         "_is_polled",
@@ -91,6 +92,7 @@ class HttpConnection(RequestReader):
         self._request: HttpRequest | None = None
         """The request being answered."""
         self._keeps_alive = True
+        self._asks_to_reconnect = False
         self._has_stream_head = self._has_eof = self._is_polled = False
         self._acknowledged_size = self._unread_size = 0
         self._progress_at = 0.0
@@ -103,9 +105,12 @@ class HttpConnection(RequestReader):
             return 0.0
         return time.monotonic() - self.deadline + self._limits.idle_timeout_s
 
-    def disable_keep_alive(self) -> None:
-        """Close after the current response, and announce that in its head."""
-        self._keeps_alive = False
+    def request_reconnect(self) -> None:
+        """Announce a close in the current response, and leave it to the client.
+
+        A TLS client on asyncio that has paused reading loses the end of its answer if the server closes.
+        """
+        self._asks_to_reconnect = True
 
     def announce_last_stream(self) -> bytes:
         """Return the connection's headers for a stream's head, which the caller must write at once.
@@ -116,8 +121,9 @@ class HttpConnection(RequestReader):
         assert request is not None
         self._has_stream_head = True
         headers = request.response_headers
-        if self._application.is_draining or (request.keeps_alive and not self._keeps_alive):
+        if self._application.is_draining:
             self._keeps_alive = False
+        if self._application.is_draining or self._asks_to_reconnect:
             # After "Connection: close", Node's fetch takes a cut stream for a whole one. It also drops a
             # connection whose keep-alive timeout is this short.
             headers += (
@@ -131,6 +137,7 @@ class HttpConnection(RequestReader):
         headers += request.response_headers
         if not self._keeps_alive or self._application.is_draining:
             self._keeps_alive = False
+        if not self._keeps_alive or self._asks_to_reconnect:
             headers += CONNECTION_CLOSE
         response = format_response(status, body, headers)
         self.end_response(response.removesuffix(body) if request.method == b"HEAD" else response)

@@ -1,0 +1,145 @@
+# Overload control from its objective
+
+## Problem
+
+At full scale, 66,593 of 66,600 bad requests came from one slow router machine, while the fleet had room. Its workers refused load that
+they could have served in time, to protect a 250 ms gap that they missed anyway. With still less CPU time a worker collapsed. The
+control had 48 thresholds in coupled loops ([router-performance.md](router-performance.md), [slow-worker.md](slow-worker.md)).
+
+The objective: a slow worker lengthens its flush interval, then passes requests to siblings, and refuses only what would miss a
+deadline. A surge is refused before it harms open streams. What is admitted finishes.
+
+Unless stated, a figure is one run of one worker on a busy virtual machine. *Slow* runs have 390 or 437 requests/s from clients that
+retry twice, and stop the worker in random 5 ms periods for 35 of 70 s. *Surge* runs step from nothing to about 18,000 streams.
+
+## The collapse
+
+8852ef3 with 0.12 of a core had 663,988 bad per million, mostly timeouts. Its metrics showed three causes:
+
+- **It kept admitting.** With a backlog of 3 to 9 s it refused 1,000 requests in 30 s and admitted 7,600, up to 6,200 open streams. The limit
+  fell by a fixed share per tick, and ticks had become rare.
+- **Requests starved the admitted streams.** An iteration of the event loop read every waiting socket, but sent for at most 60 ms. Clients gave
+  up after 10 s, and opened new connections: 10,600 at the end.
+- **A refusal is not cheap.** It takes 65 to 100 µs on a starved core, and each request comes three times. That alone is 0.08 to 0.12 of a core.
+
+Each step below was found by a trace of the previous one.
+
+| Step, at 0.12 of a core | Timeouts | Late ends | Slowest refusal |
+| --- | --- | --- | --- |
+| 8852ef3 | 9,549 | 804 | 10.1 s |
+| Refuse by the loop's lag, before parsing JSON | 2,995 | 577 | 4.4 s; all links closed, since libuv polls again while retries keep arriving |
+| Clients in their own epoll, 64 reads per iteration; sends get equal time | 0 | 590 | 9.3 s; the reads starved |
+| Reads and sends in slices of CPU time | 0 | 0 | 2.1 s |
+| The same on a slower machine, with 437 requests/s and 36 TLS links | 10,255 | 2,972 | |
+| 256 ledger verdicts per iteration instead of 32, and no comment to streams that wait for one | 9,007 | 1,215 | |
+| Accepts within the readers' slice | 8,806 | 28 | |
+| `x-should-retry: false` once requests wait longer than the TTFT target (the first machine, 36 TLS links) | 1 | 0 | Every promise held |
+
+The last step was not repeated on the slower machine. A worker this starved admits almost nothing: its refusals take all of its time.
+
+## Two designs
+
+Both keep a baseline of sustained streams, the time slices and the handoff. They differ in the signal.
+
+| Design | Signal | Surge: p99 gap, ms | Slowest refusal, ms | Refused | 0.3 of a core: bad per million |
+| --- | --- | --- | --- | --- | --- |
+| Delay (`experiments/overload`) | The least delay of three ticks; additive increase, multiplicative decrease | 403, 325, 399 | 55, 51, 73 | 70 to 75% | 32,423 |
+| **Cost model (kept)** | CPU time per round of sends, other CPU time, and time withheld | 310, 273, 248 | 40, 125, 47 | 63 to 72% | 0 |
+
+The surge runs alternated, at 6eebaf6. A delay appears only when the core is saturated, and the streams that are open by then last for 8 s. The model
+acts before that, and gives siblings and load balancers a load that means something below saturation. Delay still decides for a slow
+worker, where the model's estimate of withheld time is too noisy. The delay design got much less tuning.
+
+## What the cost model needed
+
+| Version | Result |
+| --- | --- |
+| A limit on open streams | In a simulation, a surge saturated the core with admissions before it reached the limit. |
+| A rate, scaled by spare over used CPU time; 0.5 s of credit | 9,600 streams, then almost no admissions for 8 s. Gap 424 ms. |
+| An additive rate, at 90% and 80% of the core | 395 and 256 ms |
+| The baseline is the last demand at under 60% CPU | **Wrong on real machines.** A worker at 0.88 of a core from its start never had one, and refused 20% for ever. |
+| The baseline is at least the rated 3,000 streams and 500 requests/s | That is fixed. Surge: 260 to 350 ms. |
+| Decreases add up over ticks; no long interval in a surge | 220 ms, but 1,000 ms on a slower machine, which saturated below 4,000 streams |
+| A steep rise counts as a surge | 360 to 490 ms there, in 12 runs |
+| A long interval as soon as the core is saturated | A TLS storm or a short contention caused gaps of 0.8 to 1 s. It now waits 2.5 s unless half of the time is withheld, and grows only by the measured delay. |
+| 170 ms from 60% CPU | 4.1% long gaps at full scale, with a median of 188 ms. The last step now waits for 90%, and is 155 ms, which counts the delay of polling in batches. |
+
+A slow machine at its start and a surge cannot be told apart by measurement, so the rated load is a constant. **The price:** where the
+rated load is already too much, a surge lengthens gaps. 8852ef3 had 182 to 289 ms in three such runs, and refused 76 to 85%.
+
+At 0.3 of a core and 437 requests/s, on the slower machine:
+
+| Step | Bad per million |
+| --- | --- |
+| Refuse after 0.5 s without an empty read queue; the interval aims at 100% utilization | 279,562 |
+| Refuse by the wait in that queue; aim at 80%; reads get the longer slice; 256 verdicts (only together) | 9,540 |
+| A wait of up to 0.75 s; accepts in the slice | 0 |
+
+## Siblings
+
+With one of two workers at 0.2 of a core and 874 requests/s, the sibling first took the connections for a surge, and refused them. A surge is
+now judged on the router's mean. That case then went from 8,865 to 283 bad per million with the steps above; the sibling carries 6,000 streams.
+
+For a stopped worker, the supervisor could shut its listening socket down, but that resets the waiting connections. One shared socket would
+lose the kernel's even spread. Neither was built. Every worker inherits all the listening sockets instead, and polls those of silent siblings.
+
+## TLS
+
+3,000 clients that prefer P-384 connect within a second to a pinned worker with 2,000 streams.
+
+| Handshakes | p99 gap, ms | p99 TTFT of the storm, s |
+| --- | --- | --- |
+| In the event loop (8852ef3) | 379, 417, 446 | 6.7 to 8.8 |
+| P-256; each step in an executor | 306, and 10% refused | 2.9 |
+| **P-256; all steps in one thread of lower priority, started handshakes first** | 226, 229 | 2.3, 2.8 |
+
+Three later runs had gaps of 191, 216 and 265 ms.
+
+A busy TLS worker first closed its connections after each answer. Six of 34,385 streams then broke at their end, probably those of slow readers, whose TLS layer drops
+buffered data at a close. It now only announces the close. That run also overloaded its generators, with 298 late first tokens.
+
+X25519 would save most clients a round trip, but Python selects a single curve, and clients in FIPS mode lack that one.
+
+## Fairness among keys
+
+A key that names a new user in every request never had a heavy tenant. Now only keys near the largest are shed, and while keys compete the
+tenants' cap continues below one stream, as a probability. In a simulation, a light key beside a fivefold overload still lost 11 to 29%, because one
+tick's admissions crossed the whole range of pressure. Counting admissions since the tick brought every case under 10%. On 24 real streams
+a light key was served 83% of the time, up from 2%.
+
+## Full scale
+
+`slow-routers.yaml` at 7861c8b, before the verdict, accept and retry steps: 122 bad per million before 380 s. At 0.12 of a core there were 20,697 timeouts and
+5,604 late ends, and 850 refusals were late just after the throttle ended. 3.4% of the streams had a long gap.
+
+The first 340 s of it, at a tenth of the fleet, with four routers of two workers on four 8-core machines. The seed selects the slow routers.
+
+| Seed | Commit | Bad per million | Long gaps |
+| --- | --- | --- | --- |
+| 23 | 86647cd | 671: mostly late first tokens, with one of two workers at 0.2 of a core | 2.84% |
+| 24 | 86647cd | 11 | 2.61% |
+| 25 | 6eebaf6 | 1,264: late first tokens, with a router at 0.3 of a core | 0.85% |
+
+The late first tokens were not traced. A request that waits for almost 0.75 s is still admitted, and the interval now grows more slowly.
+
+## After a pause
+
+The queue of reads is in order of arrival, so after a pause of 20 s a new request waited behind thousands of hang-ups and stale requests. The slowest
+refusal took 291 and 305 ms, which broke `fast_refusal`. A worker that wakes now defers all that waited: 102 and 182 ms, and 126 ms with 353 replicas.
+
+Of 13 surge runs on the final design, one is left out of docs/performance.md. It began just after an aborted run on the same cores, which had
+probably not ended: the worker got 58% of its core, and a refusal took 10 s.
+
+## The constants
+
+| Constant | Value | File |
+| --- | --- | --- |
+| `TICK_INTERVAL_S`, `WINDOW_TICK_COUNT` | 0.1 s, 5 | `cost_meter.py` |
+| `MAX_UTILIZATION`, `BUSY_LOAD`, `MAX_FLUSH_INTERVAL_S`, `RATED_STREAMS`, `RATED_REQUESTS_PER_S` | 0.8, 0.75, 1 s, 3,000, 500 | `capacity.py` |
+| `MAX_BACKLOG_TTFT_SHARE` | 0.5 | `admission.py` |
+| `TIME_SLICE_S` | 10 ms | `client_poller.py` |
+| `HEARTBEAT_TIMEOUT_S` | 0.5 s | `siblings.py` |
+| `STREAM_SHEDDING_START`, `PREFILL_SHEDDING_START`, `OVERDUE_LIMIT_FACTOR`, `RESERVATION_INCREASE`, `MEMORY_S` | 0.96, 0.5, 0.25, 0.3, 20 s | `shedding.py` |
+
+That is 15. Other thresholds are derived from these, mostly by a factor of two, and those factors are choices too. The count leaves out
+socket settings, the poll interval and the handshake thread's priority.
