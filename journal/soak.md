@@ -138,23 +138,25 @@ as before, steady or sudden, and so does continuing fragmentation. My first vers
 that a step of 900 MB would have passed. Judging by allocated bytes alone was rejected: it would have missed the first bug
 on this page, and it moves by 256 KiB with each TLS link.
 
-These runs used seed 1 and etcd 3.5.16, on nine cores that other work kept at a machine load of 60 to 190. **All are invalid
-as scenarios**: the generators lagged, and `fast_refusal` and `smooth_streams` failed. They show memory under harsher bursts
+These runs used seed 1 and etcd 3.5.16, on nine cores that other work kept at a machine load of 30 to 190. **All are invalid
+as scenarios**: the generators lagged, and `fast_refusal` and `smooth_streams` failed, in F also `explicit_error`. They show memory under harsher bursts
 than the soak intends. Every probed ID was kept and then trimmed. Figures are the largest growth in MB by the old criterion,
-and in parentheses by the new one where it differs.
+and in parentheses by the new one where it differs. D was judged by the old one only. F is within every memory limit by the
+new criterion, and exceeds two by the old.
 
-| Role, and its limit | D: filler and `malloc_trim` | E: collection too, and the new data plane |
-| --- | --- | --- |
-| Worker, 2 | **2.1** | 0.5 |
-| Controller, 2 | 1.2 | **2.4** |
-| Ledger, 2 | **3.2** | **2.2** (1.2) |
-| Replica, 2 | 0.5 | **4.9** |
-| Control store's etcd, 10 | 1.2 | 4.8 |
-| Ledger store's etcd, 10 | 3.7 | 3.2 |
+| Role, and its limit | D: filler and `malloc_trim` | E: collection too, and the new data plane | F: a smaller prefix index too |
+| --- | --- | --- | --- |
+| Worker, 2 | **2.1** | 0.5 | **2.2** (1.0) |
+| Controller, 2 | 1.2 | **2.4** | 1.1 |
+| Ledger, 2 | **3.2** | **2.2** (1.2) | **3.0** (1.8) |
+| Replica, 2 | 0.5 | **4.9** | 0.4 |
+| Control store's etcd, 10 | 1.2 | 4.8 | 6.2 |
+| Ledger store's etcd, 10 | 3.7 | 3.2 | 2.6 |
 
 - **Replicas** in E filled the new prefix index: 6 MB in ten minutes, then level for up to twenty more, at two generations of
   50,000 blocks. The soak now divides that bound by 20, as it shortens the ledger's retention.
 - **The controller** in E stepped by 2 MB after its pause, and then held seven more descriptors. That fits seven TLS buffers,
   and was not traced. All three controllers also gained about 0.1 MB a minute, of which the dashboard's hour of history is a part.
-- **Ledgers** still gain 0.5 to 1.2 MB of allocated memory at some faults, which no collection frees. In a separate test, each
-  fault of the store left about 50 KB. Neither was traced, so the ledger is not shown to be bounded.
+- **Ledgers** still gain 0.5 to 1.2 MB of allocated memory at some faults, which no collection frees. An idle ledger under 36
+  pauses and store restarts gained 0.5 MB in the first 8 and 0.07 MB in the last 12, outside Python's heap and with 32 threads
+  throughout. That suggests per-thread caches that fill. The larger steps under load were not traced.
