@@ -97,6 +97,7 @@ Three later runs had gaps of 191, 216 and 265 ms.
 
 A busy TLS worker first closed its connections after each answer. Six of 34,385 streams then broke at their end, probably those of slow readers, whose TLS layer drops
 buffered data at a close. It now only announces the close. That run also overloaded its generators, with 298 late first tokens.
+A run after the change, at four fifths of that load, had no bad request.
 
 X25519 would save most clients a round trip, but Python selects a single curve, and clients in FIPS mode lack that one.
 
