@@ -59,8 +59,6 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """A 64-bit ID hash per attempt, for 1 in ID_SAMPLE_PERIOD IDs. All routers sample the same IDs."""
     ttft_counts: list[int]
     """First tokens per bucket of TTFT_BUCKETS_S (not cumulative), and a last bucket for slower ones."""
-    reusable_prompt_token_count: int = 0
-    """The part of prompt_token_count that repeats an earlier turn, whether or not a cache still holds it."""
     engine_prompt_token_count: int = 0
     """Prompt tokens as engines counted them, for the answers that ended in the interval."""
     cached_prompt_token_count: int = 0

@@ -72,7 +72,6 @@ class RouterSummary:
             prompt_token_count=totals["prompt_tokens"],
             sampled_ids=counters.sampled_ids,
             ttft_counts=counters.ttft_counts,
-            reusable_prompt_token_count=totals["reusable_prompt_tokens"],
             engine_prompt_token_count=totals["engine_prompt_tokens"],
             cached_prompt_token_count=totals["cached_prompt_tokens"],
             flex_open_stream_count=flex_count,
