@@ -96,10 +96,10 @@ async def inject_fault(cluster, fault, leader):
         await asyncio.sleep(5)
         cluster.signal_members(signal.SIGCONT, leader)
     else:
-        victims = cluster.names if fault == "kill all, one disk empty" else [leader]
-        cluster.kill_members(*victims)
+        targets = cluster.names if fault == "kill all, one disk empty" else [leader]
+        cluster.kill_members(*targets)
         cluster.replace_disk(leader, "empty")
-        cluster.start_members(*victims)
+        cluster.start_members(*targets)
 
 
 async def run_benchmark(arguments, directory):

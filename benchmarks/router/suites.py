@@ -23,7 +23,7 @@ OVERLOAD_FACTOR = 3
 SCALING_STREAMS_PER_WORKER = 1800
 OVERLOAD_REFERENCE_STREAM_COUNT = 4000
 MODERATE_STREAM_COUNT = 8000
-USUAL_STREAM_COUNT = 3125
+BASELINE_STREAM_COUNT = 3125
 USUAL_REPLICA_COUNT = 36
 """One worker's load and links in docs/scaling.md."""
 STORM_COUNT = 3000
@@ -136,7 +136,7 @@ def list_peak_jobs(routers, _peers):
         for proxy in routers:
             case = Case(proxy=proxy, flush_interval_s=interval_s, replica_count=USUAL_REPLICA_COUNT)
             case = replace(case, has_fixed_interval=True, has_internal_tls=True, window_s=10)
-            yield Job(f"{interval_s}/{proxy}", case.with_streams(USUAL_STREAM_COUNT), measure_once)
+            yield Job(f"{interval_s}/{proxy}", case.with_streams(BASELINE_STREAM_COUNT), measure_once)
 
 
 def list_storm_jobs(routers, _peers):
@@ -156,8 +156,8 @@ def list_overload_jobs(routers, _peers):
         moderate = replace(step, replica_count=2 * USUAL_REPLICA_COUNT).with_streams(MODERATE_STREAM_COUNT)
         yield Job(f"moderate/{proxy}", moderate, measure_once)
         for name, options in DISTURBANCES.items():
-            usual = replace(step, **options).with_streams(USUAL_STREAM_COUNT)
-            yield Job(f"{name}/{proxy}", usual, measure_once)
+            baseline = replace(step, **options).with_streams(BASELINE_STREAM_COUNT)
+            yield Job(f"{name}/{proxy}", baseline, measure_once)
 
 
 def list_scaling_jobs(routers, _peers):
