@@ -34,13 +34,13 @@ def test_answers_survive_killed_replicas_until_none_is_left(tmp_path):
         )
         # A router prefers its own region, so the streams start on the replicas that are killed first.
         router_region = cluster.manifest["routers"][0]["region"]
-        *victims, survivor = sorted(
+        *targets, survivor = sorted(
             cluster.list_running_machines(), key=lambda machine: machine["region"] != router_region
         )
 
         streams = [stream_choices(client, cluster.model) for _ in range(4)]
         first_choices = [next(stream) for stream in streams]
-        send_signal([machine["pid"] for machine in victims], signal.SIGKILL)
+        send_signal([machine["pid"] for machine in targets], signal.SIGKILL)
         for first_choice, stream in zip(first_choices, streams, strict=True):
             choices = [first_choice, *stream]
             assert "".join(choice.delta.content or "" for choice in choices) == expected_text

@@ -36,15 +36,15 @@ async def inject_faults(world):
             world.cuts.clear()
         else:
             name = next((key for key, item in world.processes.items() if item.leader is item), name)
-            victims = names if fault == "kill all" else [name]
-            await asyncio.gather(*map(world.kill_member, victims))
+            targets = names if fault == "kill all" else [name]
+            await asyncio.gather(*map(world.kill_member, targets))
             if stale_name in (None, name) and world.acknowledged:
                 stale_name = name
                 world.disks[name] = random.choice([Disk(), *copies[name]])
                 copies[name] = [disk for disk in copies[name] if disk is not world.disks[name]]
-            for victim in random.sample(victims, len(victims)):
+            for target in random.sample(targets, len(targets)):
                 await asyncio.sleep(random.expovariate(5))
-                world.start_member(victim)
+                world.start_member(target)
     world.cuts.clear()
     world.pause_probability = 0
 

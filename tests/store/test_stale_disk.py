@@ -25,20 +25,20 @@ async def complete_request(store, attempt):
 async def test_stock_etcd_with_a_stale_disk_has_two_winners(tmp_path):
     with EtcdCluster(tmp_path, 3) as cluster:
         leader = cluster.wait_for_leader()
-        victim, lagging = (name for name in cluster.names if name != leader)
-        victim_directory = cluster.config.members[victim].data_directory
-        cluster.kill_member(victim)
-        shutil.copytree(victim_directory, tmp_path / "copy")
+        target, lagging = (name for name in cluster.names if name != leader)
+        target_directory = cluster.config.members[target].data_directory
+        cluster.kill_member(target)
+        shutil.copytree(target_directory, tmp_path / "copy")
         cluster.kill_member(lagging)
-        cluster.start_member(victim)
+        cluster.start_member(target)
         store = cluster.open_store()
         try:
             assert await complete_request(store, b"first")
             cluster.kill_member(leader)
-            cluster.kill_member(victim)
-            shutil.rmtree(victim_directory)
-            shutil.copytree(tmp_path / "copy", victim_directory)
-            cluster.start_member(victim)
+            cluster.kill_member(target)
+            shutil.rmtree(target_directory)
+            shutil.copytree(tmp_path / "copy", target_directory)
+            cluster.start_member(target)
             cluster.start_member(lagging)
             assert await complete_request(store, b"second")
         finally:

@@ -253,9 +253,9 @@ async def test_random_faults_under_load_never_repeat_a_counter_value(tmp_path, s
             cluster.start_members(*cluster.names)
             for _ in range(generator.randint(0, 3)):
                 await asyncio.sleep(generator.uniform(0.5, 4))
-                victims = generator.sample(cluster.names, generator.randint(1, member_count))
-                cluster.kill_members(*victims)
-                cluster.start_members(*victims)
+                targets = generator.sample(cluster.names, generator.randint(1, member_count))
+                cluster.kill_members(*targets)
+                cluster.start_members(*targets)
         await cluster.wait_until_ready()
         assert not writer.done()
         writer.cancel()
