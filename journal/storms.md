@@ -118,4 +118,12 @@ and both violated `fast_refusal` and `smooth_streams`. They show the controller'
 | default | 0.355, 0.348 | 1,341 | 0 | 5,246 | 0.359 |
 | 35% of headroom, and flex | 0.414, 0.405 | 0 | 0 | 17,085, all late | 0.335 |
 
+The flex run was repeated at 68fdeb4 on eight machines, and was valid. Standard requests had 1.8 bad per million and none refused, at a cost of 0.415 and a served
+cost of 0.335. Of 844,456 flex requests, 305,430 were refused and 100,748 evicted. **It broke both timing promises.**
+
+| Violation | Cause |
+| --- | --- |
+| 59 refusals took up to 286 ms | Most likely flex streams evicted while their first output waited for the ledger's claim: the one router whose log was read had no late rejection, and 851 evictions at 0.2 to 0.3 s. Such a stream now gets its output and an error event. The run was not repeated. |
+| One request waited 1.73 s, and 22.7% of the streams had a long gap | Not traced. A replica host was 97% busy. |
+
 In a shortage of a quarter at 12% of the fleet, also invalid, the forecast with the slow replicas' missing capacity peaked 8% above the demand.

@@ -273,3 +273,19 @@ async def test_stream_does_not_return_to_a_replica_that_it_has_left(tmp_path):
     async with start_data_plane(tmp_path, engines=[*engines, None]) as plane:
         for index in range(5):
             assert await read_text(await plane.open_stream(f"{index}")) == get_expected_text(f"{index}", 20)
+
+
+async def test_eviction_after_the_first_token_is_an_event_even_while_the_claim_is_pending(
+    tmp_path, monkeypatch
+):
+    def write_answer(generation):
+        generation.add_text("some")
+        generation.cut("evicted")
+
+    monkeypatch.setattr("spotmesh.router.stream.CLAIM_TIMEOUT_S", 30)
+    async with start_data_plane(tmp_path, engines=[ScriptedEngine(write_answer)]) as plane:
+        plane.worker.dispatcher.ledger.claim = lambda key, handle_verdict: 0
+        stream = await plane.open_stream(request_id="id", service_tier="flex")
+        assert await read_text(stream, event_limit=1) == "some"
+        with pytest.raises(openai.APIError, match="flex"):
+            await read_text(stream)

@@ -57,7 +57,7 @@ class Resumer:
         if cut.cause == "rejected":
             self._handle_rejection(stream, may_retry=failures.add_rejection())
         elif cut.cause == "evicted":
-            stream.fail(errors.FLEX_EVICTED)
+            stream.evict()
         elif cut.cause == "not_resumable":
             stream.fail(errors.REPLICA_FAILED)
         elif cut.cause == "handover":
@@ -161,7 +161,7 @@ class Resumer:
         if self._start_resume(stream, is_charged=is_charged):
             return
         if stream.request.is_flex:
-            stream.fail(errors.FLEX_EVICTED)
+            stream.evict()
         else:
             self._queue[stream] = (is_charged, 0.0)
 

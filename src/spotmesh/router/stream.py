@@ -253,6 +253,11 @@ class Stream:
         else:
             self._connection.respond_error(error, self._format_id_header())
 
+    def evict(self) -> None:
+        """End a flex request. Held output goes first, since a refusal would be too late by now."""
+        self._stop_holding()
+        self.fail(errors.FLEX_EVICTED)
+
     def count_event(self, name: str) -> None:
         self._owner.counters.totals["flex_" + name if self.request.is_flex else name] += 1
 
