@@ -1,0 +1,85 @@
+# Timing the main job across releases
+
+The question is whether a release got slower or more expensive at the job that it already did: plain text streams
+through reclaim waves. Commit 56c400a serves it without a bad request, as 8852ef3 and the baseline 3694d5a do. **It uses
+more CPU time than both**, mostly in replica processes, and its median first token comes 11 ms later than 8852ef3's.
+
+## Method
+
+```sh
+git worktree add ../earlier 8852ef3 && make -C ../earlier .venv/runtime-installed
+.venv/bin/python benchmarks/main_job.py ../earlier main-job --stream-scale 0.05 --lengths-file conv.csv
+.venv/bin/python benchmarks/main_job.py . main-job --stream-scale 0.05 --lengths-file conv.csv
+```
+
+- The scenario is `examples/global.yaml` for 60 s at full fleet and 1,250 requests/s, in the default one-machine layout on
+  SQLite. One region loses 40% of its spot replicas with notice, and another 25% without. `conv.csv` holds lengths from
+  [Azure's LLM inference trace](https://github.com/Azure/AzurePublicDataset).
+- Two commits ran alternately, three times each, on an otherwise idle virtual machine with 32 vCPUs of an AMD EPYC. Each
+  table had a machine of its own, so compare within a table. Every run is listed, in order.
+- Cores are means from 12 s to the end of the arrivals. Router µs per request cover the whole run, including about 40 s in
+  which the last streams end.
+- Each commit brings its own simulated engine, traffic generator and checker. The checker has become stricter, so an older
+  commit's verdict says less. A replica's CPU time is that of the agent and the simulated engine together.
+
+## The main job
+
+All twelve runs were valid, held every promise, and had no bad request among 73,463, at a relative cost of 0.43. One stream in
+one run of 56c400a had a gap over 250 ms. 3694d5a does not report that share, and it was 0 in the other runs.
+
+| | 8852ef3 | 07cf0c8 | Ratio of medians |
+| --- | --- | --- | --- |
+| TTFT p50, ms | 213, 213, 214 | 225, 224, 224 | 1.05 |
+| TTFT p99, ms | 389, 379, 388 | 405, 403, 403 | 1.04 |
+| Longest gap p99, ms | 140, 107, 165 | 149, 134, 122 | 0.96 |
+| Gap after a kill p99, ms | 424, 445, 443 | 503, 468, 501 | 1.13 |
+| Router µs per request | 5,293, 5,175, 5,213 | 5,885, 5,896, 5,934 | 1.13 |
+| Router cores | 5.38, 5.21, 5.14 | 5.61, 5.69, 5.67 | 1.09 |
+| Replica cores | 6.86, 6.58, 6.79 | 9.80, 9.69, 9.61 | 1.43 |
+| Generator cores | 3.26, 3.09, 3.07 | 4.13, 4.08, 4.07 | 1.32 |
+| All cores | 16.2, 15.5, 15.7 | 20.3, 20.2, 20.0 | 1.29 |
+
+| | 3694d5a | 56c400a | Ratio of medians |
+| --- | --- | --- | --- |
+| TTFT p50, ms | 220, 219, 218 | 226, 224, 224 | 1.03 |
+| TTFT p99, ms | 440, 439, 438 | 402, 406, 402 | 0.92 |
+| Longest gap p99, ms | 187, 152, 153 | 166, 157, 112 | 1.03 |
+| Gap after a kill p99, ms | 499, 463, 552 | 416, 453, 498 | 0.91 |
+| Router µs per request | 5,951, 5,820, 5,538 | 5,900, 6,219, 5,895 | 1.01 |
+| Router cores | 6.03, 5.82, 5.69 | 5.49, 5.91, 5.70 | 0.98 |
+| Replica cores | 7.99, 7.55, 7.40 | 10.05, 9.97, 9.89 | 1.32 |
+| Generator cores | 3.58, 3.42, 3.32 | 4.08, 4.16, 4.19 | 1.22 |
+| All cores | 18.3, 17.5, 17.1 | 20.4, 20.8, 20.5 | 1.17 |
+
+07cf0c8 is 28 commits before 56c400a, which was not timed directly against 8852ef3.
+
+## One worker at peak load
+
+```sh
+taskset -c 0-7 .venv/bin/python benchmarks/main_job.py CHECKOUT one-worker --flush-interval-s 0.17 \
+    --lengths-file conv.csv --policy on-demand --set policy.extra_replicas=10000 \
+    --set harness.pin_cpus=true --set 'routers.*.worker_count=1'
+```
+
+One worker takes 383 requests/s for 35 s from 8 replicas. A worker spends spare CPU time on a shorter flush interval, so the
+cost of two commits compares only at a fixed one. The three settings ran at once, on eight cores each, and the main job started
+while their last streams ended. Every run was valid, with no bad request among 13,191.
+
+| Flush interval | | 8852ef3 | 07cf0c8 | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| 170 ms | Router cores | 0.458, 0.401, 0.414 | 0.343, 0.359, 0.359 | 0.87 |
+| | Router µs per request | 1,394, 1,198, 1,241 | 1,079, 1,133, 1,145 | 0.91 |
+| | Replica cores | 0.366, 0.324, 0.344 | 0.437, 0.453, 0.464 | 1.32 |
+| | Longest gap p99, ms | 283, 179, 181 | 198, 217, 221 | 1.20 |
+| 136 ms | Router cores | 0.493, 0.440, 0.472 | 0.374, 0.398, 0.411 | 0.84 |
+| | Router µs per request | 1,497, 1,311, 1,423 | 1,184, 1,239, 1,285 | 0.87 |
+| | Replica cores | 0.364, 0.323, 0.356 | 0.441, 0.463, 0.464 | 1.30 |
+| | Longest gap p99, ms | 179, 149, 147 | 243, 242, 243 | 1.63 |
+| Adaptive | Router cores | 0.502, 0.485, 0.488 | 0.558, 0.522, 0.554 | 1.14 |
+| | Router µs per request | 1,705, 1,654, 1,705 | 1,795, 1,751, 1,819 | 1.05 |
+| | Replica cores | 0.358, 0.341, 0.353 | 0.569, 0.570, 0.585 | 1.61 |
+| | Longest gap p99, ms | 145, 146, 150 | 166, 170, 168 | 1.15 |
+
+**The target of 0.75 of 8852ef3's CPU time at an equal interval is missed.** The first run of 8852ef3 at 170 ms broke
+`smooth_streams`, with long gaps in 4.3% of its streams. At 136 ms, 07cf0c8 had them in 0.20, 0.02 and 0.08%; the cause was not
+traced. No other run had any.
