@@ -81,5 +81,28 @@ while their last streams ended. Every run was valid, with no bad request among 1
 | | Longest gap p99, ms | 145, 146, 150 | 166, 170, 168 | 1.15 |
 
 **The target of 0.75 of 8852ef3's CPU time at an equal interval is missed.** The first run of 8852ef3 at 170 ms broke
-`smooth_streams`, with long gaps in 4.3% of its streams. At 136 ms, 07cf0c8 had them in 0.20, 0.02 and 0.08%; the cause was not
-traced. No other run had any.
+`smooth_streams`, with long gaps in 4.3% of its streams. At 136 ms, 07cf0c8 had them in 0.20, 0.02 and 0.08%. No other run had any.
+
+232353d changed how the simulated engine batches tokens, for those gaps. At 136 ms, three later runs of 9699cf4 had no long
+gap, and a longest gap p99 of 177, 183 and 177 ms. The router used 0.435, 0.432 and 0.425 cores (1,329, 1,355 and 1,288 µs per
+request), and the replicas 0.521, 0.517 and 0.509. That is more than 07cf0c8 used, but these runs shared another machine with the
+next benchmark and have no paired run of 8852ef3. The main job was not timed again after 232353d.
+
+## Streams per core against HAProxy
+
+```sh
+.venv/bin/python -m benchmarks.router --suites equal --series 'spotmesh|old|haproxy' \
+    --peers haproxy haproxy-h2 --compare old=../earlier --runs 3
+```
+
+[docs/performance.md](../docs/performance.md) has the method. Within a run, the four proxies ran at once on cores of their own.
+
+| At equal delivery | Streams per core | µs per token at capacity | µs per token at 1,000 streams | KiB per stream at 1,000 |
+| --- | --- | --- | --- | --- |
+| 9699cf4 | 2,923, 2,577, 3,348 | 11.1, 11.1, 9.6 | 14.8, 15.0, 14.3 | 10.4, 10.5, 10.2 |
+| 8852ef3 | 2,619, 2,394, 2,617 | 11.8, 11.7, 11.8 | 14.8, 16.2, 14.8 | 5.1, 4.8, 5.6 |
+| HAProxy, HTTP/1.1 upstream | 1,509, 1,447, 1,868 | 16.7, 17.9, 16.1 | 18.5, 18.8, 17.8 | 5.6, 5.4, 5.6 |
+| HAProxy, HTTP/2 upstream | 2,428, 2,502, 2,923 | 12.2, 12.2, 10.6 | 12.3, 12.3, 11.5 | 4.8, 4.8, 5.0 |
+
+Within each run, 9699cf4 held 1.94, 1.78 and 1.79 times HAProxy's streams over HTTP/1.1, so **the target of 2 is missed**. It held
+1.20, 1.03 and 1.15 times those over HTTP/2, and 1.12, 1.08 and 1.28 times 8852ef3's, at twice the memory per stream.
