@@ -5,7 +5,7 @@ promises, wrote a second client and checker (`tests/audit/`, which imports nothi
 router, agent, ledger, controller and store supervisor for ways to break them.
 
 ```sh
-python -m tests.audit    # Six cases, two clusters at a time, about 7 minutes.
+python -m tests.audit    # Nine cases, two clusters at a time, about 10 minutes.
 ```
 
 ## Promises, and how each is checked
@@ -13,14 +13,18 @@ python -m tests.audit    # Six cases, two clusters at a time, about 7 minutes.
 | Promise | Check in `tests/audit/checker.py` |
 | --- | --- |
 | An ID completes at most once, through any failover or old disk | `one_completion`. Every completed ID is sent again after the faults. |
-| A complete answer is byte-exact with right usage; a cut one is a prefix | `exact_text` |
-| The marker arrives whole, or an error event and no last chunk | `explicit_error` |
+| A complete answer is byte-exact under each label; a cut one is a prefix | `exact_text` |
+| Role, finish reason, usage and completion ID are those of an uncut answer | `exact_metadata` |
+| The marker, tool calls included, arrives whole, or an error event and no last chunk | `explicit_error` |
+| A stopped worker's siblings serve its new connections; comments hide no endless stream | `explicit_error` |
 | The ID is echoed, and refusals carry both retry headers | `headers` |
 | `request_completed` is not invented | `no_false_conflict` |
 | Refusals within 200 ms, no queueing past the TTFT target, gaps under 250 ms | `fast_refusal`, `no_delayed_refusal`, `no_queueing`, `smooth_streams` |
+| A half-empty fleet refuses nothing, even beside long prompts | `no_refusal_while_idle`, until a case's first fault |
 | The heaviest tenant is shed first | `fair_shedding` |
 | A replica's failure is unseen while there is spare capacity | `resumption` |
-| Status is `degraded` within 5 s of a missed floor, even without controllers | `degraded_status` |
+| Status is `degraded` within 5 s of a missed floor, even without controllers. Hung and unbootable engines do not count. | `degraded_status` |
+| The floor moves away from such engines within a load time plus 60 s | `floor_restored` |
 | No slot has two machines; records match machines after the faults | `no_double_launch`, `no_untracked` |
 | Service returns without an operator | `recovery` |
 | No token limit exceeds `limits.max_tokens`, `n_predict` included | Not here: `tests/router/test_api.py` |
@@ -28,14 +32,15 @@ python -m tests.audit    # Six cases, two clusters at a time, about 7 minutes.
 
 ## Method
 
-A raw-socket client sends open-loop load to 3 routers of 2 workers and 10 to 20 replicas: both endpoints, streaming
-or not, one ID to every router at once, blind retries, hang-ups and slow readers. The cases (`cases.py`) use the
-scenario's events and the audit's own signals, on etcd and on SQLite.
+A raw-socket client sends open-loop load to 3 routers of 2 workers and 10 to 20 replicas: chats and completions, streaming
+or not, with tools, reasoning or stop strings; conversations, flex and prompts of up to 150,000 tokens; one ID to every router
+at once, blind retries, hang-ups and slow readers. The cases (`cases.py`) use the scenario's events and the audit's own signals, on etcd and on SQLite.
 
 What it cannot show:
 
 - It sees slot records only as counts in `status`, so it checks convergence after the faults, not the 60 s bound at
-  every moment. It checks that a missed floor is reported, not how long it may be missed.
+  every moment. It checks that a missed floor is reported, and how long it lasts only after a case's last fault.
+- The sleeping engine does not serve `/v1/messages` or `/v1/responses`.
 - A client cannot see its replica, so any replica's fault or any partition exempts an attempt from timing.
 - Timing violations fail a case only while the load average is below the core count. In the first run it was 2.1 to
   2.9 times that.
@@ -451,3 +456,45 @@ What this check cannot show:
 - `overload` was not repeated on 24 cores, where it last failed. Its lower cost is from one run, with less steal than the earlier one.
 - No run had full stream scale, real networks or `peak` at full fleet. The recomputation takes the generators' flags and times as recorded.
 - `peak` ended too soon after its last fault for the 60 s bound.
+
+## The check of the rewritten data plane
+
+A ninth model that had written none of the product read the router and agent after `8852ef3`. It ran real processes
+(`spotmesh init`, `spotmesh market --engine configured`) with the official Python SDKs, against its own scriptable model server, its own
+EC2 endpoint, and llama.cpp. For each known fault of `8852ef3` it tried the reported input and others of the same kind. Until the final run the
+machine's load was 1 to 5 times its cores, so no timing result counts before that.
+
+No run gave a wrong, repeated or silently truncated answer. Fourteen kinds of request were compared with their uncut answers after an engine's kill, hang
+and SIGTERM, an agent's kill and pause, and notices of 0 to 9 s. Every finding was an outage or a needless failure, and came from a variant of a reported input.
+
+| Input | Result | Resolution |
+| --- | --- | --- |
+| A request kills the agent with its engine | 18 machines in 13 s, none ready | Three before the first token, four in mid-answer |
+| A request hangs its engine | 4 of 6 hung | Three and four, likewise |
+| An engine answers 503 | 75 attempts per SDK call, and its message lost | Four per request, with the message |
+| A healthy stream follows a crashing request | A 502 that may not be retried, for 1 of 18 | None of 72 |
+| **After those fixes:** 3 of 6 engines hang, or two machines die during a long prefill | 2 of 16 healthy requests were blamed, and the long prompt too | Blame needs three outages. 1 of 16 still met all three hung replicas and failed. |
+| **After those fixes:** two engines have just crashed | A stream alternated between them and failed beside four idle replicas | It avoids every replica that it has left |
+| Engines hang while their HTTP layer sends comments | `healthy` for good; streams never ended | `degraded` within 8 s; streams move or end |
+| Every event ends in whitespace | Nothing was streamed before the end | Streams, and continues after a kill |
+| One request with `n: 16` | 429 for the same tenant beside an empty replica | Served |
+| A server buffers a tool call for 8 s, or sends only comments | 6 of 6 other requests got 429, with 4 of 16 streams in use | @BUFFERED@ |
+| A worker wakes from a 14 s pause | 9 requests got `no_replicas` in 0.25 s, although its sibling had links | @WAKE@ |
+| Comments 10 or 15 s apart, on a short prompt without tools | The request fails as stalled after four attempts | Open, and documented |
+| A heavy key with a new user per request, on 3 replicas of 8 streams | A key that needs 4 streams is served 83%: 70% in the first 15 s, 94% after 45 s | Open |
+
+Limiting what one request can destroy and sparing healthy requests in a correlated outage pull against each other. A limit of two machines failed the second
+aim within minutes, so the limit is three.
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `test_busy_survivors_are_not_replaced` went from 150 streams at speed 0.8 to 100 at 0.9 | **Weaker, and it hid a fault:** healthy survivors at 150 streams and full speed were drained. The policy was fixed, and both assertions hold at 150 streams for speeds 0.9 and 1. Speed 0.8 now counts as slow; its own test requires a ready successor and covered demand before each drain. |
+| The soak excuses one step of free memory | **Weaker:** a step of 900 MB passed. It is now capped at 3 MB, which is still looser than before; [soak.md](soak.md) gives both verdicts. |
+| The shedding test's least utilization went from 970 streams to 954, and lost its single-key case | Weaker. It is now 1,007, with that case. |
+| Removed without a successor: streams that wait for the ledger, an overdue request without a UUID, arbitrary text through the encoder | @REMOVED@ |
+| `test_resume.py`: constrained answers are now withheld, so the test of splicing covers only sealed ones | As strict, with the tests of withheld and opaque output in `tests/http_engine/test_resume.py`. |
+| `test_short_hang_or_partition_replaces_nothing` | Replaced by design: successors are bought. Its replacement still forbids draining or terminating the replicas. |
+| The stream limit's and batching's tests | Removed with their code. `test_capacity.py` covers the same surges, stalls and slow machines. |
+| The product's checker, and the oracle of `sweep_cuts.py` | Stricter. |
