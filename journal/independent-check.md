@@ -478,13 +478,33 @@ and SIGTERM, an agent's kill and pause, and notices of 0 to 9 s. Every finding w
 | Engines hang while their HTTP layer sends comments | `healthy` for good; streams never ended | `degraded` within 8 s; streams move or end |
 | Every event ends in whitespace | Nothing was streamed before the end | Streams, and continues after a kill |
 | One request with `n: 16` | 429 for the same tenant beside an empty replica | Served |
-| A server buffers a tool call for 8 s, or sends only comments | 6 of 6 other requests got 429, with 4 of 16 streams in use | @BUFFERED@ |
-| A worker wakes from a 14 s pause | 9 requests got `no_replicas` in 0.25 s, although its sibling had links | @WAKE@ |
+| A server buffers a tool call for 8 s, or sends only comments | 6 of 6 other requests got 429, with 4 of 16 streams in use | Served. With comments and no tools, both engines can still count as hung for a second: 1 of 6 got `no_replicas` in 2 of 3 runs. |
+| **After the first fix for that:** prefill becomes 8 times slower, at twice its capacity | Queued prompts were taken for silent ones: TTFT of 19 s, and 22 of 200 failed | A prompt leaves the queue only when a later one overtakes it. TTFT is 5 s at first and about 1.5 s after 10 s. |
+| Engines hang while they are full of non-streaming requests with `logprobs` | They count as ready; 16 of 16 clients timed out at 60 s | Open, and documented |
+| A worker wakes from a 14 s pause | 9 requests got `no_replicas` in 0.25 s, although its sibling had links | None in two later runs |
 | Comments 10 or 15 s apart, on a short prompt without tools | The request fails as stalled after four attempts | Open, and documented |
 | A heavy key with a new user per request, on 3 replicas of 8 streams | A key that needs 4 streams is served 83%: 70% in the first 15 s, 94% after 45 s | Open |
 
 Limiting what one request can destroy and sparing healthy requests in a correlated outage pull against each other. A limit of two machines failed the second
 aim within minutes, so the limit is three.
+
+### The final run
+
+Each case ran once at `e09dcec`, with at most 0.6 load per core, so the timing checks were in force. In 73,214 attempts there was no double completion,
+wrong text, label or usage, clean truncation, late refusal or double launch. Eight cases passed. **`ledger-disks` failed `no_queueing`, on one attempt:**
+its whole answer was the token ` bba0`, which may begin the stop string `0 stop`. The agent holds such text, so it came with the completion marker,
+and that waited 7.35 s for a paused ledger. It waited in no queue, but its client saw nothing for that long. The check is unchanged, and the case was not repeated.
+`signals-etcd` and `partitions` also passed at `9699cf4`.
+
+The inputs above were repeated at `e09dcec`, with the results in the last column. Of 336 requests across kills, hangs, pauses and notices, 332 equalled their
+uncut answers, and 4 were refused during a reclaim. Seven kinds on llama.cpp, `/v1/messages` and `/v1/responses` among them, were identical after a kill or a pause.
+
+A flex request that is evicted before its client has output gets a 429 at that time, after 0.4 and 1.4 s here. Both overlapped a fault. I had exempted
+that error from `fast_refusal`, which was wrong; without the exemption, the same records give the same verdicts.
+
+Run once, on earlier commits: EC2's permanent errors and early terminations, a full ledger store, a ledger's clock 120 s slow, Python 3.14, failing boots,
+paused agents, 660 s without a controller, a paused rollout, an answer of 368 s across a rollout, and reasoning, tool calls and schemas on a 3B model.
+Not tried: vLLM, client TLS, HAProxy, systemd, and any fleet above 24 replicas. The scripted model server and these inputs are not in the repository.
 
 ### Changed tests
 
@@ -493,7 +513,7 @@ aim within minutes, so the limit is three.
 | `test_busy_survivors_are_not_replaced` went from 150 streams at speed 0.8 to 100 at 0.9 | **Weaker, and it hid a fault:** healthy survivors at 150 streams and full speed were drained. The policy was fixed, and both assertions hold at 150 streams for speeds 0.9 and 1. Speed 0.8 now counts as slow; its own test requires a ready successor and covered demand before each drain. |
 | The soak excuses one step of free memory | **Weaker:** a step of 900 MB passed. It is now capped at 3 MB, which is still looser than before; [soak.md](soak.md) gives both verdicts. |
 | The shedding test's least utilization went from 970 streams to 954, and lost its single-key case | Weaker. It is now 1,007, with that case. |
-| Removed without a successor: streams that wait for the ledger, an overdue request without a UUID, arbitrary text through the encoder | @REMOVED@ |
+| Removed without a successor: streams that wait for the ledger, an overdue request without a UUID, arbitrary text through the encoder | Restored. |
 | `test_resume.py`: constrained answers are now withheld, so the test of splicing covers only sealed ones | As strict, with the tests of withheld and opaque output in `tests/http_engine/test_resume.py`. |
 | `test_short_hang_or_partition_replaces_nothing` | Replaced by design: successors are bought. Its replacement still forbids draining or terminating the replicas. |
 | The stream limit's and batching's tests | Removed with their code. `test_capacity.py` covers the same surges, stalls and slow machines. |

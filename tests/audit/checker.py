@@ -252,8 +252,6 @@ def check_no_delayed_refusal(record):
 def check_fast_refusal(record, timeout_s=REFUSAL_TIMEOUT_S):
     for attempt in record.attempts:
         is_refusal = attempt.status in (429, 503) or attempt.error_code in CAPACITY_CODES
-        # An evicted flex request was admitted and generating, even if it has no output yet.
-        is_refusal &= attempt.error_code != "flex_evicted"
         is_late = is_refusal and attempt.ended_at - attempt.sent_at > timeout_s
         if is_late and not is_exempt_from_timing(record, attempt):
             yield describe_attempt(record, attempt)
