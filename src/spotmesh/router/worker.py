@@ -27,6 +27,7 @@ from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
 
 TICKS_PER_REPORT = 2
+WEIGHT_SAMPLES_PER_TICK = 5
 TICKS_PER_SWEEP = 5
 START_TIMEOUT_S = 3.0
 """A worker listens once it is ready, so that a restart refuses nothing, or this long after it got
@@ -117,12 +118,27 @@ class Worker:
             for connection in [each for each in self._api.connections if each.get_idle_s() > DRAIN_IDLE_S]:
                 connection.close()
 
+    async def _wait_for_tick(self) -> float:
+        """Return the event loop's longest delay.
+
+        One timer per tick falls into step with a periodic stall, such as a CPU quota's, and then shows no
+        delay. So a worker whose weight depends on it takes several samples.
+        """
+        step_s = TICK_INTERVAL_S / (WEIGHT_SAMPLES_PER_TICK if self._router.weight_port else 1)
+        now = time.monotonic()
+        last_start_at, lag_s = now + TICK_INTERVAL_S - step_s / 2, 0.0
+        while now < last_start_at:
+            due_at = now + step_s
+            await asyncio.sleep(step_s)
+            now = time.monotonic()
+            lag_s = max(lag_s, now - due_at)
+        return lag_s
+
     async def _run_ticks(self) -> None:
         for tick_count in itertools.count():
-            due_at = time.monotonic() + TICK_INTERVAL_S
-            await asyncio.sleep(TICK_INTERVAL_S)
+            loop_lag_s = await self._wait_for_tick()
             now = time.monotonic()
-            self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=now - due_at)
+            self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=loop_lag_s)
             self._adapt_to_load()
             if tick_count % TICKS_PER_REPORT == 0:
                 self._subset.update_links()
