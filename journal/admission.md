@@ -21,7 +21,7 @@ Real processes on one shared 32-core machine: 12 replicas, 3 in each geography, 
 links as at full size. Origins are 45/25/20/10%, and the busiest geography changes mid-run. Runs last 40 to 60 s.
 Variants alternated, and cells list seeds 1, 2 and 3. A request counts as refused if any of its attempts was. Every run
 in a table was valid. Only the product ran at full size, where it
-[refused none of 4.1 million requests](../docs/scaling.md#failover-and-spare-capacity) with 3% spare.
+[refused none of 4.1 million requests](../docs/scaling.md) with 3% spare.
 
 ```sh
 python -m experiments.admission product experiments/admission/reduced-overload.yaml --run-dir D --seed 1 \

@@ -142,3 +142,41 @@ of launches. A replica's start takes 33 ms of CPU time, and a burst starts up to
 ## Memory
 
 See [soak.md](soak.md).
+
+## The third series
+
+The 43 machines were taken as they came, after the wire-ready link, routing by conversation and the cost model.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| 200 s of peak | 55ed6f6 | None of 4,902,640 requests was bad, but 4.1% of the streams had a long gap. The replicas' hosts were up to 99% busy, since agents now compose events. |
+| Slow routers | 7861c8b | 122 bad per million before 380 s. At 0.12 of a core, 20,697 requests timed out, and 850 refusals just after it were late. 3.4% long gaps. |
+| Conversations, stopped at 520 s | d4661e9 | False moves from a frozen speed reading (engine-progress.md), then about 45% bad after the wave. |
+| Conversations, stopped after 570 s | c38eb2a | By the clients' running counts, 13,675 of 7.05 million were bad before the wave, 38 of them in Europe and Asia. One American replica host had 72 runnable processes on 8 cores, and links fell silent. After the wave, 28% were bad everywhere. |
+| Peak, stopped while it started | 56c400a | A benchmark had just shown that the sleeping engine's batches lengthened a stream's first gaps. |
+| Peak | 232353d | None of 36,818,512 requests was bad, at a cost of 0.397. Every promise held, with 0.63% long gaps: 5.1% and 4.2% at two routers, and under 2% at the others. |
+
+Between the first and the last run, the sleeping engine began to batch tokens, replicas were no longer pinned, and workers kept a shorter
+flush interval for longer. The three were not measured apart. The first two relieve only the simulator's hosts.
+
+At `--stream-scale 0.05`, a full fleet needed six machines, two of them for routers alone. The runs that failed:
+
+| Run | Result |
+| --- | --- |
+| Assistant, four machines, one worker per geography | 3.7% long gaps |
+| Stream faults, the same, stopped | One worker refused a fifth of a steady load, which it took for a surge (overload-control.md). |
+| Controller faults, four machines | Invalid, with 19.7% long gaps |
+| Overload, routers beside replicas on six machines | Invalid, and both timing promises broke. A short contention sent the flush interval to 1 s, which is fixed. |
+| Stream faults, six machines | 19 refusals took up to 363 ms, just after a router's pause. With new requests served first, the slowest took 122 ms. |
+| Slow routers at a tenth of the fleet, first version | The starved router collapsed, and broke `explicit_error`. |
+
+## Figures of release 8852ef3 that were not measured again
+
+- Failover at 3% spare, Requests: 4,096,096, none bad and none refused
+- Failover at 3% spare, Promises: All held. 0.13% of the streams had a gap over 250 ms.
+- Failover at 3% spare, TTFT: 0.22 s at the median, 0.42 s at p99
+- Failover at 3% spare, Latest end marker, beyond the answer's rated duration: 1.9 s during a failover and 1.3 s otherwise, where 3.5 s is allowed
+- With `--fleet-scale 4 --stream-scale 0.02`, about 2,300 replicas served 393,032 requests through 130 reclaims, with none bad.
+- Thirteen machines held every promise through power loss on all control machines, a partition, and clock steps of -45 and +120 s.
+- One ledger shard committed 110,000 IDs/s at 0.9 of a core.
+- `git show 8852ef3:docs/scaling.md` has that release's peak and fault runs.

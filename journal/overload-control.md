@@ -144,3 +144,8 @@ probably not ended: the worker got 58% of its core, and a refusal took 10 s.
 
 That is 15. Other thresholds are derived from these, mostly by a factor of two, and those factors are choices too. The count leaves out
 socket settings, the poll interval and the handshake thread's priority.
+
+## A weight that missed periodic stalls
+
+On an idle machine, the HAProxy test's router kept over a quarter of the traffic while it ran for 5 of every 105 ms. Its one timer per 100 ms tick
+was set just after each wake-up, so it was probably only about 5 ms late. A worker with a `weight_port` now samples its delay five times per tick, and the unchanged test passed in both runs.
