@@ -52,5 +52,5 @@ an engine's silence only for a bounded time without any token, during which a pr
 ## What remains
 
 Comments that keep arriving during a long prompt's prefill hide a hang for `opaque_timeout_s`. Comments 10 s or more apart, on a short prompt without tools,
-do not prevent a stall. An engine that hangs during a long prefill is noticed only when that is due, at twice its predicted time. The idle probe takes a
+do not prevent a move, though on an engine that answers probes they no longer end in an error. An engine that hangs during a long prefill is noticed only when that is due, at twice its predicted time. The idle probe takes a
 slot of llama.cpp every 3 s; the conversation above kept its cache in all 12 turns, with four slots.

@@ -157,3 +157,10 @@ def test_probe_decides_whether_an_engine_whose_streams_may_be_silent_has_hung():
     assert engine.meter.needs_probe
     engine.add_prompt("probe", 3)
     assert engine.run(1) == 0
+
+
+def test_prompt_without_a_token_in_a_working_engine_may_move_but_does_not_fail():
+    engine = Engine(2)
+    engine.add_prompt("short", 1)
+    engine.run(20, 32)
+    assert engine.meter.list_stalls(4, 600, engine.now) == [("short", 0)]

@@ -170,7 +170,8 @@ class ProgressMeter:
             if now - progress.silent_since >= max_silence_s:
                 stalls.append((key, now - progress.silent_since))
             elif progress.is_silent and duration_s >= min_duration_s and not has_reason:
-                stalls.append((key, duration_s))
+                # A working engine may still be reading the prompt, and its first sign of work may come late.
+                stalls.append((key, 0.0 if progress.first_token_at is None else duration_s))
         return stalls
 
     def _has_recent_activity(self, waiting: list[Progress], now: float) -> bool:
