@@ -19,7 +19,7 @@ import msgspec
 import yaml
 
 from benchmarks.soak.check import check_run
-from benchmarks.soak.probe import probe_cluster
+from benchmarks.soak.probe import create_sampler_environment, probe_cluster
 from benchmarks.soak.records import RECORDS_FILE, RETENTION_S
 from benchmarks.soak.scenario import create_scenario
 from spotmesh.sim.cluster.manifest import ClusterManifest
@@ -40,12 +40,11 @@ async def run_soak(directory, seed, duration_s):
         tempfile.NamedTemporaryFile("w", suffix=".yaml") as scenario_file,
         tempfile.TemporaryDirectory() as heap_directory,
     ):
-        python_path = os.pathsep.join([str(Path(__file__).with_name("site")), *sys.path])
         yaml.safe_dump(create_scenario(seed, duration_s), scenario_file)
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "spotmesh", "run", scenario_file.name, "--run-dir", directory),
             *("--store", "etcd", "--set", f"ledger.retention_s={RETENTION_S}", "--set", "harness.tls=true"),
-            env=os.environ | {"PYTHONPATH": python_path, "SOAK_HEAP_DIRECTORY": heap_directory},
+            env=os.environ | create_sampler_environment(heap_directory),
         )
         try:
             manifest = await wait_for_manifest(directory, process)

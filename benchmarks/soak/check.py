@@ -37,10 +37,6 @@ GROWTH_LIMITS = {
     "ledger_store etcd": ETCD_LIMITS,
 }
 """By how much the median of the last quarter of a process's life may exceed that of its second quarter."""
-MAX_STEP_MB = 3
-"""The largest step that is excused. Those of a paused or starved worker measured 1.9 to 2.3 MB."""
-LEVEL_SAMPLE_COUNT = 6
-"""A level is the median of 30 s. A step is a rise of all later levels above all earlier ones."""
 
 
 def compute_quarter_medians(samples):
@@ -49,30 +45,6 @@ def compute_quarter_medians(samples):
         median(sample.value for sample in samples[index * count // 4 : (index + 1) * count // 4])
         for index in range(4)
     ]
-
-
-def compute_growth(samples):
-    medians = compute_quarter_medians(samples)
-    return medians[3] - medians[1]
-
-
-def compute_growth_without_step(resident_samples, allocated_samples):
-    """Return the growth of resident memory, less one step that consists of free memory.
-
-    A burst leaves such a step, because CPython cannot return an arena that holds one object. The result is at
-    least the steady trend and the growth of the allocated bytes. So a leak still counts, steady or sudden,
-    and so does fragmentation that continues.
-    """
-    growth = compute_growth(resident_samples)
-    if len(allocated_samples) < len(resident_samples) / 2:
-        return growth
-    count, size = len(resident_samples), LEVEL_SAMPLE_COUNT
-    values = [sample.value for sample in resident_samples[count // 4 :]]
-    levels = [median(values[index : index + size]) for index in range(len(values) - size + 1)]
-    indexes = range(size, len(levels))
-    step = max(min(levels[index:]) - max(levels[: index - size + 1]) for index in indexes)
-    trend = median(levels[index] - levels[index - size] for index in indexes) / size * count / 2
-    return min(growth, max(growth - min(step, MAX_STEP_MB), trend, compute_growth(allocated_samples)))
 
 
 def check_resources(samples):
@@ -87,11 +59,7 @@ def check_resources(samples):
             for instance, items in series[role, measure].items():
                 if (lifetime_s := items[-1].time_s - items[0].time_s) >= MIN_LIFETIME_S:
                     medians = compute_quarter_medians(items)
-                    growth = compute_growth(items)
-                    if measure == "memory MB" and growth > limit:
-                        print(f"{role} {instance} grew by {growth:.1f} MB, steps included")
-                        growth = compute_growth_without_step(items, series[role, "allocated MB"][instance])
-                    rows.append((growth, instance, lifetime_s, medians))
+                    rows.append((medians[3] - medians[1], instance, lifetime_s, medians))
             if not rows:
                 yield f"no {role} has samples of {measure} over {MIN_LIFETIME_S} s"
                 continue

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import os
 import random
+import sys
 import time
+from pathlib import Path
 
 import aiohttp
 import psutil
@@ -51,15 +54,27 @@ def iterate_processes(role, process):
                 yield f"{role} worker", child
 
 
+def create_sampler_environment(heap_directory):
+    """Return the variables that make a Python process run site/sitecustomize.py."""
+    python_path = os.pathsep.join([str(Path(__file__).with_name("site")), *sys.path])
+    return {"PYTHONPATH": python_path, "SOAK_HEAP_DIRECTORY": str(heap_directory)}
+
+
+def measure_memory(process, heap_directory):
+    memory = process.memory_info()
+    sizes_mb = {"memory MB": (memory.rss - memory.shared) / 1e6}
+    if (heap_file := heap_directory / str(process.pid)).exists():
+        sizes_mb["allocated MB"] = int(heap_file.read_text()) / 1e6
+    return sizes_mb
+
+
 def measure_processes(entry, pid, heap_directory):
     # Processes exit during the scan.
     with contextlib.suppress(psutil.Error):
         for role, process in iterate_processes(entry.role, psutil.Process(pid)):
-            memory, instance = process.memory_info(), f"{entry.name}/{process.pid}"
-            yield role, "memory MB", instance, (memory.rss - memory.shared) / 1e6
-            yield role, "descriptors", instance, process.num_fds()
-            if (heap_file := heap_directory / str(process.pid)).exists():
-                yield role, "allocated MB", instance, int(heap_file.read_text()) / 1e6
+            values = measure_memory(process, heap_directory) | {"descriptors": process.num_fds()}
+            for measure, value in values.items():
+                yield role, measure, f"{entry.name}/{process.pid}", value
 
 
 async def fetch_metrics(entry, security):

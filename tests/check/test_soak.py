@@ -25,6 +25,8 @@ FLAT_SAMPLES = [
     [
         ("router worker", "memory MB", lambda time_s: 20 + min(time_s, 400) / 10, 0),
         ("router worker", "memory MB", lambda time_s: 20 + 0.3 * time_s / 60, 1),
+        ("ledger", "memory MB", lambda time_s: 60 + 2.01 * time_s / 900, 1),
+        ("ledger", "memory MB", lambda time_s: 60 + 2.01 * (time_s > 1000), 1),
         ("controller", "descriptors", lambda time_s: 60 + time_s // 30, 1),
         ("ledger", "indexed IDs", lambda time_s: 200 * time_s, 1),
         ("ledger_store", "log files MB", lambda time_s: 64 + time_s / 100, 0),
@@ -34,32 +36,6 @@ FLAT_SAMPLES = [
 def test_one_growing_process_fails_but_a_warm_up_does_not(role, measure, get_value, failure_count):
     failures = list(check_resources(FLAT_SAMPLES + create_samples(role, measure, get_value)))
     assert len(failures) == failure_count
-
-
-def add_steps(*times_s):
-    return lambda time_s: 20 + 2.5 * sum(time_s > step_time_s for step_time_s in times_s)
-
-
-@pytest.mark.parametrize(
-    ("get_resident_mb", "get_allocated_mb", "failure_count"),
-    [
-        pytest.param(add_steps(1000), lambda _: 15, 0, id="one burst"),
-        pytest.param(add_steps(1000), add_steps(1000), 1, id="sudden leak"),
-        pytest.param(add_steps(950, 1300), lambda _: 15, 1, id="two steps"),
-        pytest.param(lambda time_s: 20 + 5.1 * (time_s > 1000), lambda _: 15, 1, id="large step"),
-        pytest.param(add_steps(1000), None, 1, id="no evidence"),
-        pytest.param(lambda time_s: 2.01 * time_s / 900, lambda _: 15, 1, id="steady fragmentation"),
-        pytest.param(lambda time_s: 2.1 * time_s / 900 + add_steps(1000)(time_s), lambda _: 15, 1, id="both"),
-        pytest.param(
-            lambda time_s: 2.1 * time_s / 900 + 9 * (1000 < time_s < 1100), lambda _: 15, 1, id="passing peak"
-        ),
-    ],
-)
-def test_only_one_step_of_free_memory_is_excused(get_resident_mb, get_allocated_mb, failure_count):
-    samples = FLAT_SAMPLES + create_samples("router worker", "memory MB", get_resident_mb)
-    if get_allocated_mb:
-        samples += create_samples("router worker", "allocated MB", get_allocated_mb)
-    assert len(list(check_resources(samples))) == failure_count
 
 
 def test_role_without_a_long_lived_process_fails():

@@ -1,5 +1,7 @@
 import asyncio
 import gc
+import subprocess
+import sys
 import weakref
 
 import psutil
@@ -31,3 +33,22 @@ async def test_cycle_in_the_oldest_generation_is_collected():
     task = asyncio.create_task(memory.collect_cycles())
     await wait_until(lambda: asyncio.sleep(0, reference() is None), 10)
     task.cancel()
+
+
+THREAD_BURST_SCRIPT = """
+import ctypes, threading, psutil
+from spotmesh.store.etcd import EtcdStore
+
+EtcdStore([])
+bytearray(8_000_000)  # Freeing it raises glibc's mmap threshold.
+barrier, resident_bytes = threading.Barrier(8), psutil.Process().memory_info().rss
+threads = [threading.Thread(target=lambda n: (b"x" * n, barrier.wait()), args=[4_000_000]) for _ in range(8)]
+for method in (threading.Thread.start, threading.Thread.join):
+    list(map(method, threads))
+ctypes.CDLL(None).malloc_trim(0)
+print(psutil.Process().memory_info().rss - resident_bytes)
+"""
+
+
+def test_threads_of_an_etcd_client_keep_no_free_memory():
+    assert int(subprocess.check_output([sys.executable, "-c", THREAD_BURST_SCRIPT])) < 4_000_000

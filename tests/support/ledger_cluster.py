@@ -112,10 +112,12 @@ def is_write_locked(database):
 class LedgerCluster:
     """One shard on SQLite, or on member_count supervised etcd members. Clients use `client_config`."""
 
-    def __init__(self, directory, member_count=0, round_trips=NO_DELAY, retention_s=3600, server_count=3):
+    def __init__(
+        self, directory, member_count=0, round_trips=NO_DELAY, retention_s=3600, server_count=3, use_tls=False
+    ):
         self.directory, self.processes = Path(directory), {}
         self._routes, self._stack, self._retention_s = [], contextlib.AsyncExitStack(), retention_s
-        self.etcd = SupervisedCluster(self.directory, member_count) if member_count else None
+        self.etcd = SupervisedCluster(self.directory, member_count, use_tls=use_tls) if member_count else None
         self.security = self.etcd.security if self.etcd else create_security(self.directory)
         if self.etcd and round_trips.between_members_ms:
             self.etcd.config = self._route_peers(self.etcd.config)

@@ -5,6 +5,16 @@ import ctypes
 import gc
 
 INTERVAL_S = 30.0
+M_ARENA_MAX = -8
+
+
+def limit_malloc_arenas() -> None:
+    """Make threads that start later share the existing arenas.
+
+    glibc otherwise gives each thread its own, and malloc_trim cannot release the free end of such an arena.
+    """
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(M_ARENA_MAX, 1)
 
 
 async def release_free_pages() -> None:

@@ -16,6 +16,7 @@ import grpc
 from aetcd import rpc
 
 from spotmesh.config.security import MutualTlsConfig
+from spotmesh.runtime.memory import limit_malloc_arenas
 from spotmesh.store.base import (
     Change,
     Compare,
@@ -81,6 +82,8 @@ class EtcdStore:
     def __init__(
         self, addresses: Sequence[str], tls: MutualTlsConfig | None = None, burst_bytes: int = 0
     ) -> None:
+        # Each of gRPC's 16 threads would keep the memory of the largest message that it has handled.
+        limit_malloc_arenas()
         self._burst_bytes = burst_bytes
         self._warm_up_tasks: list[asyncio.Task[None]] = []
         self._addresses = addresses
