@@ -59,6 +59,10 @@ def create_app() -> typer.Typer:
 def main() -> None:
     try:
         create_app()(prog_name="spotmesh")
-    except ConfigError as error:
+    except* ConfigError as errors:
+        # A role's TaskGroups nest the error.
+        error: Exception = errors
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
         print_error(str(error))
         sys.exit(USAGE_ERROR_EXIT_CODE)

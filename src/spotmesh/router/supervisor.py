@@ -27,6 +27,7 @@ from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import create_tls_context, load_credentials
 from spotmesh.runtime.link import Link, TrackedLink, maintain_link
 from spotmesh.runtime.process import LoopFactory
+from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
@@ -99,7 +100,8 @@ class Supervisor:
             )
             if (port := self._router.weight_port) is not None:
                 host, _ = split_address(self._router.address)
-                server = await asyncio.start_server(self._write_weight, host, port, reuse_port=True)
+                with explain_listen_error(f"{host}:{port}"):
+                    server = await asyncio.start_server(self._write_weight, host, port, reuse_port=True)
                 stack.callback(server.close)
             await self._draining.wait()
             while not await self._has_successor():
@@ -128,10 +130,8 @@ class Supervisor:
         """Fail here, with the cause, instead of in every worker."""
         if self._router.tls:
             create_tls_context(self._router.tls, is_server=True)
-        try:
+        with explain_listen_error(self._router.address):
             bind_socket(self._router.address).close()
-        except OSError as error:
-            raise ConfigError(f"router {self._name} cannot bind {self._router.address}: {error}") from None
 
     def _check_worker_cpus(self) -> None:
         """Try each CPU, because a worker may use one outside this process's own affinity."""

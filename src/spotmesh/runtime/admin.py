@@ -22,6 +22,7 @@ from prometheus_client import (
 from spotmesh.config.base import split_address
 from spotmesh.config.security import CertificateConfig, SecurityConfig
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context, read_secrets
+from spotmesh.runtime.sockets import explain_listen_error
 
 PROBE_PATHS = ("/healthz", "/readyz")
 
@@ -125,7 +126,9 @@ async def serve_admin(
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:
-        await web.TCPSite(runner, *split_address(address), ssl_context=context, reuse_port=reuse_port).start()
+        site = web.TCPSite(runner, *split_address(address), ssl_context=context, reuse_port=reuse_port)
+        with explain_listen_error(address):
+            await site.start()
         yield
     finally:
         await runner.cleanup()

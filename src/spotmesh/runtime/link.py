@@ -20,7 +20,7 @@ import msgspec
 from spotmesh.config.base import ConfigError, is_loopback, split_address
 from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
-from spotmesh.runtime.sockets import disable_pacing
+from spotmesh.runtime.sockets import disable_pacing, explain_listen_error
 
 PROTOCOL_VERSION = 2
 """Raise it with each change of messages that a peer of the previous release would misread."""
@@ -225,13 +225,14 @@ async def accept_links(
 ) -> asyncio.Server:
     require_tls_outside_loopback(address, credentials)
     host, port = split_address(address)
-    return await asyncio.get_running_loop().create_server(
-        lambda: prepare_link(create_link(), credentials, is_dialer=False),
-        host,
-        port,
-        ssl=credentials.server_context,
-        backlog=ACCEPT_QUEUE_LENGTH,
-    )
+    with explain_listen_error(address):
+        return await asyncio.get_running_loop().create_server(
+            lambda: prepare_link(create_link(), credentials, is_dialer=False),
+            host,
+            port,
+            ssl=credentials.server_context,
+            backlog=ACCEPT_QUEUE_LENGTH,
+        )
 
 
 async def open_link(address: str, credentials: Credentials, link: Link[Any]) -> None:

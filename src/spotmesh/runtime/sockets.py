@@ -1,6 +1,22 @@
-"""Socket options for connections that carry tokens."""
+"""Socket options and errors that all roles share."""
 
+import contextlib
+import os
 import socket
+from collections.abc import Iterator
+
+from spotmesh.config.base import ConfigError
+
+
+@contextlib.contextmanager
+def explain_listen_error(address: str) -> Iterator[None]:
+    """Turn a failure to resolve or bind address into a ConfigError that names it."""
+    try:
+        yield
+    except OSError as error:
+        # asyncio puts the address into strerror. A resolver's codes are negative, and unknown to os.strerror.
+        reason = os.strerror(error.errno) if error.errno and error.errno > 0 else error.strerror or error
+        raise ConfigError(f"cannot listen on {address}: {reason}") from None
 
 
 def disable_pacing(tcp_socket: socket.socket) -> None:

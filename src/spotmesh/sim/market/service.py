@@ -7,11 +7,12 @@ from pathlib import Path
 
 from aiohttp import web
 
-from spotmesh.config.base import ConfigError, split_address
+from spotmesh.config.base import split_address
 from spotmesh.config.security import SecurityConfig
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import require_tls_outside_loopback
+from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.sim.market.handlers import MarketApi
 from spotmesh.sim.market.live import LiveMarket, ProcessControl
 from spotmesh.sim.records import JsonLinesWriter, RunDirectory
@@ -50,12 +51,8 @@ async def serve_market(
         site = web.TCPSite(
             runner, *split_address(address), ssl_context=credentials.server_context, backlog=4096
         )
-        try:
+        with explain_listen_error(address):
             await site.start()
-        except OSError as error:
-            raise ConfigError(
-                f"the market of {region} cannot listen on {address}: {error.strerror}"
-            ) from None
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(market.run())
             market.model.start(await wait_for_time_zero())

@@ -131,7 +131,5 @@ async def serve_standalone_markets(
         async with asyncio.TaskGroup() as tasks:
             for region in addresses:
                 tasks.create_task(serve_region(region))
-    except* ConfigError as errors:
-        raise errors.exceptions[0] from None
     finally:
         processes.close()

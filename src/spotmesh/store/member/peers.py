@@ -16,6 +16,7 @@ from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import require_tls_outside_loopback
+from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.member.messages import Proposal, Report
 
 logger = logging.getLogger(__name__)
@@ -118,7 +119,8 @@ async def serve_peers(
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
-        await web.TCPSite(runner, *split_address(address), ssl_context=credentials.server_context).start()
+        with explain_listen_error(address):
+            await web.TCPSite(runner, *split_address(address), ssl_context=credentials.server_context).start()
         yield
     finally:
         await runner.cleanup()

@@ -13,6 +13,7 @@ from spotmesh.config.security import MutualTlsConfig
 from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.launcher import bind_command_to_parent
+from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 
 HEARTBEAT_INTERVAL_MS = 50
@@ -33,13 +34,11 @@ def get_url(address: str, tls: MutualTlsConfig | None) -> str:
 
 def _resolve_listen_address(address: str) -> str:
     """etcd binds only to IP addresses. Raises ConfigError unless this process can bind the address."""
-    try:
+    with explain_listen_error(address):
         family, _, _, _, socket_address = socket.getaddrinfo(
             *split_address(address), type=socket.SOCK_STREAM
         )[0]
         socket.create_server(socket_address, family=family).close()
-    except OSError as error:
-        raise ConfigError(f"etcd cannot listen on {address}: {error.strerror}") from None
     host, port = map(str, socket_address[:2])
     return f"[{host}]:{port}" if family == socket.AF_INET6 else f"{host}:{port}"
 
