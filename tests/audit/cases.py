@@ -31,6 +31,7 @@ class Case:
     """(at_s, method of SignalInjector, *arguments)"""
     requests_per_s: float = 30
     heavy_tenant_requests_per_s: float = 0
+    flex_requests_per_s: float = 0
     service: dict = field(default_factory=dict)
     replica: dict = field(default_factory=dict)
     """These two change sections of WORLD."""
@@ -152,6 +153,13 @@ CASES = {
         ],
         requests_per_s=8,
         service={"min_regions": 2},
+    ),
+    "flex-eviction": Case(
+        "sqlite",
+        50,
+        [create_event(1, "stockout", 49, targets=["all"], on_demand=True)],
+        requests_per_s=8,
+        flex_requests_per_s=20,
     ),
     "overload": Case(
         "sqlite",

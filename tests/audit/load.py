@@ -15,6 +15,9 @@ PROMPT_PARTS = ("def ", "%s %b ", '"quoted" ', "\\n\n", "naïve ", "日本語 ",
 REPLAY_CONCURRENCY = 20
 TURN_COUNT = 4
 OPENING_BYTES = 9000
+FLEX_TOKEN_COUNT = 200
+BURST_INTERVAL_S = 8
+BURST_REQUESTS_PER_S = 50
 
 
 class Load:
@@ -72,6 +75,25 @@ class Load:
             return self._retry_after_delay(request)
 
         await self._start_clients(start_client, requests_per_s, end_time)
+
+    async def send_flex_with_bursts(self, requests_per_s, end_time):
+        """Fill the fleet with long flex answers, which bursts of standard requests then evict."""
+
+        def start_flex_client():
+            request = self.create_request()
+            request.max_tokens, request.is_streaming = FLEX_TOKEN_COUNT, self._random.random() < 0.5
+            return self._send_flex_request(request)
+
+        async def send_bursts():
+            while time.time() + BURST_INTERVAL_S < end_time:
+                await asyncio.sleep(BURST_INTERVAL_S)
+                await self._start_clients(
+                    lambda: self._retry_after_delay(self.create_request()),
+                    BURST_REQUESTS_PER_S,
+                    time.time() + 2,
+                )
+
+        await asyncio.gather(self._start_clients(start_flex_client, requests_per_s, end_time), send_bursts())
 
     async def replay_completed_requests(self):
         """Send every completed ID again, which exposes a commit that a fault erased."""

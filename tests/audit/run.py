@@ -77,6 +77,8 @@ async def play_case(case, scenario, cluster, injector):
         tasks.create_task(load.send_long_prompts(LONG_PROMPTS_PER_S, MAX_PROMPT_TOKENS, end_time))
         if case.heavy_tenant_requests_per_s:
             tasks.create_task(load.send_heavy_tenant_traffic(case.heavy_tenant_requests_per_s, end_time))
+        if case.flex_requests_per_s:
+            tasks.create_task(load.send_flex_with_bursts(case.flex_requests_per_s, end_time))
         for step in case.signals:
             tasks.create_task(inject_signal(injector, start_time, *step))
         tasks.create_task(sample_until_converged(cluster, record, end_time))
