@@ -15,8 +15,8 @@ OFFERED_STREAMS = 2 * RATE * 8
 
 
 class Routers:
-    def __init__(self):
-        self.estimator = DemandEstimator(build_config())
+    def __init__(self, **config_options):
+        self.estimator = DemandEstimator(build_config(**config_options))
         self._now = 0
         self._ids = itertools.count()
 
@@ -160,6 +160,28 @@ def test_cached_share_ignores_cold_caches_and_follows_a_lasting_fall(routers):
     report_share(300, 0.9)
     assert report_share(120, 0.5) == pytest.approx(0.9)
     assert report_share(200, 0.5) == pytest.approx(0.5)
+
+
+def test_cached_share_of_a_ramp_of_new_conversations_is_forecast_for_warm_caches():
+    routers = Routers(load_time_s=360)
+    rates = np.linspace(160, 800, 240)
+    for second, rate in enumerate(rates):
+        # A conversation's second turn follows within 80 s.
+        warm_rate = rates[max(second - 80, 0) : second].sum() / 80
+        routers.report_for(1, rate=round(rate), cached_share=0.9 * warm_rate / rate)
+    demand = routers.estimator.demand
+    assert demand.cached_token_share == pytest.approx(0.9, abs=0.03)
+    assert demand.cached_token_share - demand.cold_token_share == pytest.approx(0.77, abs=0.01)
+
+
+@pytest.mark.parametrize("cached_share", [0.0, 0.5, 0.9])
+@pytest.mark.parametrize("initial_rate", [8, 80])
+def test_cached_share_that_does_not_depend_on_growth_is_forecast_unchanged(initial_rate, cached_share):
+    routers, rng = Routers(load_time_s=360), np.random.default_rng(1)
+    for second, rate in enumerate(np.linspace(initial_rate, 80, 900)):
+        routers.report_for(1, rate=int(rng.poisson(rate)), cached_share=cached_share * rng.normal(1, 0.02))
+        if second > 120:
+            assert routers.estimator.demand.cached_token_share == pytest.approx(cached_share, abs=0.02)
 
 
 def forecast_traffic(rates, seed):

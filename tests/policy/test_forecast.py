@@ -110,6 +110,17 @@ def test_sampling_error_in_a_shortage_is_not_taken_for_growth():
         assert forecaster.update_forecast(now, demand).replicas < 105
 
 
+def test_cold_prefill_work_keeps_the_fleet_but_does_not_grow_it():
+    forecaster = DemandForecaster(CONFIG)
+    forecasts = [
+        forecaster.update_forecast(now, Demand(400, 335e6, {}, 0.9, cold_token_share=0.4 * (now < 600)))
+        for now in range(1200)
+    ]
+    initial_replicas = pytest.approx(CONFIG.initial_replicas)
+    assert all(forecast.replicas == initial_replicas for forecast in forecasts[:600])
+    assert forecasts[-1].replicas == pytest.approx(50, rel=0.01)
+
+
 def test_forecast_falls_at_once_when_caches_warm_up():
     forecaster = DemandForecaster(CONFIG)
     forecasts = [

@@ -240,11 +240,13 @@ class DemandEstimator:
         duration_s = statistics.median(self._durations_s or [self._latest_duration_s])
         if not totals.attempts:
             return Demand(totals.open_streams, 0.0, {})
+        cached_shares = self._cached_share.get_shares()
         return Demand(
             unique_rate * duration_s,
             totals.prompt_tokens / totals.attempts * unique_rate,
             {name: rate / totals.attempts for name, rate in totals.attempts_by_geography.items()},
-            self._cached_share.estimate_share(),
+            cached_shares.forecast,
             duration_s,
             totals.estimate_relative_error(),
+            cached_shares.forecast - cached_shares.current,
         )

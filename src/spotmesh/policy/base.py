@@ -34,6 +34,8 @@ class Demand(msgspec.Struct, frozen=True):
     """The mean that stream_count is computed from. Only its changes matter to a policy."""
     relative_error: float = 0.0
     """The standard error that sampling adds to both figures, as a share of them."""
+    cold_token_share: float = 0.0
+    """The part of cached_token_share that engines still prefill, because its conversations are new."""
 
 
 class MarketEvent(msgspec.Struct, frozen=True):

@@ -97,8 +97,12 @@ class DemandForecaster:
 
     def _add_demand(self, now: float, demand: Demand) -> None:
         cached_share = demand.cached_token_share
-        prefill_factor = (1 - cached_share) / (1 - PREFILL_RESERVE_PER_CACHED_SHARE * cached_share)
-        prefill_replicas = prefill_factor * demand.prompt_tokens_per_s / self._replica.prefill_tokens_per_s
+        uncached_replicas = demand.prompt_tokens_per_s / self._replica.prefill_tokens_per_s
+        prefill_factor = _compute_prefill_factor(cached_share)
+        prefill_replicas = prefill_factor * uncached_replicas
+        # Cold work ends before a new replica has loaded, so it launches none. It keeps those that exist.
+        cold_replicas = _compute_prefill_factor(cached_share - demand.cold_token_share) * uncached_replicas
+        previous_replicas = self.state.replicas
         stream_replicas = demand.stream_count / self._replica.rated_streams
         replicas = max(stream_replicas, prefill_replicas)
         if replicas:
@@ -110,6 +114,8 @@ class DemandForecaster:
         )
         self._relative_error = max(self._relative_error, demand.relative_error)
         self._add_sample(now, replicas)
+        if cold_replicas > replicas:
+            self.state.replicas = max(self.state.replicas, min(cold_replicas, previous_replicas))
 
     def _rescale_history(self, is_prefill_bound: bool, work_factor: float) -> None:
         """Restate past demand at today's work per request, so that only the request rate has a trend.
@@ -213,6 +219,11 @@ class DemandForecaster:
         recent_peak = max(estimate for _, estimate in state.recent_estimates)
         decayed = state.replicas * (1 - MAX_DECLINE_PER_TIMESCALE * elapsed_s / self._timescale_s)
         state.replicas = max(estimate, min(decayed, recent_peak))
+
+
+def _compute_prefill_factor(cached_share: float) -> float:
+    """Return the prefill capacity to plan per prompt token."""
+    return (1 - cached_share) / (1 - PREFILL_RESERVE_PER_CACHED_SHARE * cached_share)
 
 
 def _fit_line(
