@@ -121,6 +121,17 @@ def test_cold_prefill_work_keeps_the_fleet_but_does_not_grow_it():
     assert forecasts[-1].replicas == pytest.approx(50, rel=0.01)
 
 
+def test_fall_in_the_cached_share_is_no_trend_and_first_draws_on_the_prefill_reserve():
+    forecaster = DemandForecaster(CONFIG)
+    forecasts = [
+        forecaster.update_forecast(now, Demand(40_000, 600e6, {}, 0.9 if now < 600 else 0.8)).replicas
+        for now in range(3000)
+    ]
+    assert forecasts[599] == pytest.approx(100)
+    assert max(forecasts[:700]) == pytest.approx(0.2 * 600)
+    assert max(forecasts) == pytest.approx(0.2 * 600 / 0.7, rel=0.01)
+
+
 def test_forecast_falls_at_once_when_caches_warm_up():
     forecaster = DemandForecaster(CONFIG)
     forecasts = [

@@ -14,6 +14,7 @@ import numpy.typing as npt
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.policy.base import Demand
+from spotmesh.policy.workload import ReplicaDemand, WorkloadModel
 
 MIN_TIMESCALE_S = 20.0
 MIN_FIT_TIMESCALE_S = 120.0
@@ -36,11 +37,6 @@ GROWTH_PRIOR_FACTOR = 2.5
 """Widens that prior when a fitted trend is weighed against it, because steep trends are not that rare."""
 MAX_DECLINE_PER_TIMESCALE = 0.25
 """Applies for one timescale after a peak, so that a dip in demand reports retires few replicas."""
-PREFILL_RESERVE_PER_CACHED_SHARE = 0.37
-"""Times cached_token_share, the share of the prefill rate that stays unused. A request that a busy replica
-passes on misses the cache, which makes others busy. With 89% cached, that starts at 67% utilization."""
-COLD_LOAD_PER_CACHED_SHARE = 0.3
-"""Times cached_token_share, the extra replicas per lost one that prefill its conversations again."""
 
 
 class Forecast(NamedTuple):
@@ -81,7 +77,7 @@ class DemandForecaster:
             config.initial_replicas, self._get_prior_deviation(config.initial_replicas)
         )
         self._samples: list[tuple[float, float]] = []
-        self._work_factor = False, 0.0
+        self._workload_model = WorkloadModel(config.replica, self._timescale_s)
         self._relative_error = 0.0
         """The highest of the recent samples."""
 
@@ -96,43 +92,30 @@ class DemandForecaster:
         return Forecast(self.state.replicas, self.state.deviation, self.state.loss_factor)
 
     def _add_demand(self, now: float, demand: Demand) -> None:
-        cached_share = demand.cached_token_share
-        uncached_replicas = demand.prompt_tokens_per_s / self._replica.prefill_tokens_per_s
-        prefill_factor = _compute_prefill_factor(cached_share)
-        prefill_replicas = prefill_factor * uncached_replicas
-        # Cold work ends before a new replica has loaded, so it launches none. It keeps those that exist.
-        cold_replicas = _compute_prefill_factor(cached_share - demand.cold_token_share) * uncached_replicas
-        previous_replicas = self.state.replicas
-        stream_replicas = demand.stream_count / self._replica.rated_streams
-        replicas = max(stream_replicas, prefill_replicas)
-        if replicas:
-            cold_load = COLD_LOAD_PER_CACHED_SHARE * cached_share * prefill_replicas / replicas
-            self.state.loss_factor = 1 + cold_load
-        is_prefill_bound = prefill_replicas > stream_replicas
-        self._rescale_history(
-            is_prefill_bound, prefill_factor if is_prefill_bound else demand.stream_duration_s
-        )
+        state, workload = self.state, self._workload_model.convert_demand(now, demand)
+        previous_replicas = state.replicas
+        if workload.replicas:
+            state.loss_factor = workload.loss_factor
+        if workload.work_ratio != 1:
+            self._rescale_history(workload)
         self._relative_error = max(self._relative_error, demand.relative_error)
-        self._add_sample(now, replicas)
-        if cold_replicas > replicas:
-            self.state.replicas = max(self.state.replicas, min(cold_replicas, previous_replicas))
+        self._add_sample(now, workload.replicas)
+        # Cold work ends before a new replica has loaded, so it launches none. It keeps those that exist.
+        if workload.cold_replicas > workload.replicas:
+            state.replicas = max(state.replicas, min(workload.cold_replicas, previous_replicas))
 
-    def _rescale_history(self, is_prefill_bound: bool, work_factor: float) -> None:
+    def _rescale_history(self, workload: ReplicaDemand) -> None:
         """Restate past demand at today's work per request, so that only the request rate has a trend.
 
         The stream duration and the cached share drift for minutes after a shortage or a reclaim.
         """
-        was_prefill_bound, previous_factor = self._work_factor
-        self._work_factor = is_prefill_bound, work_factor
-        if is_prefill_bound == was_prefill_bound and work_factor != previous_factor > 0:
-            ratio = work_factor / previous_factor
-            self.state.bucket_demands = [ratio * demand for demand in self.state.bucket_demands]
-            self._samples = [(time, ratio * demand) for time, demand in self._samples]
-            if is_prefill_bound:
-                # Caches that warm up are no dip in the reports, so the forecast may fall at once.
-                self.state.replicas *= ratio
-                estimates = self.state.recent_estimates
-                self.state.recent_estimates = [(time, ratio * estimate) for time, estimate in estimates]
+        state, ratio = self.state, workload.work_ratio
+        state.bucket_demands = [ratio * demand for demand in state.bucket_demands]
+        self._samples = [(time, ratio * demand) for time, demand in self._samples]
+        if workload.is_prefill_bound and ratio < 1:
+            # Caches that warm up are no dip in the reports, so the forecast may fall at once.
+            state.replicas *= ratio
+            state.recent_estimates = [(time, ratio * estimate) for time, estimate in state.recent_estimates]
 
     def _add_sample(self, now: float, replicas: float) -> None:
         state = self.state
@@ -219,11 +202,6 @@ class DemandForecaster:
         recent_peak = max(estimate for _, estimate in state.recent_estimates)
         decayed = state.replicas * (1 - MAX_DECLINE_PER_TIMESCALE * elapsed_s / self._timescale_s)
         state.replicas = max(estimate, min(decayed, recent_peak))
-
-
-def _compute_prefill_factor(cached_share: float) -> float:
-    """Return the prefill capacity to plan per prompt token."""
-    return (1 - cached_share) / (1 - PREFILL_RESERVE_PER_CACHED_SHARE * cached_share)
 
 
 def _fit_line(
