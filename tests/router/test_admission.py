@@ -109,6 +109,28 @@ async def test_single_stall_refuses_nothing_but_a_lasting_backlog_of_requests_do
     assert admission.is_overloaded() and choose_link(admission) is errors.ROUTER_OVERLOADED
 
 
+async def test_request_that_can_no_longer_be_refused_in_time_is_not_shed_for_fairness(admission):
+    admission.shedder.get_pressure = lambda *_: 0.9
+    assert choose_link(admission, HEAVY_TENANT) is errors.OVER_FAIR_SHARE
+    admission.poller.get_wait_s = lambda _: 0.3
+    assert choose_link(admission, HEAVY_TENANT) is LINK
+
+
+async def test_rate_limit_admits_the_requests_that_a_backlog_has_delayed(admission):
+    admission.poller.get_wait_s = lambda _: 3.0
+    admission.capacity.max_admission_rate = 500
+    admission.run_tick(400, 0.0)
+    del admission.poller.get_wait_s
+    assert all(choose_link(admission) is LINK for _ in range(1000))
+
+
+async def test_lagging_worker_accepts_no_handoffs(admission):
+    admission.run_tick(400, loop_lag_s=0.3)
+    assert not admission.accepts_handoffs
+    admission.run_tick(400, loop_lag_s=0.0)
+    assert admission.accepts_handoffs
+
+
 async def test_streams_that_wait_for_the_ledger_are_no_surge(admission):
     del admission.capacity.update
     for index in range(20_000):

@@ -150,6 +150,19 @@ def test_short_contention_does_not_multiply_the_gaps_that_it_causes(worker):
     assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
+def test_starvation_is_recognized_from_two_long_ticks(worker):
+    worker.run(30, PEAK_RATE)
+    worker.run(2 * TICK_S, PEAK_RATE, cpu_share=0.12, stall_s=0.3)
+    assert worker.model.flush_interval_s > 2 * SMOOTH_INTERVAL_S
+
+
+def test_moderate_load_does_not_spend_half_of_the_core_on_short_intervals(worker):
+    worker.run(60, PEAK_RATE / 2.5)
+    started_cpu_s = worker.thread_time()
+    worker.run(30, PEAK_RATE / 2.5)
+    assert (worker.thread_time() - started_cpu_s) / 30 < 0.4
+
+
 def test_short_stall_changes_nothing(worker):
     worker.run(30, PEAK_RATE)
     interval_s = worker.model.flush_interval_s

@@ -2,20 +2,25 @@
 
 import asyncio
 import contextlib
+import math
+import re
+import shutil
 import socket
 import ssl
+import subprocess
 import threading
 import time
 
 import pytest
+import uvloop
 
 from spotmesh.config.base import split_address
 from spotmesh.config.router import LimitsConfig
 from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.listener import MIN_ABANDONED_AGE_MS, Listener
 from spotmesh.router.memory_budget import WorkerMemory
-from spotmesh.router.siblings import LoadLevel, SiblingGroup
-from spotmesh.router.tls_handshake import create_client_tls_context
+from spotmesh.router.siblings import SiblingGroup
+from spotmesh.router.tls_handshake import ClientTls
 from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import wait_until
 from tests.support.etcd import reserve_address
@@ -51,16 +56,16 @@ class Router:
         ]
         self._stack = stack
 
-    def set_levels(self, *levels):
-        """The second pass lets each worker see the others' levels."""
+    def set_loads(self, *loads):
+        """The second pass lets each worker see the others' loads."""
         for _ in range(2):
-            for listener, level in zip(self.listeners, levels, strict=True):
-                listener.run_tick(level, 1.0)
+            for listener, load in zip(self.listeners, loads, strict=True):
+                listener.run_tick(load, 1.0)
 
     def stop_worker(self, index):
         sibling = self.group.siblings[index]
         for own_socket in (sibling.listening_socket, sibling.handoff_reader):
-            self.pollers[index].remove_reader(own_socket.fileno())
+            self.pollers[index].remove_source(own_socket.fileno())
 
     def connect(self, path=None):
         client = self._stack.enter_context(socket.create_connection(self.address, timeout=30))
@@ -95,8 +100,8 @@ def start_router(worker_count=1, tls_context=None):
 @pytest.fixture
 def tls_contexts(tmp_path):
     authority = create_authority(tmp_path / "certificates")
-    server_context = create_client_tls_context(authority.issue_server_certificate("router", ["127.0.0.1"]))
-    return server_context, ssl.create_default_context(cafile=authority.ca_file)
+    client_tls = ClientTls(authority.issue_server_certificate("router", ["127.0.0.1"]))
+    return client_tls, ssl.create_default_context(cafile=authority.ca_file)
 
 
 async def exchange_over_tls(router, client_context, path):
@@ -125,19 +130,24 @@ async def test_listener_starts_on_a_python_without_the_name_tcp_notsent_lowat(mo
 
 
 @pytest.mark.parametrize(
-    ("levels", "is_moved"),
+    ("loads", "is_moved"),
     [
-        ((LoadLevel.BUSY, LoadLevel.HAS_ROOM), True),
-        ((LoadLevel.REFUSING, LoadLevel.BUSY), True),
-        ((LoadLevel.BUSY, LoadLevel.BUSY), False),
+        ((0.9, 0.5), True),
+        ((math.inf, 0.9), True),
+        ((0.9, 0.9), False),
+        ((2.0, 1.1), True),
+        ((2.0, 1.7), False),
+        ((0.8, 0.7), False),
+        ((0.5, 0.1), False),
+        ((math.inf, math.inf), False),
     ],
 )
-async def test_next_request_of_a_connection_goes_to_a_sibling_with_more_room(levels, is_moved):
+async def test_next_request_of_a_connection_goes_to_a_sibling_with_more_room(loads, is_moved):
     with start_router(2) as router:
         clients = [router.connect(b"/first") for _ in range(40)]
         first_counts = await router.wait_for_requests(b"/first", 40)
         assert all(first_counts)
-        router.set_levels(*levels)
+        router.set_loads(*loads)
         for client in clients:
             assert client.recv(4096).endswith(b"{}")
             client.sendall(format_get(b"/second"))
@@ -153,7 +163,7 @@ async def test_partly_read_request_stays_with_its_worker():
         connections = router.applications[0].connections, router.applications[1].connections
         await wait_until(lambda: sum(not each.get_idle_s() for own in connections for each in own) == 40)
         expected_counts = [len(own) for own in connections]
-        router.set_levels(LoadLevel.BUSY, LoadLevel.HAS_ROOM)
+        router.set_loads(0.9, 0.5)
         for client in clients:
             client.sendall(format_get(b"/split")[10:])
         assert await router.wait_for_requests(b"/split", 40) == expected_counts
@@ -161,52 +171,115 @@ async def test_partly_read_request_stays_with_its_worker():
 
 async def test_sibling_serves_what_waits_for_a_stopped_worker():
     with start_router(2) as router:
-        router.set_levels(LoadLevel.HAS_ROOM, LoadLevel.BUSY)
+        router.set_loads(0.5, 0.9)
         router.stop_worker(0)
         for _ in range(40):
             router.connect(b"/path")
         async with asyncio.timeout(30):
             while router.count_requests(b"/path") != [0, 40]:
                 await asyncio.sleep(0.05)
-                router.listeners[1].run_tick(LoadLevel.BUSY, 1.0)
+                router.listeners[1].run_tick(0.9, 1.0)
         assert router.group.get_weight() == 0.5
+
+
+def slow_down(application):
+    """Each request takes a millisecond of CPU time."""
+    handle_request = application.handle_request
+
+    def handle_slowly(connection, request):
+        deadline = time.thread_time() + 0.001
+        while time.thread_time() < deadline:
+            pass
+        handle_request(connection, request)
+
+    application.handle_request = handle_slowly
+
+
+async def start_backlog(router):
+    """Return once the worker has begun to read 200 requests, which arrived together."""
+    application = router.applications[0]
+    clients = [router.connect() for _ in range(200)]
+    await wait_until(lambda: len(application.connections) >= 200)
+    slow_down(application)
+    for client in clients:
+        client.sendall(format_get(b"/path"))
+    while not application.paths:
+        await asyncio.sleep(0)
 
 
 async def test_flood_of_requests_leaves_time_for_other_work():
     with start_router() as router:
         application, poller = router.applications[0], router.pollers[0]
-        clients = [router.connect() for _ in range(200)]
-        await wait_until(lambda: len(application.connections) == 200)
-        handle_request = application.handle_request
-
-        def handle_slowly(connection, request):
-            deadline = time.thread_time() + 0.001
-            while time.thread_time() < deadline:
-                pass
-            handle_request(connection, request)
-
-        application.handle_request = handle_slowly
-        for client in clients:
-            client.sendall(format_get(b"/path"))
-        while not application.paths:
-            await asyncio.sleep(0)
+        await start_backlog(router)
         assert len(application.paths) < 100 and poller.get_wait_s(time.monotonic()) > 0
         await router.wait_for_requests(b"/path", 200)
         assert poller.get_wait_s(time.monotonic()) == 0
 
 
+async def test_request_behind_an_old_backlog_is_judged_by_its_own_wait():
+    with start_router() as router:
+        application, poller, client = router.applications[0], router.pollers[0], router.connect()
+        arrival_times = {}
+        application.check_head = lambda _, request: arrival_times.update(
+            {request.target: -poller.get_wait_s(0)}
+        )
+        await start_backlog(router)
+        sent_at = time.monotonic()
+        client.sendall(format_get(b"/new"))
+        await router.wait_for_requests(b"/new", 1)
+        assert arrival_times[b"/path"] < sent_at <= arrival_times[b"/new"]
+
+
+async def test_new_connections_are_accepted_during_a_backlog():
+    with start_router() as router:
+        application = router.applications[0]
+        await start_backlog(router)
+        for _ in range(20):
+            router.connect()
+        while len(application.connections) < 220:
+            await asyncio.sleep(0)
+        assert len(application.paths) < 150
+
+
+async def test_worker_that_does_not_read_its_handoffs_gets_few_of_them():
+    with start_router(2) as router:
+        router.set_loads(2.0, 0.5)
+        router.stop_worker(1)
+        router.group.siblings[1].stop_listening()
+        for _ in range(200):
+            router.connect(b"/path")
+        await wait_until(lambda: router.count_requests(b"/path")[0] > 100)
+
+
+async def test_serving_a_silent_sibling_does_not_block_the_tick():
+    with start_router(2) as router:
+        router.stop_worker(0)
+        router.group.clear_state(0)
+        slow_down(router.applications[1])
+        with socket.create_server(("127.0.0.1", 0)) as other_listener:
+            router.address = other_listener.getsockname()
+            for _ in range(20):
+                router.connect(b"/path")
+                with other_listener.accept()[0] as accepted:
+                    assert router.group.siblings[0].send_connection(accepted.fileno())
+        router.listeners[1].run_tick(0.5, 1.0)
+        assert 0 < router.count_requests(b"/path")[1] < 20
+
+
 async def test_new_tls_connection_goes_to_a_sibling_with_room(tls_contexts):
     with start_router(2, tls_contexts[0]) as router:
-        router.set_levels(LoadLevel.BUSY, LoadLevel.HAS_ROOM)
+        router.set_loads(0.9, 0.5)
         await asyncio.gather(*(exchange_over_tls(router, tls_contexts[1], b"/path") for _ in range(20)))
         assert router.count_requests(b"/path") == [0, 20]
 
 
 async def test_event_loop_runs_during_a_handshake_and_may_close_its_connection(tls_contexts):
-    server_context, client_context = tls_contexts
+    client_tls, client_context = tls_contexts
     is_in_handshake, may_continue = threading.Event(), threading.Event()
-    server_context.sni_callback = lambda *_: is_in_handshake.set() or (None if may_continue.wait(30) else 80)
-    with start_router(1, server_context) as router:
+    client_tls.default_context.sni_callback = client_tls.p256_context.sni_callback = lambda *_: (
+        is_in_handshake.set() or (None if may_continue.wait(30) else 80)
+    )
+    with start_router(1, client_tls) as router:
         first = asyncio.create_task(exchange_over_tls(router, client_context, b"/closed"))
         await wait_until(is_in_handshake.is_set)
         (connection,) = router.applications[0].connections
@@ -220,21 +293,57 @@ async def test_event_loop_runs_during_a_handshake_and_may_close_its_connection(t
         assert router.applications[0].paths == [b"/served"]
 
 
-async def test_handshake_is_refused_an_expensive_curve(tls_contexts):
-    server_context, client_context = tls_contexts
-    with start_router(1, server_context) as router:
-        client_context.set_ecdh_curve("prime256v1")
+@pytest.mark.parametrize("curve", ["prime256v1", "secp384r1", "X25519"])
+async def test_client_that_supports_a_single_curve_is_served(tls_contexts, curve):
+    client_tls, client_context = tls_contexts
+    with start_router(1, client_tls) as router:
+        client_context.set_ecdh_curve(curve)
         await exchange_over_tls(router, client_context, b"/path")
-        client_context.set_ecdh_curve("secp384r1")
-        with pytest.raises(OSError):
-            await exchange_over_tls(router, client_context, b"/path")
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="requires the openssl command")
+@pytest.mark.parametrize(
+    ("groups", "expected_curve"),
+    [("P-384:X25519:P-256", b"prime256v1"), ("X25519:P-256", b"X25519"), ("P-384:P-521", b"secp384r1")],
+)
+async def test_only_an_expensive_first_choice_of_curve_is_overridden(tls_contexts, groups, expected_curve):
+    with start_router(1, tls_contexts[0]) as router:
+        command = ["openssl", "s_client", "-groups", groups, "-connect", "{}:{}".format(*router.address)]
+        result = await asyncio.to_thread(subprocess.run, command, input=b"", capture_output=True, timeout=30)
+    assert re.search(rb"Temp Key: .*" + expected_curve, result.stdout)
+
+
+@pytest.mark.parametrize("data", [b"", b"\x16\x03\x01\x02", b"\xff" * 300, format_get(b"/plaintext")])
+async def test_connection_without_a_valid_hello_is_closed(tls_contexts, data):
+    with start_router(1, tls_contexts[0]) as router:
+        client = router.connect()
+        await wait_until(lambda: router.applications[0].connections)
+        client.sendall(data)
+        client.shutdown(socket.SHUT_WR)
         await wait_until(lambda: not router.applications[0].connections)
+
+
+async def test_draining_worker_does_not_cut_a_tls_client_that_has_paused_reading(tls_contexts):
+    async def read_after_pause():
+        reader, writer = await asyncio.open_connection(*router.address, ssl=tls_contexts[1])
+        writer.transport.pause_reading()
+        writer.write(format_get(b"/path"))
+        await router.wait_for_requests(b"/path", 1)
+        await asyncio.sleep(0.2)
+        writer.transport.resume_reading()
+        response = await asyncio.wait_for(reader.readuntil(b"{}"), 30)
+        writer.transport.abort()
+        return response
+
+    with start_router(1, tls_contexts[0]) as router:
+        router.applications[0].is_draining = True
+        assert b"Connection: close" in await asyncio.to_thread(uvloop.run, read_after_pause())
 
 
 async def test_mean_stream_count_leaves_out_the_streams_of_a_stopped_worker():
     with start_router(2) as router:
         router.group.exchange_stream_count(0, 1000)
-        router.set_levels(LoadLevel.SLOW, LoadLevel.BUSY)
+        router.set_loads(2.0, 0.9)
         assert router.group.exchange_stream_count(1, 5000) == 3000
         router.group.clear_state(0)
         assert router.group.exchange_stream_count(1, 5000) == 2500

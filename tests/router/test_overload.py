@@ -5,7 +5,6 @@ import openai
 import pytest
 
 from spotmesh.config.base import split_address
-from spotmesh.router.siblings import LoadLevel
 from tests.support.data_plane import (
     format_request,
     get_expected_text,
@@ -73,7 +72,7 @@ async def test_worker_without_replicas_asks_its_siblings_to_take_its_requests(tm
         plane.replicas[0].kill()
 
         def is_handing_off():
-            group.publish_state(1, LoadLevel.SLOW, 1.0)
+            group.publish_state(1, 2.0, 1.0)
             return listener.handoff_target is group.siblings[1]
 
         await wait_until(is_handing_off)

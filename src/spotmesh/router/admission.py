@@ -14,9 +14,9 @@ from spotmesh.router.capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityMo
 from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_S, WINDOW_TICK_COUNT, CostMeter
 from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.shedding import LoadShedder, Tenant
-from spotmesh.router.siblings import LoadLevel
 
 MAX_BACKLOG_TTFT_SHARE = 0.5
 """Of the TTFT target, for the wait before a request is read. The rest is for the replica and the link."""
@@ -29,7 +29,7 @@ class Admission:
         self.shedder = LoadShedder()
         self.capacity = CapacityModel(1 / config.replica.tokens_per_s)
         self.poller = ClientPoller()
-        self.level = LoadLevel.HAS_ROOM
+        self.accepts_handoffs = True
         self.prefers_sibling = False
         """Clients should reconnect, since their TLS connections cannot be passed to a sibling with room."""
         self.mean_stream_count = math.inf
@@ -45,7 +45,9 @@ class Admission:
         self._meter = CostMeter()
         self._max_backlog_s = MAX_BACKLOG_TTFT_SHARE * config.ttft_target_s
         self._late_send_tick_count = 0
-        self._mean_load = 0.0
+        self._mean_load = self._recent_read_wait_s = 0.0
+        self._is_at_limit = False
+        """The worker refuses requests, or is about to."""
 
     def is_overloaded(self) -> bool:
         """Return whether every new request must be refused. The caller need not parse it."""
@@ -64,12 +66,13 @@ class Admission:
         worker_pressure = self._credit.get_pressure(now)
         if worker_pressure == 1 or self._is_missing_deadlines(now):
             return errors.ROUTER_OVERLOADED
-        if request.is_flex and self.level is not LoadLevel.HAS_ROOM:
+        if request.is_flex and (self._is_at_limit or self.capacity.load > BUSY_LOAD):
             return errors.ROUTER_OVERLOADED
         if pressure := max(worker_pressure, self.shedder.get_pressure()):
             if request.is_flex:
                 return errors.OVER_CAPACITY
-            if self.shedder.is_over_fair_share(tenant, pressure, self._is_overdue(key)):
+            can_refuse = self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S
+            if can_refuse and self.shedder.is_over_fair_share(tenant, pressure, self._is_overdue(key)):
                 return errors.OVER_FAIR_SHARE
         if link := self._balancer.choose_for_request(request):
             self._credit.consume_credit()
@@ -83,6 +86,10 @@ class Admission:
         """Return 1 while the worker has room. A balancer that follows it settles near a load of 1."""
         return (BUSY_LOAD / max(BUSY_LOAD, self._mean_load)) ** 2
 
+    def get_handoff_load(self) -> float:
+        """Return the load that siblings compare. It falls slowly, so one low sample attracts no handoffs."""
+        return max(self.capacity.load, self._mean_load, self._is_at_limit / BUSY_LOAD**2)
+
     def get_pressure(self) -> float:
         return max(self._credit.get_pressure(time.monotonic()), self.shedder.get_pressure())
 
@@ -94,20 +101,25 @@ class Admission:
         )
         self._admitted_count = 0
         send_wait_s = self._send_queue.get_longest_wait_s(now)
-        self.backlog_s = max(loop_lag_s, send_wait_s, self.poller.get_wait_s(now))
+        read_wait_s = self.poller.get_wait_s(now)
+        self._recent_read_wait_s = max(read_wait_s, self._recent_read_wait_s - costs.last_tick_s)
+        self.backlog_s = max(loop_lag_s, send_wait_s, read_wait_s)
         demand_count = min(generating_count, self.mean_stream_count)
-        self.capacity.update(costs, demand_count, self.backlog_s, self.level is LoadLevel.REFUSING)
+        self.capacity.update(costs, demand_count, self.backlog_s, self._is_at_limit)
         rate = self.capacity.max_admission_rate
-        # Saved credit lets a surge overshoot. It covers what a stall has delayed, and a rated burst.
-        stall_s = max(0.0, costs.duration_s - WINDOW_TICK_COUNT * TICK_INTERVAL_S)
+        # Saved credit lets a surge overshoot. It covers what a stall or backlog delayed, and a rated burst.
+        stall_s = max(self._recent_read_wait_s, costs.duration_s - WINDOW_TICK_COUNT * TICK_INTERVAL_S)
         burst_count = costs.duration_s * self.capacity.min_admission_rate
         self._credit.set_rate(rate, (2 * TICK_INTERVAL_S + stall_s) * rate + burst_count, now)
         self._send_queue.flush_interval_s = self.capacity.flush_interval_s
 
         self._late_send_tick_count = (
-            self._late_send_tick_count + 1 if send_wait_s > MAX_FLUSH_INTERVAL_S else 0
+            self._late_send_tick_count + 1 if send_wait_s > 2 * MAX_FLUSH_INTERVAL_S else 0
         )
-        self.level = self._choose_level(now)
+        # Siblings must take over before the first refusal, so half of the wait counts.
+        is_late = read_wait_s > self._max_backlog_s / 2 or self._is_missing_deadlines(now)
+        self._is_at_limit = is_late or self._credit.get_pressure(now) > 0
+        self.accepts_handoffs = not self._is_at_limit and max(loop_lag_s, read_wait_s) < TICK_INTERVAL_S
         self._update_mean_load(loop_lag_s)
 
         stream_utilization, prefill_occupancy = self._balancer.get_utilization()
@@ -118,21 +130,12 @@ class Admission:
             *self._balancer.count_free_and_total_streams(),
         )
 
-    def _choose_level(self, now: float) -> LoadLevel:
-        """Siblings must take over before the first refusal, so a much shorter wait counts."""
-        is_reading_late = self.poller.get_wait_s(now) > 2 * TICK_INTERVAL_S
-        if is_reading_late or self._credit.get_pressure(now) or self._is_missing_deadlines(now):
-            return LoadLevel.REFUSING
-        if self.capacity.load > 1 / BUSY_LOAD**2:
-            return LoadLevel.SLOW
-        return LoadLevel.BUSY if self.capacity.load > BUSY_LOAD else LoadLevel.HAS_ROOM
-
     def _update_mean_load(self, loop_lag_s: float) -> None:
         """Average over several of a balancer's polls, or the weight oscillates with the traffic.
 
         A timer that is half a tick late counts as full load, since stops between sends escape the cost model.
         """
-        load = max(self.capacity.load, self.level is LoadLevel.REFUSING, 2 * loop_lag_s / TICK_INTERVAL_S)
+        load = max(self.capacity.load, self._is_at_limit, 2 * loop_lag_s / TICK_INTERVAL_S)
         # Balancers take whole percents, so a higher load would only delay the recovery.
         load = min(load, 10 * BUSY_LOAD)
         decay = math.exp(-(1 + loop_lag_s / TICK_INTERVAL_S) / MEAN_TICK_COUNT)

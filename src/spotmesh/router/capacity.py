@@ -126,9 +126,6 @@ class CapacityModel:
     def _find_long_interval_s(self, costs: Costs, backlog_s: float) -> float:
         """Return 0 unless gaps are long anyway. From then on, keep a long interval until there is room."""
         current_s, step_s = self.flush_interval_s, self._token_interval_s
-        if costs.last_tick_s > MAX_FLUSH_INTERVAL_S / 2:
-            # Frames may arrive faster than they are read. The costs would then be known too late to act.
-            return min(MAX_FLUSH_INTERVAL_S, max(self.smooth_interval_s, 2 * current_s))
         if current_s > self.smooth_interval_s:
             is_needed = self.load > 1
         else:
@@ -145,13 +142,17 @@ class CapacityModel:
     def _choose_flush_interval_s(self, costs: Costs, backlog_s: float) -> float:
         """Lengthen the interval at once, and shorten it in steps, as the effect of each is measured."""
         current_s, smooth_s, step_s = self.flush_interval_s, self.smooth_interval_s, self._token_interval_s
+        # Sends are merged from half of the full load, since agents and clients also pay for each one.
         # The last smooth step leaves the least of a gap for stalls, so it waits for a higher utilization.
         last_step_s = (max(1, round(smooth_s / step_s)) - 1) * step_s
         required_s = max(
-            min(last_step_s, self._find_interval_s(costs, BUSY_LOAD * MAX_UTILIZATION)),
+            min(last_step_s, self._find_interval_s(costs, MAX_UTILIZATION / 2)),
             min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION + _HALF_RESERVE)),
             self._find_long_interval_s(costs, backlog_s),
         )
+        if costs.last_tick_s > MAX_FLUSH_INTERVAL_S / 2:
+            # Frames may arrive faster than they are read. The costs would then be known too late to act.
+            required_s = max(required_s, smooth_s, min(MAX_FLUSH_INTERVAL_S, 2 * current_s))
         if required_s >= current_s:
             return required_s
         if current_s > smooth_s:
@@ -161,7 +162,7 @@ class CapacityModel:
         # Frames also cost more at a shorter interval, so assume that every cost grows with their rate.
         utilization = self._predict_utilization(costs, current_s) * (1 + step_s / current_s)
         is_last_step = current_s > last_step_s
-        max_utilization = MAX_UTILIZATION + _HALF_RESERVE if is_last_step else MAX_UTILIZATION * BUSY_LOAD
+        max_utilization = MAX_UTILIZATION + _HALF_RESERVE if is_last_step else MAX_UTILIZATION / 2
         if utilization < max_utilization and self._unchanged_tick_count >= MEAN_TICK_COUNT:
             return max(required_s, (round(current_s / step_s) - 1) * step_s)
         return current_s

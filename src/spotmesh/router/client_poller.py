@@ -6,37 +6,42 @@ clients keep retrying. On a starved worker one iteration then takes seconds (jou
 
 import asyncio
 import functools
-import math
-import os
 import select
 import time
-import weakref
-from collections import deque
-from collections.abc import Callable, Collection
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable, Iterator
 
 TIME_SLICE_S = 0.01
 """Of CPU time for reads, before sends and timers get a turn. It is 100 ms on a tenth of a core."""
-_EVENTS_PER_POLL = 16
+
+Source = Callable[[], Iterator[object]]
+"""Takes one new connection per step, until none waits."""
+
+
+def _run_slice(steps: Iterator[object], max_cpu_s: float) -> None:
+    deadline = time.thread_time() + max_cpu_s
+    for _ in steps:
+        if time.thread_time() > deadline:
+            return
 
 
 class ClientPoller:
-    """Readable sockets wait in an epoll instance of their own, which serves them in order of arrival."""
+    """Sockets that outlast a slice leave the epoll set, and wait in a backlog with their time of arrival."""
 
     def __init__(self) -> None:
-        self._marker = os.eventfd(1)
-        """Always readable. During a backlog it waits among the sockets, which measures their wait."""
-        weakref.finalize(self, os.close, self._marker)
-        self._marker_queued_at = math.inf
-        self._last_wait_s = 0.0
         self.batch_count = 0
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], None]] = {}
+        self._backlog: OrderedDict[int, float] = OrderedDict()
+        self._is_backlog_scheduled = False
+        self._arrived_at: float | None = None
+        """Of the socket from the backlog that is being read, or was read last."""
         self._deferred: deque[Callable[[], object]] = deque()
         self._loop = asyncio.get_running_loop()
 
     def add_reader(self, descriptor: int, callback: Callable[[], None]) -> None:
         if not self._callbacks:
-            self._loop.add_reader(self._epoll.fileno(), self._read_batch)
+            self._loop.add_reader(self._epoll.fileno(), self._poll_sockets)
         if descriptor not in self._callbacks:
             self._epoll.register(descriptor, select.EPOLLIN)
         self._callbacks[descriptor] = callback
@@ -44,58 +49,92 @@ class ClientPoller:
     def remove_reader(self, descriptor: int) -> None:
         if self._callbacks.pop(descriptor, None) is not None:
             self._epoll.unregister(descriptor)
+            self._backlog.pop(descriptor, None)
             if not self._callbacks:
                 self._loop.remove_reader(self._epoll.fileno())
 
+    def add_source(self, descriptor: int, source: Source) -> None:
+        """A source stands for many clients, so it gets a slice per iteration instead of a turn per round."""
+        self._loop.add_reader(descriptor, self.read_source, source)
+
+    def remove_source(self, descriptor: int) -> None:
+        self._loop.remove_reader(descriptor)
+
+    def read_source(self, source: Source) -> None:
+        self.batch_count += 1
+        _run_slice(source(), TIME_SLICE_S)
+
     def defer(self, callback: Callable[[], object]) -> None:
-        """Run callback later, a few per iteration of the event loop, so that new requests go first."""
+        """Run callback later, in slices short enough that new requests go first."""
         if not self._deferred:
             self._loop.call_soon(self._run_deferred)
         self._deferred.append(callback)
 
-    def defer_readable(self, exempt_descriptors: Collection[int]) -> None:
-        """Take the sockets that are readable now out of the queue, and return them through defer()."""
-        for descriptor, _ in self._epoll.poll(0, len(self._callbacks) + 1):
-            if descriptor in self._callbacks and descriptor not in exempt_descriptors:
-                self._epoll.modify(descriptor, select.EPOLLONESHOT)
-                self.defer(functools.partial(self._restore_reader, descriptor))
+    def defer_readable(self) -> None:
+        """Read the sockets that are readable now through defer()."""
+        self._extend_backlog(dict(self._epoll.poll(0, len(self._callbacks) + 1)))
+        for descriptor in self._backlog:
+            self.defer(functools.partial(self._read_suspended, descriptor))
+        self._backlog.clear()
+        self._arrived_at = None
 
-    def _restore_reader(self, descriptor: int) -> None:
+    def get_wait_s(self, now: float) -> float:
+        """Return the wait at the head of the backlog. During a read, that is the request's own wait."""
+        return 0.0 if self._arrived_at is None else now - self._arrived_at
+
+    def _poll_sockets(self) -> None:
+        self.batch_count += 1
+        events = self._epoll.poll(0)
+        if len(events) == 1 and not self._backlog:
+            # A single read needs no CPU clock, which costs a system call.
+            self._read_socket(events[0][0])
+            return
+        descriptors = iter(dict(events))
+        if not self._backlog:
+            _run_slice(map(self._read_socket, descriptors), TIME_SLICE_S)
+        self._extend_backlog(descriptors)
+        self._schedule_backlog()
+
+    def _extend_backlog(self, descriptors: Iterable[int]) -> None:
+        now = time.monotonic()
+        for descriptor in descriptors:
+            if descriptor in self._callbacks:
+                self._epoll.modify(descriptor, select.EPOLLONESHOT)
+                self._backlog.setdefault(descriptor, now)
+
+    def _schedule_backlog(self) -> None:
+        self._arrived_at = next(iter(self._backlog.values()), None)
+        if self._backlog and not self._is_backlog_scheduled:
+            self._is_backlog_scheduled = True
+            self._loop.call_soon(self._read_backlog)
+
+    def _read_backlog(self) -> None:
+        self.batch_count += 1
+        self._is_backlog_scheduled = False
+        try:
+            _run_slice(self._step_through_backlog(), TIME_SLICE_S)
+        finally:
+            self._schedule_backlog()
+
+    def _step_through_backlog(self) -> Iterator[None]:
+        while self._backlog:
+            descriptor, self._arrived_at = self._backlog.popitem(last=False)
+            self._read_suspended(descriptor)
+            yield
+
+    def _read_suspended(self, descriptor: int) -> None:
         if descriptor in self._callbacks:
             self._epoll.modify(descriptor, select.EPOLLIN)
+            self._read_socket(descriptor)
+
+    def _read_socket(self, descriptor: int) -> None:
+        if callback := self._callbacks.get(descriptor):
+            callback()
 
     def _run_deferred(self) -> None:
         self.batch_count += 1
-        callbacks = [self._deferred.popleft() for _ in range(min(len(self._deferred), _EVENTS_PER_POLL // 2))]
-        if self._deferred:
-            self._loop.call_soon(self._run_deferred)
-        for callback in callbacks:
-            callback()
-
-    def get_wait_s(self, now: float) -> float:
-        """Return how long a readable socket waits for its turn."""
-        return max(self._last_wait_s, now - self._marker_queued_at)
-
-    def _read_batch(self) -> None:
-        self.batch_count += 1
-        deadline = math.inf
-        while len(events := self._epoll.poll(0, _EVENTS_PER_POLL)) == _EVENTS_PER_POLL:
-            deadline = min(deadline, time.thread_time() + TIME_SLICE_S)
-            self._handle_events(events)
-            if time.thread_time() > deadline:
-                if self._marker_queued_at == math.inf:
-                    self._marker_queued_at = time.monotonic()
-                    self._epoll.register(self._marker, select.EPOLLIN)
-                return
-        if self._marker_queued_at < math.inf:
-            self._marker_queued_at, self._last_wait_s = math.inf, 0.0
-            self._epoll.unregister(self._marker)
-        self._handle_events(events)
-
-    def _handle_events(self, events: list[tuple[int, int]]) -> None:
-        for descriptor, _ in events:
-            if callback := self._callbacks.get(descriptor):
-                callback()
-            elif descriptor == self._marker and self._marker_queued_at < math.inf:
-                now = time.monotonic()
-                self._marker_queued_at, self._last_wait_s = now, now - self._marker_queued_at
+        try:
+            _run_slice((self._deferred.popleft()() for _ in range(len(self._deferred))), TIME_SLICE_S / 20)
+        finally:
+            if self._deferred:
+                self._loop.call_soon(self._run_deferred)

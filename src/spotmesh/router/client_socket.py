@@ -5,13 +5,19 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import struct
 from collections.abc import Callable
 
 from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.tls_handshake import start_handshake
+from spotmesh.router.tls_handshake import ClientTls, start_handshake
 from spotmesh.runtime.buffers import RECEIVE_BUFFER
 
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+_TCP_INFO = struct.Struct("=B119xQ16xI")
+"""tcpi_state, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
+_TCP_CLOSE = 7
+_LINGER_RESET = struct.pack("ii", 1, 0)
 
 
 class ClientSocket:
@@ -23,6 +29,7 @@ class ClientSocket:
         "_loop",
         "_poller",
         "_socket",
+        "_tls",
         "descriptor",
         "is_closed",
         "is_closing",
@@ -30,16 +37,15 @@ class ClientSocket:
         "unsent",
     )
 
-    def __init__(self, accepted: socket.socket, tls_context: ssl.SSLContext | None) -> None:
+    def __init__(self, accepted: socket.socket, tls: ClientTls | None) -> None:
         accepted.setblocking(False)
-        if tls_context is not None:
-            accepted = tls_context.wrap_socket(accepted, server_side=True, do_handshake_on_connect=False)
         self.send = accepted.send
         """May be called while `unsent` is empty, if what it does not take goes to buffer_unsent()."""
         self.unsent = bytearray()
         self.is_closing = False
         self.is_closed = False
         self._socket = accepted
+        self._tls = tls
         self.descriptor = accepted.fileno()
         self._loop = asyncio.get_running_loop()
         self._is_handshaking = False
@@ -49,11 +55,7 @@ class ClientSocket:
         """handle_readable must call receive() or close()."""
         self._poller = poller
         self._handle_readable = handle_readable
-        if isinstance(self._socket, ssl.SSLSocket):
-            self._is_handshaking = True
-            start_handshake(self._socket, self._handle_handshake_end)
-        else:
-            self.resume_reading()
+        poller.add_reader(self.descriptor, self._start_handshake if self._tls else handle_readable)
 
     def handle_data(self, data: bytes) -> None:
         raise NotImplementedError
@@ -93,6 +95,32 @@ class ClientSocket:
                 self._loop.add_writer(self.descriptor, self._send_unsent)
             self.unsent += data
 
+    def send_early(self, first_byte: bytes) -> None:
+        """Send the first byte of the next write now, and omit it from that write."""
+        send = self.send
+
+        def send_remainder(data: bytes) -> int:
+            sent_size = send(data[1:]) + 1
+            self.send = send
+            return sent_size
+
+        try:
+            send(first_byte)
+        except OSError:
+            self.close()
+        else:
+            self.send = send_remainder  # type: ignore[assignment]
+
+    def read_tcp_info(self) -> tuple[bool, bool, int]:
+        """Return whether the connection is reset, whether output waits, and the acknowledged bytes."""
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        state, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
+        return state == _TCP_CLOSE, bool(self.unsent or queued_size), acknowledged_size
+
+    def close_with_reset(self) -> None:
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_RESET)
+        self.close()
+
     def close_after_writes(self) -> None:
         """End our side, then discard input until the client closes.
 
@@ -131,6 +159,19 @@ class ClientSocket:
             self.handle_eof()
         elif not self.is_closing:
             self.handle_data(RECEIVE_BUFFER.view[:size].tobytes())
+
+    def _start_handshake(self) -> None:
+        assert self._tls is not None
+        self.pause_reading()
+        try:
+            self._socket = tls_socket = self._tls.wrap_socket(self._socket)
+        except BlockingIOError:
+            self.start_reading(self._poller, self._handle_readable)
+        except OSError:
+            self.close()
+        else:
+            self.send, self._is_handshaking = tls_socket.send, True
+            start_handshake(tls_socket, self._handle_handshake_end)
 
     def _handle_handshake_end(self, is_complete: bool) -> None:
         self._is_handshaking = False

@@ -1,13 +1,10 @@
-"""One client connection: the order of its responses, keep-alive, timeouts and slow readers.
+"""One client connection: the order of its responses, keep-alive and timeouts.
 
-A slow reader is judged by progress alone, which is the count of bytes that its TCP has acknowledged. While
-output is waiting, or the client has closed its side, the connection is *polled* at each deadline sweep.
+While output is waiting, or the client has closed its side, the connection is polled at each deadline sweep.
 """
 
 import asyncio
 import socket
-import ssl
-import struct
 import time
 from collections.abc import Callable
 from typing import Protocol
@@ -25,15 +22,12 @@ from spotmesh.router.responses import (
     format_error_headers,
     format_response,
 )
+from spotmesh.router.slow_readers import ReadProgress, select_readers_to_disconnect
+from spotmesh.router.tls_handshake import ClientTls
 
 CLOSE_TIMEOUT_S = 10.0
 MIN_UPLOAD_BYTES_PER_S = 32 << 10
 NO_DEADLINE = float("inf")
-
-_TCP_INFO = struct.Struct("=B119xQ16xI")
-"""tcpi_state, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
-_TCP_CLOSE = 7
-_LINGER_RESET = struct.pack("ii", 1, 0)
 
 
 class Application(Protocol):
@@ -53,7 +47,10 @@ class Application(Protocol):
         """Raise ApiError to reject a request without reading its body."""
 
     def handle_request(self, connection: "HttpConnection", request: HttpRequest) -> None:
-        """Answer now or later, ending with connection.respond(), end_response() or abort_response()."""
+        """Answer now or later, ending with connection.respond(), end_response() or abort_response().
+
+        request.headers is emptied after this call: an SDK's would take 3 KiB for the length of a stream.
+        """
 
     def count_error(self, error: ApiError) -> None: ...
 
@@ -63,26 +60,22 @@ class Application(Protocol):
 
 class HttpConnection(RequestReader):
     __slots__ = (
-        "_acknowledged_size",
         "_application",
         "_asks_to_reconnect",
         "_has_eof",
         "_has_stream_head",
-        "_is_polled",
+        "_is_fetch_client",
         "_keeps_alive",
-        "_progress_at",
+        "_progress",
         "_request",
-        "_unread_size",
         "deadline",
         "last_request_id",
         "on_hang_up",
         "on_stalled",
     )
 
-    def __init__(
-        self, accepted: socket.socket, tls_context: ssl.SSLContext | None, application: Application
-    ) -> None:
-        super().__init__(accepted, tls_context, application.limits, application.memory.uploads)
+    def __init__(self, accepted: socket.socket, tls: ClientTls | None, application: Application) -> None:
+        super().__init__(accepted, tls, application.limits, application.memory.uploads)
         self.deadline = time.monotonic() + application.limits.idle_timeout_s
         """The worker calls handle_deadline() in its first sweep after this time."""
         self.on_hang_up: Callable[[], None] | None = None
@@ -93,23 +86,20 @@ class HttpConnection(RequestReader):
         """The request being answered."""
         self._keeps_alive = True
         self._asks_to_reconnect = False
-        self._has_stream_head = self._has_eof = self._is_polled = False
-        self._acknowledged_size = self._unread_size = 0
-        self._progress_at = 0.0
+        self._has_stream_head = self._has_eof = self._is_fetch_client = False
+        self._progress: ReadProgress | None = None
+        """Exists while the connection is polled."""
         self.last_request_id = b""
         application.add_connection(self)
 
     def get_idle_s(self) -> float:
         """Return 0 unless the connection is between requests, with nothing read, queued or unsent."""
-        if self._request or self._target_parts or self._queue or self._is_polled:
+        if self._request or self._target_parts or self._queue or self._progress:
             return 0.0
         return time.monotonic() - self.deadline + self._limits.idle_timeout_s
 
     def request_reconnect(self) -> None:
-        """Announce a close in the current response, and leave it to the client.
-
-        A TLS client on asyncio that has paused reading loses the end of its answer if the server closes.
-        """
+        """Announce a close in the current response, and leave it to the client."""
         self._asks_to_reconnect = True
 
     def announce_last_stream(self) -> bytes:
@@ -120,24 +110,18 @@ class HttpConnection(RequestReader):
         request = self._request
         assert request is not None
         self._has_stream_head = True
-        headers = request.response_headers
-        if self._application.is_draining:
-            self._keeps_alive = False
-        if self._application.is_draining or self._asks_to_reconnect:
-            # After "Connection: close", Node's fetch takes a cut stream for a whole one. It also drops a
-            # connection whose keep-alive timeout is this short.
-            headers += (
-                b"Keep-Alive: timeout=1\r\n" if b"sec-fetch-mode" in request.headers else CONNECTION_CLOSE
-            )
-        return headers
+        if not self._prepare_close():
+            return request.response_headers
+        # After "Connection: close", Node's fetch takes a cut stream for a whole one. It also drops a
+        # connection whose keep-alive timeout is this short.
+        close_header = b"Keep-Alive: timeout=1\r\n" if self._is_fetch_client else CONNECTION_CLOSE
+        return request.response_headers + close_header
 
     def respond(self, status: int, body: bytes, headers: bytes = b"") -> None:
         request = self._request
         assert request is not None
         headers += request.response_headers
-        if not self._keeps_alive or self._application.is_draining:
-            self._keeps_alive = False
-        if not self._keeps_alive or self._asks_to_reconnect:
+        if self._prepare_close() or not self._keeps_alive:
             headers += CONNECTION_CLOSE
         response = format_response(status, body, headers)
         self.end_response(response.removesuffix(body) if request.method == b"HEAD" else response)
@@ -180,7 +164,7 @@ class HttpConnection(RequestReader):
             return
         if is_first_read:
             self._reset_deadline()
-        elif request is not None and not self._is_polled:
+        elif request is not None and not self._progress:
             self.deadline += self._read_size / MIN_UPLOAD_BYTES_PER_S
         if request is not None and request.headers.pop(b"expect", None) is not None:
             self.write(CONTINUE)
@@ -195,25 +179,25 @@ class HttpConnection(RequestReader):
         A TLS client that hangs up keeps its socket open for our close_notify, so its EOF is always a hang-up.
         """
         is_idle = self._request is None and not self._queue and not self.unsent
-        if is_idle or isinstance(self._socket, ssl.SSLSocket):
+        if is_idle or self._tls:
             self.close()
             return
         self._has_eof = True
         self.pause_reading()
         self._start_polling()
         # Waiting output draws the reset by itself. Without any, the kernel takes a short write whole.
-        if self._request is not None and not self._read_tcp_info()[1]:
+        if self._request is not None and not self.read_tcp_info()[1]:
             if self._has_stream_head:
                 self.write(EMPTY_COMMENT_CHUNK)
             else:
-                self._send_first_byte()
+                self.send_early(b"H")  # Every response starts with "HTTP".
         self.handle_deadline()
 
     def handle_close(self) -> None:
         on_hang_up = self.on_hang_up
         self._release_request()
         self.discard_requests()
-        self._count_unread(0)
+        self._stop_polling()
         self._application.remove_connection(self)
         if on_hang_up is not None:
             on_hang_up()
@@ -221,20 +205,17 @@ class HttpConnection(RequestReader):
     def handle_deadline(self) -> None:
         if self.is_closed:
             return
-        now = time.monotonic()
-        is_reset, has_output, acknowledged_size = self._read_tcp_info()
-        self._count_unread(len(self.unsent))
+        is_reset, has_output, acknowledged_size = self.read_tcp_info()
         if is_reset:
             self.close()
         elif has_output:
-            self._start_polling()
-            if acknowledged_size != self._acknowledged_size:
-                self._acknowledged_size, self._progress_at = acknowledged_size, now
-            self._check_slow_reader(now)
+            self._check_slow_reader(acknowledged_size)
         elif self._has_eof and (self._request is not None or self._queue):
-            self._progress_at = now
-        elif self._is_polled and not self._has_eof:
-            self._is_polled = False
+            # The client has read everything, so its time without progress starts again.
+            self._stop_polling()
+            self._start_polling()
+        elif self._progress and not self._has_eof:
+            self._stop_polling()
             self._reset_deadline()
         elif self._target_parts:
             message = f"The request did not arrive within {self._limits.request_timeout_s:g} s."
@@ -243,11 +224,15 @@ class HttpConnection(RequestReader):
             self.close()
         self._dispatch_request()
 
-    def _read_tcp_info(self) -> tuple[bool, bool, int]:
-        """Return whether the connection is reset, whether output waits, and the acknowledged bytes."""
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        state, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
-        return state == _TCP_CLOSE, bool(self.unsent or queued_size), acknowledged_size
+    def _prepare_close(self) -> bool:
+        """Return whether the router asks to end the connection after the current response.
+
+        A TLS connection is left to its client. One on uvloop that has paused reading loses the end of its
+        answer if the server closes.
+        """
+        if self._application.is_draining and not self._tls:
+            self._keeps_alive = False
+        return self._application.is_draining or self._asks_to_reconnect
 
     def _dispatch_request(self) -> None:
         if self._request is not None or not self._queue or len(self.unsent) > self._limits.max_unread_bytes:
@@ -259,10 +244,11 @@ class HttpConnection(RequestReader):
         else:
             request.reserved_size, request.error = 0, OUT_OF_MEMORY
         self._keeps_alive = request.keeps_alive and request.version == "1.1"
-        self._has_stream_head = False
-        if not self._is_polled:
+        self._has_stream_head, self._is_fetch_client = False, b"sec-fetch-mode" in request.headers
+        if not self._progress:
             self.deadline = NO_DEADLINE
         self._application.handle_request(self, request)
+        request.headers.clear()
 
     def _release_request(self) -> None:
         if (request := self._request) is not None:
@@ -271,7 +257,7 @@ class HttpConnection(RequestReader):
         self._request = self.on_hang_up = self.on_stalled = None
 
     def _reset_deadline(self) -> None:
-        if self._is_polled:
+        if self._progress:
             return
         if self._request is not None:
             timeout_s = NO_DEADLINE
@@ -281,44 +267,32 @@ class HttpConnection(RequestReader):
             timeout_s = self._limits.request_timeout_s if self._target_parts else self._limits.idle_timeout_s
         self.deadline = time.monotonic() + timeout_s
 
-    def _start_polling(self) -> None:
-        if not self._is_polled:
-            self._is_polled, self.deadline, self._progress_at = True, 0.0, time.monotonic()
+    def _start_polling(self) -> ReadProgress:
+        if self._progress is None:
+            self._progress = ReadProgress(self._application.memory.unread_responses, time.monotonic())
+            self.deadline = 0.0
+        return self._progress
 
-    def _send_first_byte(self) -> None:
-        """Every response starts with "H". Send that now, and omit it from the next send."""
-        send = self.send
+    def _stop_polling(self) -> None:
+        if self._progress is not None:
+            self._progress.set_unread_size(0)
+            self._progress = None
 
-        def send_remainder(data: bytes) -> int:
-            sent_size = send(data[1:]) + 1
-            self.send = send
-            return sent_size
-
-        try:
-            send(b"H")
-        except OSError:
-            self.close()
-        else:
-            self.send = send_remainder  # type: ignore[assignment]
-
-    def _count_unread(self, size: int) -> None:
-        self._application.memory.unread_responses.used_bytes += size - self._unread_size
-        self._unread_size = size
-
-    def _check_slow_reader(self, now: float) -> None:
-        timeout_s, budget = self._limits.send_timeout_s, self._application.memory.unread_responses
-        if now - self._progress_at > timeout_s:
+    def _check_slow_reader(self, acknowledged_size: int) -> None:
+        application, progress, now = self._application, self._start_polling(), time.monotonic()
+        progress.set_unread_size(len(self.unsent))
+        progress.record_acknowledged(acknowledged_size, now)
+        timeout_s, budget = self._limits.send_timeout_s, application.memory.unread_responses
+        if now - progress.advanced_at > timeout_s:
             if self.on_stalled is None:
                 self._disconnect_reader()
             else:
-                self._progress_at = now - timeout_s + CLOSE_TIMEOUT_S
+                progress.advanced_at = now - timeout_s + CLOSE_TIMEOUT_S
                 self.on_stalled()
         if budget.used_bytes > budget.limit_bytes:
-            readers = [each for each in self._application.connections if each._unread_size]
-            tolerated_size = self._limits.max_unread_bytes
-            readers.sort(key=lambda each: (each._unread_size > tolerated_size, -each._progress_at))
-            while budget.used_bytes > budget.limit_bytes:
-                readers.pop()._disconnect_reader()
+            readers = {each: each._progress for each in application.connections if each._progress}
+            for reader in select_readers_to_disconnect(readers, budget, self._limits.max_unread_bytes):
+                reader._disconnect_reader()
 
     def _disconnect_reader(self) -> None:
         """Reset the connection: some clients take an orderly close for the end of the answer."""
@@ -326,5 +300,4 @@ class HttpConnection(RequestReader):
             self.on_stalled()
         elif self.last_request_id:
             self._application.record_unread_response(self.last_request_id)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_RESET)
-        self.close()
+        self.close_with_reset()

@@ -67,7 +67,10 @@ class CostMeter:
             )
         )
         if sends.busy_cpu_s or not stream_count:
-            self._slowdowns.append(sends.busy_wall_s / sends.busy_cpu_s if sends.busy_cpu_s else 1.0)
+            tick_slowdown = sends.busy_wall_s / sends.busy_cpu_s if sends.busy_cpu_s else 1.0
+            # A starved worker has few ticks, so each counts by its duration, but never as a majority.
+            weight = min(max(1, round(duration_s / TICK_INTERVAL_S)), WINDOW_TICK_COUNT // 2)
+            self._slowdowns.extend([tick_slowdown] * weight)
         total = _Sample(*map(sum, zip(*self._samples, strict=True)))
         # The median ignores a single stall, which no reaction could undo. The wait for a CPU after a wake-up
         # precedes the work, so only the scheduler's count includes it.

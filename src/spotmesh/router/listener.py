@@ -6,21 +6,22 @@ import logging
 import math
 import resource
 import socket
-import ssl
 import struct
-import time
 from collections.abc import Iterator
 from functools import partial
 
 from spotmesh.protocol.openai import ApiError
-from spotmesh.router.client_poller import TIME_SLICE_S, ClientPoller
+from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.connection import Application, HttpConnection
 from spotmesh.router.responses import format_error_headers, format_response
-from spotmesh.router.siblings import LoadLevel, Sibling, SiblingGroup
+from spotmesh.router.siblings import Sibling, SiblingGroup
+from spotmesh.router.tls_handshake import ClientTls
 from spotmesh.runtime.sockets import disable_pacing
 
 ACCEPT_QUEUE_LENGTH = 1024
 """About 200 ms of work. After a pause, more stale requests would delay every new one."""
+HANDOFF_QUEUE_BYTES = 16 << 10
+"""About 40 connections, or two time slices. A worker that falls behind gets no more."""
 MIN_ABANDONED_AGE_MS = 1000
 """A client may close its side right after its request, as `nc` does, and still read the response."""
 KERNEL_UNSENT_BYTES = 64 << 10
@@ -50,7 +51,7 @@ class Listener:
         group: SiblingGroup,
         index: int,
         poller: ClientPoller,
-        tls_context: ssl.SSLContext | None,
+        tls: ClientTls | None,
         application: Application,
     ) -> None:
         self.handoff_target: Sibling | None = None
@@ -59,13 +60,14 @@ class Listener:
         self._index = index
         self._poller = poller
         self._own = group.siblings[index]
-        self._tls_context = tls_context
+        self._tls = tls
         self._application = application
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_connections = min(application.limits.max_connections_per_worker, descriptor_limit * 9 // 10)
         for sibling in group.siblings:
             sibling.listening_socket.setblocking(False)
             sibling.handoff_reader.setblocking(False)
+        self._own.handoff_writer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, HANDOFF_QUEUE_BYTES)
         listening_socket = self._own.listening_socket
         # Accepted sockets inherit these options.
         listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -74,37 +76,37 @@ class Listener:
         listening_socket.listen(ACCEPT_QUEUE_LENGTH)
         self._is_closed = False
         self._is_accepting = False
-        poller.add_reader(self._own.handoff_reader.fileno(), partial(self._serve_handoffs, self._own))
-        self.run_tick(LoadLevel.HAS_ROOM, 1.0)
+        poller.add_source(self._own.handoff_reader.fileno(), partial(self._serve_handoffs, self._own))
+        self.run_tick(0.0, 1.0)
 
-    def run_tick(self, level: LoadLevel, weight: float) -> None:
+    def run_tick(self, load: float, weight: float, *, accepts_handoffs: bool = True) -> None:
         """Publish this worker's state, and serve the connections that wait for stopped siblings."""
         if self._is_closed:
             return
         if not self._is_accepting:
             self._is_accepting = True
-            # Clients of a slow worker open connections faster than it could accept them.
-            accept_slice = partial(self._serve_accepts, self._own, TIME_SLICE_S)
-            self._poller.add_reader(self._own.listening_socket.fileno(), accept_slice)
-        self._group.publish_state(self._index, level, weight)
-        self.handoff_target = self._group.choose_handoff_target(level)
-        self._serve_stopped_siblings()
+            serve_accepts = partial(self._serve_accepts, self._own)
+            self._poller.add_source(self._own.listening_socket.fileno(), serve_accepts)
+        self._group.publish_state(self._index, load if accepts_handoffs else math.inf, weight)
+        self.handoff_target = self._group.choose_handoff_target(load)
+        # A sibling may only be slow. Without a slice, this tick would be so late that it does the same.
+        self._poller.read_source(self._serve_stopped_siblings)
 
     def close(self) -> None:
         """Serve the connections that already wait, since they would be reset."""
         self.handoff_target = None
         self._group.clear_state(self._index)
-        self._serve_stopped_siblings()
+        for _ in self._serve_stopped_siblings():
+            pass
         self._is_closed = True
-        self._poller.remove_reader(self._own.listening_socket.fileno())
-        self._poller.remove_reader(self._own.handoff_reader.fileno())
+        self._poller.remove_source(self._own.listening_socket.fileno())
+        self._poller.remove_source(self._own.handoff_reader.fileno())
         self._own.stop_listening()
         self._group.close()
 
     def defer_waiting_clients(self) -> None:
         """After a long pause, serve new requests before those that waited, which are late in any case."""
-        own_descriptors = (self._own.listening_socket.fileno(), self._own.handoff_reader.fileno())
-        self._poller.defer_readable(own_descriptors)
+        self._poller.defer_readable()
         # A full accept queue would drop a new client's SYN, which costs it a second.
         for accepted in self._accept_sockets(self._own):
             self._poller.defer(partial(self._serve_accepted, accepted))
@@ -117,17 +119,13 @@ class Listener:
                 # EINVAL is from a sibling that does not listen.
                 if error.errno not in (errno.EAGAIN, errno.EINVAL):
                     logger.warning("accept failed, and is paused until the next tick: %s", error)
-                    self._poller.remove_reader(self._own.listening_socket.fileno())
+                    self._poller.remove_source(self._own.listening_socket.fileno())
                     self._is_accepting = False
                 return
             yield accepted
 
-    def _serve_accepts(self, sibling: Sibling, max_cpu_s: float = math.inf) -> None:
-        deadline = time.thread_time() + max_cpu_s
-        for accepted in self._accept_sockets(sibling):
-            self._serve_accepted(accepted)
-            if time.thread_time() > deadline:
-                return
+    def _serve_accepts(self, sibling: Sibling) -> Iterator[None]:
+        return map(self._serve_accepted, self._accept_sockets(sibling))
 
     def _serve_accepted(self, accepted: socket.socket) -> None:
         if _is_abandoned(accepted) or self._pass_descriptor(accepted.fileno()):
@@ -135,16 +133,17 @@ class Listener:
         else:
             self._create_connection(accepted)
 
-    def _serve_handoffs(self, sibling: Sibling) -> None:
+    def _serve_handoffs(self, sibling: Sibling) -> Iterator[None]:
         """Read each request at once, so that none is passed twice."""
         for received in sibling.receive_connections():
             if connection := self._create_connection(received):
                 connection.receive()
+            yield
 
-    def _serve_stopped_siblings(self) -> None:
+    def _serve_stopped_siblings(self) -> Iterator[None]:
         for sibling in self._group.list_stopped_siblings():
-            self._serve_handoffs(sibling)
-            self._serve_accepts(sibling)
+            yield from self._serve_handoffs(sibling)
+            yield from self._serve_accepts(sibling)
 
     def _pass_descriptor(self, descriptor: int) -> bool:
         is_passed = self.handoff_target is not None and self.handoff_target.send_connection(descriptor)
@@ -164,12 +163,12 @@ class Listener:
             self._refuse_connection(accepted)
             return None
         try:
-            connection = HttpConnection(accepted, self._tls_context, self._application)
+            connection = HttpConnection(accepted, self._tls, self._application)
         except OSError:
             accepted.close()
             return None
         # The state of a TLS session cannot leave the process.
-        can_move = self._tls_context is None and len(self._group.siblings) > 1
+        can_move = self._tls is None and len(self._group.siblings) > 1
         handle_readable = partial(self._receive_or_hand_off, connection) if can_move else connection.receive
         connection.start_reading(self._poller, handle_readable)
         return connection
@@ -178,7 +177,7 @@ class Listener:
         error = ApiError(503, "too_many_connections", f"This worker has {self._max_connections} connections.")
         self._application.count_error(error)
         with accepted, contextlib.suppress(OSError):
-            if self._tls_context is None:
+            if self._tls is None:
                 accepted.setblocking(False)
                 headers = format_error_headers(error) + b"Connection: close\r\n"
                 accepted.send(format_response(error.status, error.encode(), headers))

@@ -2,7 +2,6 @@
 
 import functools
 import socket
-import ssl
 
 import httptools
 import msgspec
@@ -12,6 +11,7 @@ from spotmesh.protocol.openai import DEFAULT_API_KEY, ApiError, ApiKey
 from spotmesh.router.client_socket import ClientSocket
 from spotmesh.router.errors import OUT_OF_MEMORY
 from spotmesh.router.memory_budget import MemoryBudget
+from spotmesh.router.tls_handshake import ClientTls
 
 MAX_PIPELINED_REQUESTS = 16
 MAX_FRAMING_RATIO = 8
@@ -64,11 +64,11 @@ class RequestReader(ClientSocket):
     def __init__(
         self,
         accepted: socket.socket,
-        tls_context: ssl.SSLContext | None,
+        tls: ClientTls | None,
         limits: LimitsConfig,
         uploads: MemoryBudget,
     ) -> None:
-        super().__init__(accepted, tls_context)
+        super().__init__(accepted, tls)
         self._limits = limits
         self._uploads = uploads
         self._queue: list[HttpRequest] = []

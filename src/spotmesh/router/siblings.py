@@ -3,7 +3,6 @@
 import array
 import contextlib
 import ctypes
-import enum
 import multiprocessing
 import random
 import socket
@@ -12,23 +11,16 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from spotmesh.config.base import split_address
+from spotmesh.router.capacity import BUSY_LOAD
 
 HEARTBEAT_TIMEOUT_S = 0.5
 """Five ticks. A connection that waits this long for a stopped worker can still meet its TTFT target."""
 
 
-class LoadLevel(enum.IntEnum):
-    HAS_ROOM = 0
-    BUSY = 1
-    SLOW = 2
-    """Its streams have long gaps, and a further slowdown would make it refuse."""
-    REFUSING = 3
-
-
 class _WorkerState(ctypes.Structure):
     _fields_ = (
         ("updated_at", ctypes.c_double),
-        ("level", ctypes.c_int),
+        ("load", ctypes.c_double),
         ("weight", ctypes.c_double),
         ("stream_count", ctypes.c_int),
     )
@@ -87,9 +79,9 @@ class SiblingGroup:
         ]
         self._states = multiprocessing.get_context("spawn").RawArray(_WorkerState, worker_count)
 
-    def publish_state(self, index: int, level: LoadLevel, weight: float) -> None:
+    def publish_state(self, index: int, load: float, weight: float) -> None:
         state = self._states[index]
-        state.level, state.weight, state.updated_at = level, weight, time.monotonic()
+        state.load, state.weight, state.updated_at = load, weight, time.monotonic()
 
     def exchange_stream_count(self, index: int, stream_count: int) -> float:
         """Publish one worker's open streams, and return the mean of all, which handoffs do not change."""
@@ -102,13 +94,16 @@ class SiblingGroup:
     def clear_state(self, index: int) -> None:
         self._states[index].updated_at = 0.0
 
-    def choose_handoff_target(self, level: LoadLevel) -> Sibling | None:
-        """Return a running sibling at the lowest level, if that is below `level`."""
-        states = self._get_running_states()
-        lowest_level = min([state.level for state in states.values()], default=level)
-        if lowest_level >= level:
+    def choose_handoff_target(self, load: float) -> Sibling | None:
+        """Return a running sibling with clearly less load, if `load` is that of a busy worker.
+
+        A handoff costs a third of a request, so between equally busy workers it only adds to their load.
+        """
+        if load <= BUSY_LOAD:
             return None
-        indexes = [index for index, state in states.items() if state.level <= lowest_level]
+        states = self._get_running_states()
+        indexes = [index for index, state in states.items() if state.load < BUSY_LOAD * load]
+        indexes = [index for index in indexes if states[index].load <= 1] or indexes
         return self.siblings[random.choice(indexes)] if indexes else None
 
     def list_stopped_siblings(self) -> list[Sibling]:

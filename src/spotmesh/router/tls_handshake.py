@@ -5,23 +5,32 @@ import contextlib
 import functools
 import os
 import select
+import socket
 import ssl
 import threading
 from collections.abc import Callable
 
 from spotmesh.config.security import CertificateConfig
+from spotmesh.router.client_hello import should_require_p256
 from spotmesh.runtime.credentials import create_tls_context
 
 NICENESS_INCREMENT = 5
 """On a core that the event loop saturates, handshakes get a quarter of the time."""
+_MAX_RECORD_BYTES = 16 << 10
 
 
-def create_client_tls_context(config: CertificateConfig) -> ssl.SSLContext:
-    context = create_tls_context(config, is_server=True)
-    # A client's own choice may be P-384, which takes five times as long. Python can select only one curve,
-    # and P-256 is the one that every TLS 1.3 client must implement.
-    context.set_ecdh_curve("prime256v1")
-    return context
+class ClientTls:
+    """Python can restrict a context only to a single curve, so each client's hello selects one of two."""
+
+    def __init__(self, config: CertificateConfig) -> None:
+        self.default_context = create_tls_context(config, is_server=True)
+        self.p256_context = create_tls_context(config, is_server=True)
+        self.p256_context.set_ecdh_curve("prime256v1")
+
+    def wrap_socket(self, readable: socket.socket) -> ssl.SSLSocket:
+        client_hello = readable.recv(_MAX_RECORD_BYTES, socket.MSG_PEEK)
+        context = self.p256_context if should_require_p256(client_hello) else self.default_context
+        return context.wrap_socket(readable, server_side=True, do_handshake_on_connect=False)
 
 
 class _HandshakeThread(threading.Thread):

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import itertools
+import math
 import socket
 import sys
 import time
@@ -19,16 +20,17 @@ from spotmesh.router.dispatcher import Dispatcher
 from spotmesh.router.listener import Listener
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
 from spotmesh.router.poll_pacer import POLL_INTERVAL_S, PollPacer
-from spotmesh.router.siblings import LoadLevel, SiblingGroup
+from spotmesh.router.siblings import SiblingGroup
 from spotmesh.router.subset import LinkSubset
-from spotmesh.router.tls_handshake import create_client_tls_context
+from spotmesh.router.tls_handshake import ClientTls
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
 
 TICKS_PER_REPORT = 2
-WEIGHT_SAMPLES_PER_TICK = 5
 TICKS_PER_SWEEP = 5
+FULL_COLLECTION_INTERVAL_S = 3 * 3600.0
+"""A full collection stalls every stream. It is rare, since streams and connections break their own cycles."""
 START_TIMEOUT_S = 3.0
 """A worker listens once it is ready, so that a restart refuses nothing, or this long after it got
 the slot records."""
@@ -60,7 +62,7 @@ class Worker:
     ) -> None:
         self._router = router = config.routers[name]
         self._credentials = load_credentials(config.security)
-        self._tls_context = create_client_tls_context(router.tls) if router.tls else None
+        self._tls = ClientTls(router.tls) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
         self._admission = self.dispatcher.admission
         # Polling in batches delays tokens too, and the setting bounds the sum.
@@ -90,7 +92,7 @@ class Worker:
             while (self._api.get_unready_reason() or not ledger.is_available) and time.monotonic() < deadline:
                 await asyncio.sleep(TICK_INTERVAL_S)
             self._listener = listener = Listener(
-                self._group, self._index, self._admission.poller, self._tls_context, self._api
+                self._group, self._index, self._admission.poller, self._tls, self._api
             )
             self.dispatcher.on_pause = partial(self._handle_pause, listener)
             try:
@@ -122,9 +124,9 @@ class Worker:
         """Return the event loop's longest delay.
 
         One timer per tick falls into step with a periodic stall, such as a CPU quota's, and then shows no
-        delay. So a worker whose weight depends on it takes several samples.
+        delay. So a worker whose weight depends on it takes a sample at every poll.
         """
-        step_s = TICK_INTERVAL_S / (WEIGHT_SAMPLES_PER_TICK if self._router.weight_port else 1)
+        step_s = POLL_INTERVAL_S if self._router.weight_port else TICK_INTERVAL_S
         now = time.monotonic()
         last_start_at, lag_s = now + TICK_INTERVAL_S - step_s / 2, 0.0
         while now < last_start_at:
@@ -150,7 +152,7 @@ class Worker:
     def _handle_pause(self, listener: Listener) -> None:
         """The links are about to be closed, so siblings should take the requests until new ones are open."""
         listener.defer_waiting_clients()
-        listener.run_tick(LoadLevel.REFUSING, 0.0)
+        listener.run_tick(math.inf, 0.0)
 
     def _adapt_to_load(self) -> None:
         admission, listener = self._admission, self._listener
@@ -158,9 +160,9 @@ class Worker:
         if listener is not None:
             stream_count = len(self.dispatcher.streams) - admission.committing_count
             admission.mean_stream_count = self._group.exchange_stream_count(self._index, stream_count)
-            level = admission.level if self.dispatcher.balancer.links else LoadLevel.REFUSING
-            listener.run_tick(level, admission.get_weight())
-            admission.prefers_sibling = self._tls_context is not None and listener.handoff_target is not None
+            load = admission.get_handoff_load() if self.dispatcher.balancer.links else math.inf
+            listener.run_tick(load, admission.get_weight(), accepts_handoffs=admission.accepts_handoffs)
+            admission.prefers_sibling = self._tls is not None and listener.handoff_target is not None
             self.dispatcher.counters.totals["handoffs"] += listener.handoff_count
             listener.handoff_count = 0
 
@@ -195,6 +197,17 @@ class Worker:
         dispatcher.counters.clear()
 
 
+def collect_garbage() -> None:
+    """Collect now and once per tick.
+
+    The collector's own trigger is allocations minus deallocations, which stays near 0 under a steady load.
+    The young generation would grow to hold every open stream, and its collection would stall them for 40 ms.
+    """
+    is_full = gc.get_count()[2] * TICK_INTERVAL_S > FULL_COLLECTION_INTERVAL_S
+    gc.collect(2 if is_full else 1)
+    asyncio.get_running_loop().call_later(TICK_INTERVAL_S, collect_garbage)
+
+
 def run_worker(
     config: ServiceConfig,
     name: str,
@@ -207,9 +220,7 @@ def run_worker(
         worker = Worker(config, name, index, group)
         # It blocks the event loop, so it is only for a worker that has the process to itself.
         PollPacer(worker.dispatcher.admission.poller, worker.dispatcher.send_queue)
+        collect_garbage()
         await worker.run(supervisor_socket)
 
-    # A collection delays every stream, so the young generations stay small. Streams and connections break
-    # their own reference cycles, so full collections can be rare.
-    gc.set_threshold(2_000, 1, 2_500)
     run_process(serve_worker, loop_factory)
