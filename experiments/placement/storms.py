@@ -1,6 +1,8 @@
 """Compares policies on storms at equal mean cost, and measures each idea that concerns storms.
 
 Each policy runs at two settings. Its unserved demand at --cost is interpolated on a logarithmic scale.
+The case `bound` is a free and perfect reaction: it pays for no surge, and leaves nothing unserved once
+a launch at the first wave could be ready.
 """
 
 import argparse
@@ -11,7 +13,7 @@ import numpy as np
 from storm_shapes import SHAPES, generate_storm
 
 from spotmesh.config.policy import PolicyConfig
-from spotmesh.policy import hazard, sizing, storm_reserve
+from spotmesh.policy import hazard, sizing, storm, storm_reserve
 from spotmesh.sim.offline.simulator import create_scenario_policy, simulate_scenario
 from spotmesh.sim.scenario import load_scenario
 
@@ -21,6 +23,10 @@ IDEAS = {
     "surge": (sizing, "SURGE_SHARE", 0.0),
     "placement": (sizing, "STORM_WEIGHT_EXPONENT", 0.0),
     "attribution": (hazard, "STORM_DROP_PROBABILITY", 2.0),
+    "clouds": (storm_reserve, "CLOUD_CORRELATION", 0.0),
+    "confidence": (storm.StormDetector, "get_confidence", lambda self: 1.0),
+    # With 12 regions, this factor is a probability of 0.005.
+    "early-suspicion": (storm, "SUSPECTED_BAYES_FACTOR", 11.5),
 }
 TARGETS = [PolicyConfig(availability_target=target) for target in (0.99998, 0.99999)]
 STRICT_TARGETS = [PolicyConfig(availability_target=target) for target in (0.99999, 0.999995)]
@@ -32,6 +38,7 @@ CASES = {
     "spothedge": ([PolicyConfig("spothedge", extra_replicas=count) for count in (35, 55)], []),
     "headroom-35": ([PolicyConfig(min_headroom_share=0.35)], []),
     **{f"without-{idea}": (TARGETS, [idea]) for idea in list(IDEAS)[1:]},
+    "bound": (TARGETS, ["surge"]),
     "no-idea": (STRICT_TARGETS, list(IDEAS)),
     "only-attribution": (STRICT_TARGETS, ["reserve"]),
     **{
@@ -41,14 +48,19 @@ CASES = {
 }
 
 
-def simulate_setting(scenario, policy, ideas):
+def simulate_setting(scenario, policy, case):
+    ideas = CASES[case][1]
     originals = [(*IDEAS[idea][:2], getattr(*IDEAS[idea][:2])) for idea in ideas]
     for idea in ideas:
         setattr(*IDEAS[idea])
-    report = simulate_scenario(scenario, create_scenario_policy(scenario, policy)).report
+    result = simulate_scenario(scenario, create_scenario_policy(scenario, policy))
     for original in originals:
         setattr(*original)
-    return report.relative_cost, report.unserved_per_million
+    unserved = np.maximum(result.needed_replicas - result.ready_replicas, 0)
+    if case == "bound":
+        first_wave_s = min(event.at_s for event in scenario.events if event.type == "reclaim")
+        unserved = unserved[: round(first_wave_s + scenario.replica.load_time_s)]
+    return result.report.relative_cost, 1e6 * unserved.sum() / result.needed_replicas.sum()
 
 
 def interpolate_unserved(points, cost):
@@ -73,10 +85,9 @@ def main():
         scenarios = [load_scenario(path) for path in arguments.scenarios]
     with multiprocessing.Pool(arguments.processes) as pool:
         for case in arguments.cases:
-            policies, ideas = CASES[case]
             points = [
-                np.mean(pool.starmap(simulate_setting, [(item, policy, ideas) for item in scenarios], 1), 0)
-                for policy in policies
+                np.mean(pool.starmap(simulate_setting, [(item, policy, case) for item in scenarios], 1), 0)
+                for policy in CASES[case][0]
             ]
             summary = "; ".join(f"{cost:.4f}, {unserved:.0f}" for cost, unserved in points)
             if len(points) > 1:

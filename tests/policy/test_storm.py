@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.policy.base import Demand, MarketEvent, Replica, Snapshot
+from spotmesh.policy.hazard import HazardModel, Ratio
+from spotmesh.policy.storm import StormDetector, StormState
 from spotmesh.policy.storm_reserve import StormReserve
 from spotmesh.policy.topology import Topology
 from spotmesh.sim.offline.simulator import create_scenario_policy
@@ -49,6 +51,40 @@ def test_launches_for_a_storm_that_does_not_come_are_cancelled_while_loading():
     result, policy = run_policy(build_storm_scenario(STORM[:1]), min_headroom_share=0.5)
     assert result.ready_replicas.max() < get_target(policy, 610) - 15
     assert result.report.counts.get("on-demand_launches", 0) == 0
+
+
+def test_surge_shrinks_after_waves_that_no_storm_followed():
+    times_s = [600, 2400, 4200, 6000]
+    regions = ["gcp-east", "aws-west", "azure-east", "gcp-west"]
+    events = [
+        build_reclaim(at_s, [region], fraction=0.5, over_s=2, for_s=400)
+        for at_s, region in zip(times_s, regions, strict=True)
+    ]
+    _, policy = run_policy(replace(build_storm_scenario(events), duration_s=6100), min_headroom_share=0.5)
+    surges = [get_target(policy, at_s + 10) - get_target(policy, at_s - 20) for at_s in times_s]
+    assert 0 < surges[-1] < surges[0] / 2
+
+
+def test_no_storm_is_suspected_after_a_calm_however_frequent_storms_were():
+    topology = Topology(derive_fleet_config(build_storm_scenario()))
+    detector = StormDetector(topology, StormState(onset_rate=Ratio(200, 14 * 86400)))
+    hazard = HazardModel(topology)
+    for now in range(0, 3600, 10):
+        # The first 30 minutes are a total stockout.
+        detector.observe_events(now, [], hazard, [30 * (now > 1800)] * len(topology.regions))
+        assert detector.state.suspected_since is None
+
+
+def test_replica_needs_more_reserve_in_a_cloud_that_holds_more_of_the_fleet():
+    config = derive_fleet_config(build_scenario(regions=build_regions(notice_s=30)))
+    topology = Topology(config)
+    reserve = StormReserve(config, topology)
+    counts = [100 if region == "gcp-west" else 20 for region in config.regions]
+    headrooms = {
+        topology.offerings[zone].region: reserve.get_headroom_per_replica(zone, counts, 1, sum(counts))
+        for zone in topology.spot_pools
+    }
+    assert headrooms["gcp-west"] > headrooms["gcp-east"] > headrooms["aws-east"]
 
 
 def test_next_leader_continues_a_storm(storm_run):

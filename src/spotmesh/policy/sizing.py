@@ -86,7 +86,7 @@ class HeadroomSizer:
             1 - (self.headroom / reserve) ** STORM_WEIGHT_EXPONENT if reserve > self.headroom else 0.0
         )
         surge = SURGE_SHARE * min(reserve, MAX_HEADROOM_SHARE * needed) * storm.get_remaining_share(now)
-        self.headroom = max(self.headroom, math.ceil(reserve + surge))
+        self.headroom = max(self.headroom, math.ceil(reserve + storm.get_confidence() * surge))
         self.fallback_headroom = max(self.fallback_headroom, round(fallback_share * needed))
 
     def _size_by_risk(

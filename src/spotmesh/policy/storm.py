@@ -22,12 +22,16 @@ PRIOR_STORM_INTERVAL_S = 55 * 3600.0
 """An assumption. More frequent storms would raise the default headroom above its cost target."""
 PRIOR_STORM_COUNT = 6.0
 """The number of observed storms that count as much as PRIOR_STORM_INTERVAL_S."""
-SUSPECTED_PROBABILITY = 0.005
-"""Low, because a launch can be cancelled, and one that waits for certainty is ready after the storm."""
+SUSPECTED_BAYES_FACTOR = 3.5
+"""A storm is suspected while it is this many times as probable as after a long calm. Low, because a launch
+can be cancelled, and one that waits for certainty is ready after the storm."""
 SURGE_DURATION_S = 450.0
 """Shorter than a storm, because a launch in its last minutes is ready only after it."""
 CONFIRMED_PROBABILITY = 0.9
 MAX_PROBABILITY = 0.99
+PRIOR_SUSPICION_COUNT = 1.0
+"""The number of confirmed suspicions that the learned confirmed_share starts from."""
+DECAY_PER_SUSPICION = 0.9
 
 
 class StormState(msgspec.Struct):
@@ -38,6 +42,8 @@ class StormState(msgspec.Struct):
     onset_rate: Ratio = msgspec.field(default_factory=Ratio)
     """Confirmed storms that have ended, over the observed seconds."""
     updated_at: float | None = None
+    confirmed_share: Ratio = msgspec.field(default_factory=Ratio)
+    """Of the suspicions that have ended. It is low in markets whose waves are independent."""
 
 
 class StormDetector:
@@ -57,15 +63,18 @@ class StormDetector:
 
         probability = state.probability * math.exp(-elapsed_s / STORM_DURATION_S)
         probability += (1 - probability) * self._get_onset_rate_per_s() * observed_s
-        used_region_count = len(counts_by_region) - counts_by_region.count(0)
-        odds = probability / (1 - probability) * math.exp(-used_region_count * observed_s / WAVE_INTERVAL_S)
-        odds *= self._compute_likelihood_ratio(events, hazard)
-        state.probability = min(1 - 1 / (1 + odds), MAX_PROBABILITY)
+        wave_rate_per_s = (len(counts_by_region) - counts_by_region.count(0)) / WAVE_INTERVAL_S
+        odds = probability / (1 - probability) * math.exp(-wave_rate_per_s * observed_s)
+        likelihood_ratio = self._compute_likelihood_ratio(events, hazard)
+        state.probability = min(1 - 1 / (1 + odds * likelihood_ratio), MAX_PROBABILITY)
 
-        if state.probability < SUSPECTED_PROBABILITY:
-            state.onset_rate.observed += state.is_confirmed
+        calm_probability = self._get_onset_rate_per_s() / (1 / STORM_DURATION_S + wave_rate_per_s)
+        if state.probability < SUSPECTED_BAYES_FACTOR * calm_probability:
+            if state.suspected_since is not None:
+                state.onset_rate.observed += state.is_confirmed
+                state.confirmed_share.add_observation(state.is_confirmed, 1, DECAY_PER_SUSPICION)
             state.suspected_since, state.is_confirmed = None, False
-        elif state.suspected_since is None or state.suspected_since > now:
+        elif likelihood_ratio > 1 and (state.suspected_since is None or state.suspected_since > now):
             state.suspected_since = now
         state.is_confirmed |= state.probability >= CONFIRMED_PROBABILITY
 
@@ -75,9 +84,14 @@ class StormDetector:
 
     def get_remaining_share(self, now: float) -> float:
         """Return the share of a suspected storm that is still to come, or 0 if none is suspected."""
-        if self.state.suspected_since is None:
+        if self.state.suspected_since is None or self.state.suspected_since > now:
             return 0.0
         return max(1 - (now - self.state.suspected_since) / SURGE_DURATION_S, 0.0)
+
+    def get_confidence(self) -> float:
+        """Return the weight of a suspicion: 1 at first, and less after suspicions that were not confirmed."""
+        state = self.state
+        return max(state.confirmed_share.estimate_ratio(1, PRIOR_SUSPICION_COUNT), state.probability)
 
     def _get_onset_rate_per_s(self) -> float:
         prior_exposure_s = PRIOR_STORM_COUNT * PRIOR_STORM_INTERVAL_S

@@ -19,8 +19,10 @@ from spotmesh.policy.topology import Topology
 WAVE_FIFTHS = (1, 2, 3, 4)
 """A wave takes this many fifths of its region's spot replicas, each number equally often."""
 RESERVE_SHARES = np.linspace(0, 1, 501)
-HEADROOM_PER_REPLICA = 0.15
-"""In a region of mean size and notice. It is the share of that region that is lost in a storm's shortfall."""
+HEADROOM_PER_REPLICA = 0.6
+"""In a region of mean size and notice. It is the odds that a replica there is lost in a storm's shortfall."""
+CLOUD_CORRELATION = 0.25
+"""Between the losses of two regions of one cloud, which can reclaim in all its regions at once."""
 
 
 class StormReserve:
@@ -30,10 +32,16 @@ class StormReserve:
             -math.expm1(-get_exposed_time_s(config, region.notice_s) / WAVE_INTERVAL_S)
             for region in topology.regions
         ]
-        self._region_weights = [
-            HEADROOM_PER_REPLICA * len(probabilities) ** 2 * probability / sum(probabilities)
-            for probability in probabilities
+        clouds = topology.cloud_by_region
+        self._sibling_regions = [
+            [other for other, other_cloud in enumerate(clouds) if other_cloud == cloud and other != region]
+            for region, cloud in enumerate(clouds)
         ]
+        even_fleet_exposure = sum(
+            probability * (1 + CLOUD_CORRELATION * len(siblings)) / len(clouds) ** 2
+            for probability, siblings in zip(probabilities, self._sibling_regions, strict=True)
+        )
+        self._region_weights = [HEADROOM_PER_REPLICA * item / even_fleet_exposure for item in probabilities]
         sources = [[(item / len(WAVE_FIFTHS), fifths) for fifths in WAVE_FIFTHS] for item in probabilities]
         distribution = compute_loss_distribution(sources, 5 * len(sources))
         remaining_shares = np.linspace(1, 0, len(distribution))
@@ -51,4 +59,6 @@ class StormReserve:
     ) -> float:
         """Return the reserve that one more replica of demand needs if it runs in `zone`."""
         region = self._topology.region_by_pool[zone]
-        return self._region_weights[region] * (counts_by_region[region] + extra_count) / fleet_size
+        sibling_count = sum(map(counts_by_region.__getitem__, self._sibling_regions[region]))
+        correlated_count = counts_by_region[region] + extra_count + CLOUD_CORRELATION * sibling_count
+        return self._region_weights[region] * correlated_count / fleet_size
