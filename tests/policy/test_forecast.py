@@ -132,6 +132,16 @@ def test_fall_in_the_cached_share_is_no_trend_and_first_draws_on_the_prefill_res
     assert max(forecasts) == pytest.approx(0.2 * 600 / 0.7, rel=0.01)
 
 
+def test_next_leader_continues_to_draw_on_the_prefill_reserve():
+    leader, successor = DemandForecaster(CONFIG), DemandForecaster(CONFIG)
+    for now in range(650):
+        forecast = leader.update_forecast(now, Demand(400, 600e6, {}, 0.9 if now < 600 else 0.8))
+    successor.state = leader.state
+    for now in range(650, 700):
+        next_forecast = successor.update_forecast(now, Demand(400, 600e6, {}, 0.8))
+    assert next_forecast.replicas == pytest.approx(forecast.replicas)
+
+
 def test_forecast_falls_at_once_when_caches_warm_up():
     forecaster = DemandForecaster(CONFIG)
     forecasts = [

@@ -14,7 +14,7 @@ import numpy.typing as npt
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.policy.base import Demand
-from spotmesh.policy.workload import ReplicaDemand, WorkloadModel
+from spotmesh.policy.workload import ReplicaDemand, WorkloadModel, WorkloadState
 
 MIN_TIMESCALE_S = 20.0
 MIN_FIT_TIMESCALE_S = 120.0
@@ -57,6 +57,7 @@ class ForecastState(msgspec.Struct):
     bucket_demands: list[float] = []
     recent_estimates: list[tuple[float, float]] = []
     """(time, estimate) within the last timescale."""
+    workload: WorkloadState = msgspec.field(default_factory=WorkloadState)
 
 
 class _Fit(NamedTuple):
@@ -92,7 +93,7 @@ class DemandForecaster:
         return Forecast(self.state.replicas, self.state.deviation, self.state.loss_factor)
 
     def _add_demand(self, now: float, demand: Demand) -> None:
-        state, workload = self.state, self._workload_model.convert_demand(now, demand)
+        state, workload = self.state, self._workload_model.convert_demand(now, demand, self.state.workload)
         previous_replicas = state.replicas
         if workload.replicas:
             state.loss_factor = workload.loss_factor

@@ -3,6 +3,8 @@
 import math
 from typing import NamedTuple
 
+import msgspec
+
 from spotmesh.config.service import ReplicaConfig
 from spotmesh.policy.base import Demand
 
@@ -24,23 +26,26 @@ class ReplicaDemand(NamedTuple):
     """The capacity that the loss of one replica costs: above 1 where its cache is lost with it."""
 
 
+class WorkloadState(msgspec.Struct):
+    peak_cached_share: float = 0.0
+    """Decays to the current share with a time constant of timescale_s."""
+    updated_at: float = 0.0
+
+
 class WorkloadModel:
     def __init__(self, replica: ReplicaConfig, timescale_s: float) -> None:
         self._replica = replica
         self._timescale_s = timescale_s
-        self._updated_at = -math.inf
-        self._peak_cached_share = 0.0
-        """Decays to the current share with a time constant of timescale_s."""
         self._previous_work: tuple[float, float] | None = None
         """(stream duration, prefill factor)"""
 
-    def convert_demand(self, now: float, demand: Demand) -> ReplicaDemand:
+    def convert_demand(self, now: float, demand: Demand, state: WorkloadState) -> ReplicaDemand:
         cached_share, duration_s = demand.cached_token_share, demand.stream_duration_s
-        decay = math.exp(-abs(now - self._updated_at) / self._timescale_s)
-        self._peak_cached_share = cached_share + decay * max(self._peak_cached_share - cached_share, 0.0)
-        self._updated_at = now
+        decay = math.exp(-abs(now - state.updated_at) / self._timescale_s)
+        state.peak_cached_share = cached_share + decay * max(state.peak_cached_share - cached_share, 0.0)
+        state.updated_at = now
         # A recent fall in the share may be the misses that the reserve is for, so it draws on the reserve.
-        prefill_factor = max(_compute_prefill_factor(self._peak_cached_share), 1 - cached_share)
+        prefill_factor = max(_compute_prefill_factor(state.peak_cached_share), 1 - cached_share)
         previous_duration_s, previous_factor = self._previous_work or (duration_s, prefill_factor)
         self._previous_work = duration_s, prefill_factor
 
