@@ -85,3 +85,13 @@ a first start whose promises reach only some members is repeated at a higher num
 one rejoin now need an operator even if the remaining log is complete.
 
 The hold stays for a seed whose etcd fails to start, and so keeps seeding. Its test fails with a hold of 0 passes.
+
+## Failover times
+
+`python -m benchmarks.store_failover --round-trip-ms 70 --member-count 3 --repeats 4` gives the longest time without a
+commit, here with etcd 3.4 and 20 MB of data on an overloaded 32-core VM. The last row grows with the database.
+
+| Fault | 3 members, 70 ms | 5 members, 230 ms |
+| --- | --- | --- |
+| Leader killed or paused | 1.0 to 2.5 s | 1.9 to 3.1 s |
+| All killed, the leader's disk emptied | 6.5 to 8.1 s | 9.5 to 10.9 s |

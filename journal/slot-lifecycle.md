@@ -58,3 +58,18 @@ list the markets too, and an impaired leader asks them for their status. It coun
 first failure, or a common outage would look like a private one for up to 10 s. In the live run above, a leader cut
 off from the markets stepped down after 18 s. That is slow against a 30 s notice: two listings must time out, a
 standby must list once, and two checks 2 s apart must agree.
+
+## Interleavings and speed
+
+`pytest tests/controller/test_interleavings.py` runs two real controllers in simulated time, and crashes or pauses one
+around each store write and market call: 400 interleavings, and 3,600 more with `-m scenario`.
+`python -m tests.support.control_plane.interleavings SEED` replays one.
+
+`python -m benchmarks.controller_scale` runs the `risk` policy with over 2,000 replicas in 100 zones and 15 notices per
+second, on a simulated network without API rate limits. It does not count the time to read agents' links. Three runs
+on one core of a shared AMD EPYC host:
+
+| Measure | p50 | p99 |
+| --- | --- | --- |
+| CPU time of a pass | 18 to 27 ms | 33 to 39 ms |
+| Notice to the launch call's arrival | 248 to 256 ms | 549 to 971 ms |

@@ -109,3 +109,31 @@ time 0, 17% at the end of a 300 s ramp and 7% at 600 s. The steady-state share w
 When a throttled router stopped answering, its waiting clients used up the host's 16,384 ephemeral ports within 10 s. Failing `connect()`
 calls then stalled the generators (p99 lag 15 s), and the remaining two minutes of the run meant nothing. Each generator now
 reaches its own host's routers from a loopback address of its own.
+
+## How the checker reads the promises
+
+| subject | rule |
+| --- | --- |
+| A fault affected an attempt | Its router was killed, paused, throttled or partitioned meanwhile. Or its own replica was killed, paused, slowed or partitioned, or handed it over under notice. Faults of other replicas, controllers, ledgers and stores affect nothing. Times match within 0.1 s. |
+| Its own replica | The engine logged the request, or the emulated network saw a router write its ID to that replica. |
+| Wrong text | Reasoning, content or arguments differ from the expected ones, also by having the right tokens under the wrong label. |
+| Waiting in a queue | Time to the first content or the failure, less the round trip, `first_token_s` and the request's own prefill of uncached tokens. |
+| Ready | By the engine's log, until a crash, a kill or the machine's termination, and not while hung or paused. |
+| No market will sell what is missing | All markets together offer fewer machines that can boot, or fewer regions, than the floor lacks. Loading machines count as bought; hung ones and those under notice as missing. |
+| A loss beyond the largest cloud | Counts the replicas that faults took within one load time and that are not yet ready again. |
+| A fault that leaves a launch unresolved | An API outage in its region, a fault of a controller or the control store, or a partition of regions. |
+| After the last fault | `is_settling_observed` is false if the run ended less than 60 s after it. |
+
+A `finish_reason`, a usage event or `[DONE]` alone marks a response as complete, because some client would take each as success.
+
+## Cost of the tools
+
+At 25,000 requests/s on 88 generators with a core each, the busiest used 56% of it, and the p99 lag was 4.3 ms.
+The table is from a 32-core AMD EPYC virtual machine that was oversubscribed by other work. For benchmarks, `python -m spotmesh.sim.traffic D INDEX`
+runs one generator against the routers in `D/run.json`, where `is_streaming` and `reuses_connections` may be `false`.
+
+| `python -m benchmarks.simulation.` | result |
+| --- | --- |
+| `generator --streams 2300 --tokens-per-read 3` | 49 to 53% of a core in three runs |
+| `engine` | 3.6 to 5.4 µs per token, by kind, with the agent's assembly of events |
+| `checker` | 37.5 million requests in 57 s and 3.2 GiB |

@@ -1,4 +1,4 @@
-"""The JSON bodies of a simulated market's HTTP API. docs/providers.md lists the routes."""
+"""The JSON bodies of a simulated market's HTTP API. sim/market/handlers.py has the routes."""
 
 from typing import Annotated
 
