@@ -3,16 +3,16 @@
 import heapq
 import itertools
 import math
-import random
 from collections import Counter
 
 from spotmesh.agent.capacity import Capacity
 from spotmesh.protocol.bounds import TARGET_UTILIZATION, derive_replica_bounds
-from spotmesh.protocol.load import Status, Workload
+from spotmesh.protocol.load import Status
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.cells import Cell
 from spotmesh.router.replica_load import ReplicaLoad
 from spotmesh.router.shedding import LoadShedder, Tenant
+from spotmesh.router.subset import RETIREMENT_MARGIN
 from spotmesh.sim.prefill_queue import PrefixCache
 
 MAX_ATTEMPTS = 4
@@ -90,9 +90,9 @@ class Replica:
     def build_status(self, link):
         now = self._clock.now
         remaining_s = None if self.handover_at == math.inf else self.handover_at - now
-        return Status(
-            self.entry.slot_id, "1", "ready", 1.0, remaining_s, self.capacity.report_load(link.account, now)
-        )
+        load = self.capacity.report_load(link.account, now)
+        changes = self.capacity.conversations.take_changes(link.account)
+        return Status(self.entry.slot_id, "1", "ready", 1.0, remaining_s, load, conversation_changes=changes)
 
     def run_step(self):
         share = min(1.0, self._spec.rated_streams / max(1, len(self.streams)))
@@ -104,7 +104,7 @@ class Replica:
                 self._release_stream(stream)
                 stream.worker.finish_stream(stream)
         for link in self.links:
-            self._clock.call_later(link.round_trip_s / 2, link.load.apply_status, self.build_status(link))
+            self._clock.call_later(link.round_trip_s / 2, link.apply_status, self.build_status(link))
 
     def hand_over_streams(self):
         for stream in list(self.streams):
@@ -157,12 +157,15 @@ class Link:
 
     def close(self):
         self.replica.links.remove(self)
-        self.replica.capacity.close_account(self.account)
+        self._worker.clock.call_later(1, self.replica.capacity.close_account, self.account)
 
     def start_stream(self, stream):
         stream.link = self
+        holder = self._worker.balancer.placements.get_holder(stream.request.affinity_key)
+        workload = self.load.record_start(stream, holder is self)
+        self._worker.fleet.totals["moved"] += holder not in (None, self)
         self._worker.clock.call_later(
-            self.round_trip_s / 2, self.replica.start_stream, self, stream, self.load.record_start(stream)
+            self.round_trip_s / 2, self.replica.start_stream, self, stream, workload
         )
         self._worker.balancer.handle_start(stream, self)
 
@@ -170,13 +173,16 @@ class Link:
         """Requests here have their prompt's text as their body."""
         stream = Stream.__new__(Stream)
         stream.worker, stream.prompt = None, warm.body
-        workload = Workload(warm.prompt_token_count, "warm")
         self._worker.clock.call_later(
-            self.round_trip_s / 2, self.replica.start_stream, self, stream, workload
+            self.round_trip_s / 2, self.replica.start_stream, self, stream, warm.workload
         )
 
-    def handle_rejection(self, stream, status):
+    def apply_status(self, status):
         self.load.apply_status(status)
+        self._worker.balancer.placements.apply_changes(self, status.conversation_changes or {})
+
+    def handle_rejection(self, stream, status):
+        self.apply_status(status)
         self._worker.fleet.totals["rejections"] += 1
         stream.failed_link = self
         if stream.is_resume:
@@ -203,19 +209,17 @@ class Worker:
         self.balancer = Balancer(fleet.config, derive_replica_bounds(fleet.config))
         self._cell = Cell(fleet.config, router_name)
         self._links, self._shedder = {}, LoadShedder()
-        self._salt = random.random()
+        self._pinned_at = {}
 
     def update_links(self, demand):
-        """Link to the cell's replicas, and to a random 16 others."""
         fleet, config = self.fleet, self.fleet.config
-        plan = self._cell.update_plan([each.entry for each in fleet.replicas], demand, self.clock.now)
+        plan = self._cell.compute_plan([each.entry for each in fleet.replicas], demand)
         self.balancer.set_cell(plan)
-        replicas = sorted(
-            fleet.replicas,
-            key=lambda each: (each.entry.slot_id not in plan.weights, hash((self._salt, each))),
-        )
-        if not plan.spans_fleet:
-            del replicas[len(plan.weights) + 16 :]
+        self._pinned_at |= dict.fromkeys(plan.slot_ids, self.clock.now)
+        replicas = [each for each in fleet.replicas if each.entry.slot_id in self._pinned_at]
+        replicas.sort(key=lambda each: -self._pinned_at[each.entry.slot_id])
+        notice_count = sum(each.entry.has_notice for each in replicas)
+        del replicas[int(len(plan.slot_ids) * RETIREMENT_MARGIN) + notice_count :]
         for replica in self._links.keys() - set(replicas):
             self._links.pop(replica).close()
         for replica in set(replicas) - self._links.keys():
@@ -235,7 +239,8 @@ class Worker:
         stream = Stream(self, request, self.clock.now)
         self.fleet.totals["requests"] += 1
         tenant = Tenant(0, request.user)
-        if self._shedder.is_over_fair_share(tenant, self._shedder.get_pressure()):
+        pressure = self._shedder.get_pressure(self.balancer.assign_key(request))
+        if self._shedder.is_over_fair_share(tenant, pressure):
             self.fleet.totals.update(refused=1, shed=1)
         elif link := self.balancer.choose_for_request(request):
             self._shedder.add_stream(tenant)

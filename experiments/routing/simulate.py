@@ -95,7 +95,10 @@ class Run:
         self.clock.call_later(5, self._publish_demand)
 
     def _give_notices(self, event):
-        targets = random.sample(self.fleet.replicas, round(event.fraction * len(self.fleet.replicas)))
+        """Take the same share of each region, as the markets do."""
+        replicas = sorted(self.fleet.replicas, key=lambda each: (each.entry.region, random.random()))
+        count = round(event.fraction * len(replicas))
+        targets = [replicas[index * len(replicas) // count] for index in range(count)]
         for replica in targets:
             replica.handover_at = self.clock.now + event.notice_s - HANDOVER_MARGIN_S
             replica.entry = replace(replica.entry, has_notice=True)

@@ -23,6 +23,7 @@ async def admission(tmp_path):
     """It has 400 open streams, of which 15 are the heavy tenant's. The test sets its capacity."""
     balancer = SimpleNamespace(
         links=[LINK],
+        assign_key=lambda _: False,
         choose_for_request=lambda _: LINK,
         get_utilization=lambda: (0.5, 0.0),
         count_free_and_total_streams=lambda: (400, 800),
@@ -57,13 +58,13 @@ def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
 async def test_only_an_old_request_of_a_tenant_near_its_cap_is_shed(
     admission, pressure, tenant, age_s, is_shed
 ):
-    admission.shedder.get_pressure = lambda: pressure
+    admission.shedder.get_pressure = lambda _=False: pressure
     assert (choose_link(admission, tenant, age_s) is errors.OVER_FAIR_SHARE) == is_shed
 
 
 async def test_flex_is_refused_before_any_standard_request_when_the_fleet_fills(admission):
     assert choose_link(admission, is_flex=True) is LINK
-    admission.shedder.get_pressure = lambda: 0.01
+    admission.shedder.get_pressure = lambda _=False: 0.01
     assert choose_link(admission, is_flex=True) is errors.OVER_CAPACITY
     assert choose_link(admission, HEAVY_TENANT) is LINK
 

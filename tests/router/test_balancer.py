@@ -22,7 +22,7 @@ SYSTEM_PROMPT = "You are a careful assistant. " * 20
 
 
 class FakeLink:
-    is_ready, revision = True, "1"
+    is_ready, is_open, revision = True, True, "1"
 
     def __init__(self, bounds, name, round_trip_s):
         self.entry, self.round_trip_s = ReplicaEntry(name, "r", ""), round_trip_s
@@ -36,6 +36,10 @@ class FakeLink:
         return self
 
 
+def create_plan(links):
+    return CellPlan(frozenset(link.entry.slot_id for link in links), 1)
+
+
 class Fleet:
     """Replicas of 100 streams, 100 tokens a second and 1,000 prompt tokens a second."""
 
@@ -46,7 +50,6 @@ class Fleet:
         self.bounds = derive_replica_bounds(self.config)
         self.balancer = Balancer(self.config, self.bounds)
         self.links = []
-        self.spans_fleet = False
 
     def add_link(self, round_trip_s=0.002, **load):
         self.links.append(FakeLink(self.bounds, f"slot-{len(self.links)}", round_trip_s).report(**load))
@@ -57,16 +60,17 @@ class Fleet:
         return [self.add_link(**{"credit": 10_000} | load) for _ in range(count)]
 
     def run_tick(self):
-        self.balancer.set_cell(
-            CellPlan({link.entry.slot_id: 1.0 for link in self.links}, 1, self.spans_fleet)
-        )
+        self.balancer.set_cell(create_plan(self.links))
         self.balancer.set_links(list(self.links))
 
     def choose(self, request):
+        self.balancer.assign_key(request)
         return self.balancer.choose_for_request(request)
 
     def admit(self, request):
+        """Choose a link, whose agent then reports the conversation."""
         link = self.choose(request)
+        self.balancer.placements.apply_changes(link, {request.affinity_key: True})
         stream = create_stream(request)
         self.balancer.handle_admission(stream)
         self.balancer.handle_start(stream, link)
@@ -138,7 +142,7 @@ def test_rejected_request_uses_the_slack_only_once_a_refusal_would_be_late(fleet
     assert fleet.balancer.choose_after_rejection(create_stream(create_request(), 0, link)) is None
     stream = create_stream(create_request(), 0.23, link)
     assert fleet.balancer.choose_after_rejection(stream) is link
-    assert link.load.record_start(stream).kind == "committed"
+    assert link.load.record_start(stream, False).kind == "committed"
 
 
 def test_longest_prefill_wait_leaves_time_for_one_far_rejection(fleet):
@@ -167,7 +171,7 @@ def test_one_overfull_replica_is_no_shortage(fleet):
 def test_choices_count_as_streams(fleet):
     link = fleet.add_link(credit=100, streams=95)
     assert fleet.choose(create_request(n=16)) is None
-    link.load.record_start(create_stream(create_request(n=8)))
+    link.load.record_start(create_stream(create_request(n=8)), False)
     assert link.load.stream_count == 103
 
 
@@ -177,29 +181,35 @@ def test_answer_that_cannot_resume_avoids_a_notice_that_it_would_outlast(fleet):
     assert fleet.choose(create_request(max_tokens=8000, stream=True, logprobs=1)) is None
 
 
-def test_turns_of_a_conversation_reach_one_replica_from_any_worker(fleet, tmp_path):
-    other_fleet = Fleet(tmp_path)
-    fleet.add_links(20)
-    other_fleet.add_links(20)
-    other_fleet.balancer.set_links(other_fleet.links[::-1])
-    counts = Counter()
-    for topic in map(str, range(2000)):
-        first_link = fleet.choose(create_turn(topic))
-        assert other_fleet.choose(create_turn(topic, 5)).entry == first_link.entry
-        assert fleet.choose(create_turn(topic, 2)) is first_link
-        counts[first_link] += 1
-    assert 65 < min(counts.values()) < max(counts.values()) < 135
+def test_new_conversation_goes_by_load_and_stays_when_its_replica_is_busier(fleet):
+    busy_link, idle_link = fleet.add_link(streams=80), fleet.add_link(streams=10)
+    assert fleet.admit(create_turn("topic")) is idle_link
+    idle_link.report(streams=95, wait_s=0.5)
+    assert fleet.choose(create_turn("topic", 2)) is idle_link
+    assert fleet.choose(create_turn("other topic")) is busy_link
+
+
+def test_new_conversations_go_only_to_the_cells_lasting_replicas_while_they_have_room(fleet):
+    links = fleet.add_links(20)
+    links[15].report(credit=100, remaining_s=30)
+    fleet.balancer.set_cell(create_plan(links[15:]))
+    fleet.balancer.set_links(links)
+    assert {fleet.choose(create_turn(str(index), 2)) for index in range(200)} <= set(links[16:])
+    for link in links[15:]:
+        link.report(streams=200)
+    assert fleet.choose(create_turn("topic", 2)) in links[:15]
 
 
 def test_prompt_cache_key_joins_different_openings(fleet):
     fleet.add_links(20)
-    assert len({fleet.choose(create_turn(str(index), prompt_cache_key="a")) for index in range(20)}) == 1
+    link = fleet.admit(create_turn("topic", prompt_cache_key="a"))
+    assert {fleet.choose(create_turn(str(index), prompt_cache_key="a")) for index in range(20)} == {link}
 
 
 @pytest.mark.parametrize("fields", [{}, {"prompt_cache_key": "a"}])
 def test_api_keys_are_placed_independently(fleet, fields):
     fleet.add_links(20)
-    links = {fleet.choose(create_turn("same", 2, api_key_id, **fields)) for api_key_id in range(100)}
+    links = {fleet.admit(create_turn("same", 2, api_key_id, **fields)) for api_key_id in range(100)}
     assert len(links) > 15
 
 
@@ -215,7 +225,7 @@ def test_identical_requests_are_spread_by_load(fleet):
     fleet.add_links(20)
     for _ in range(1000):
         request = create_turn("same", 2)
-        fleet.admit(request).load.record_start(create_stream(request))
+        fleet.admit(request).load.record_start(create_stream(request), False)
         for link in fleet.links:
             link.load.prefill_wait_s = 0
     assert max(link.load.stream_count for link in fleet.links) < 70
@@ -223,66 +233,61 @@ def test_identical_requests_are_spread_by_load(fleet):
 
 def test_traffic_without_reuse_is_placed_by_load_until_reuse_returns(fleet):
     fleet.add_links(4)
-    for turn_count, is_hashed in ((1, False), (2, True)):
+    for turn_count, has_key in ((1, False), (2, True)):
         for index in range(1000):
             fleet.choose(create_turn(str(index), turn_count))
         request = create_turn("new")
         fleet.choose(request)
-        assert bool(request.affinity_key) == is_hashed
+        assert bool(request.affinity_key) == has_key
 
 
-def test_second_choice_is_stable_and_is_the_warmed_successor(fleet):
+def test_moved_conversation_stays_on_its_new_replica(fleet):
     fleet.add_links(20)
-    request = create_turn("topic", 2)
-    first_link = fleet.choose(request)
-    second_link = fleet.balancer.choose_after_rejection(create_stream(request, 0, first_link))
-    assert second_link is not first_link
-    first_link.report(credit=100, streams=1000)
-    assert fleet.choose(create_turn("topic", 3)) is second_link
-
-    assert fleet.admit(create_turn("topic", 3)) is second_link
-    assert not any(link.messages for link in fleet.links)
-    first_link.report(credit=100, remaining_s=30)
-    request = create_turn("topic", 4)
-    assert fleet.admit(request) is first_link
-    assert [(link, warm.body) for link in fleet.links for warm in link.messages] == [
-        (second_link, request.body)
-    ]
-    first_link.report(credit=100, remaining_s=0)
-    assert fleet.balancer.choose_for_resume(create_stream(request, 5, first_link, True)) is second_link
+    first_link = fleet.admit(create_turn("topic", 2)).report(streams=1000)
+    second_link = fleet.admit(create_turn("topic", 3))
+    first_link.report(credit=100)
+    assert fleet.choose(create_turn("topic", 4)) is second_link is not first_link
 
 
-@pytest.mark.parametrize(("wait_s", "is_moved"), [(0.3, True), (0.85, False)])
-def test_conversation_is_refused_rather_than_moved_while_all_queues_are_long(fleet, wait_s, is_moved):
-    fleet.add_links(20, wait_s=wait_s)
-    for _ in range(2):
-        fleet.choose(create_turn("topic", 2, messages=[{"role": "user", "content": "x" * 200}])).report(
-            streams=200
-        )
-    link = fleet.choose(create_turn("topic", 2, messages=[{"role": "user", "content": "x" * 200}]))
-    assert (link is not None) == is_moved
+def test_conversation_stays_during_a_notice_until_its_successor_is_warm(fleet):
+    fleet.add_links(20)
+    link = fleet.admit(create_turn("topic", 2)).report(credit=100, remaining_s=30)
+    fleet.run_tick()
+    request = create_turn("topic", 3)
+    assert fleet.admit(request) is link
+    ((successor, warm),) = [(each, warm) for each in fleet.links for warm in each.messages]
+    assert warm.body == request.body
+    fleet.balancer.placements.apply_changes(successor, {warm.workload.conversation_key: True})
+    assert fleet.choose(create_turn("topic", 4)) is successor is not link
+    assert fleet.balancer.choose_for_resume(create_stream(request, 5, link, True)) is successor
+
+
+def test_only_cached_turns_are_admitted_while_all_queues_are_long(fleet):
+    links = fleet.add_links(20)
+    holder = fleet.admit(create_turn("topic", 2))
+    for link in links:
+        link.report(credit=100, wait_s=0.9)
+    fleet.run_tick()
+    assert fleet.choose(create_turn("topic", 3)) is holder
+    assert fleet.choose(create_turn("other topic", 3)) is None
 
 
 @pytest.mark.parametrize(("wait_s", "is_moved"), [(0.0, True), (0.3, False)])
 def test_conversation_leaves_a_replica_at_its_rated_streams_only_if_prefill_is_spare(fleet, wait_s, is_moved):
     fleet.add_links(20, wait_s=wait_s)
-    link = fleet.choose(create_turn("topic", 2)).report(streams=102, wait_s=wait_s)
+    link = fleet.admit(create_turn("topic", 2)).report(streams=102, wait_s=wait_s)
     assert (fleet.choose(create_turn("topic", 3)) is not link) == is_moved
 
 
-def test_only_a_lost_replicas_conversations_move_and_they_spread_over_the_fleet(fleet):
-    links = fleet.add_links(20)
-    fleet.balancer.set_cell(CellPlan({link.entry.slot_id: 1.0 for link in links[:5]}, 1, True))
-    before = [fleet.choose(create_turn(str(index), 2)) for index in range(2000)]
-    assert set(before) == set(links[:5])
-    links[0].report(credit=100, remaining_s=30)
-    for index in range(2000):
-        fleet.admit(create_turn(str(index), 2))
-    fleet.balancer.set_links(links[1:])
+def test_only_a_lost_replicas_conversations_move_when_the_fleet_changes(fleet):
+    links = fleet.add_links(5)
+    before = [fleet.admit(create_turn(str(index), 2)) for index in range(2000)]
+    fleet.links.remove(links[0])
+    fleet.add_links(15)
     after = [fleet.choose(create_turn(str(index), 3)) for index in range(2000)]
     moves = [(old, new) for old, new in zip(before, after, strict=True) if old is not new]
     assert {old for old, _ in moves} == {links[0]}
-    assert Counter(new for _, new in moves) == {link: len(link.messages) for link in links[1:]}
+    assert {new for _, new in moves} == set(fleet.links)
 
 
 def test_streams_that_would_outlast_a_notice_leave_gradually(fleet):
@@ -322,3 +327,9 @@ def test_slow_replica_gets_short_answers_first_and_long_ones_as_a_last_resort(fl
     assert fleet.choose(create_request(max_tokens=500)) is fast_link
     fast_link.report(credit=100, streams=106)
     assert fleet.choose(create_request(max_tokens=500)) is slow_link
+
+
+def test_resume_prefers_a_busy_fast_replica_to_an_idle_slow_one(fleet):
+    fast_link = fleet.add_link(credit=100, streams=92)
+    fleet.add_link(credit=100, speed=0.5)
+    assert fleet.balancer.choose_for_resume(create_stream(create_request(), is_resume=True)) is fast_link

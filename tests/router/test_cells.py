@@ -10,7 +10,7 @@ import pytest
 from spotmesh.controller.geography_demand import GeographyDemandPublisher
 from spotmesh.policy.base import Demand
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, decode_geography_demand
-from spotmesh.router.cells import MAX_CELL_WORKERS, Cell
+from spotmesh.router.cells import MAX_CELL_WORKERS, MIN_CELL_REPLICAS, MIN_SHARED_REPLICAS, Cell
 from spotmesh.router.directory import Directory, ReplicaEntry
 from spotmesh.store.base import Put
 from spotmesh.store.factory import open_store
@@ -40,8 +40,8 @@ def create_entries(count):
     return [ReplicaEntry(f"slot-{index}", GEOGRAPHIES[index % 4], "") for index in range(count)]
 
 
-def compute_weights(cell, entries, demand, now=0.0):
-    return cell.update_plan(entries, demand, now).weights
+def compute_slot_ids(cell, entries, demand):
+    return cell.compute_plan(entries, demand).slot_ids
 
 
 def scale_shares(replica_count):
@@ -49,54 +49,46 @@ def scale_shares(replica_count):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_every_replica_is_divided_whole_and_in_proportion_to_demand(tmp_path, seed):
+def test_every_replica_is_in_a_cell_and_cells_grow_with_demand(tmp_path, seed):
     rng, config = random.Random(seed), create_global_config(tmp_path)
-    entries = rng.sample(create_entries(400), rng.randint(1, 200))
+    entries = rng.sample(create_entries(2000), rng.randint(1, 1500))
     demand = {name: rng.uniform(0.2, 1) * len(entries) for name in GEOGRAPHIES}
-    totals = Counter()
+    all_slot_ids = set()
     for name in GEOGRAPHIES:
-        weights = compute_weights(Cell(config, f"{name}-0"), entries, demand)
-        totals.update(weights)
-        expected_count = len(entries) * demand[name] / sum(demand.values())
-        assert sum(weights.values()) == pytest.approx(expected_count, abs=0.01)
-    assert [totals[entry.slot_id] for entry in entries] == pytest.approx([1] * len(entries), abs=0.01)
+        slot_ids = compute_slot_ids(Cell(config, f"{name}-0"), entries, demand)
+        assert slot_ids == compute_slot_ids(Cell(config, f"{name}-0"), entries[::-1], demand)
+        all_slot_ids |= slot_ids
+        share_count = len(entries) * demand[name] / sum(demand.values())
+        expected_count = min(len(entries), max(MIN_CELL_REPLICAS, share_count + MIN_SHARED_REPLICAS))
+        assert expected_count - 0.01 <= len(slot_ids) <= expected_count + 4
+    assert all_slot_ids == {entry.slot_id for entry in entries}
 
 
 @pytest.mark.parametrize("demand", [{}, scale_shares(10)])
-def test_idle_fleet_serves_every_geography_locally(tmp_path, demand):
-    entries = create_entries(100)
-    weights = compute_weights(Cell(create_global_config(tmp_path), "east-0"), entries, demand)
-    assert weights == {entry.slot_id: 1 for entry in entries if entry.region == "east"}
+def test_idle_fleet_serves_every_geography_locally_and_shares_the_nearest_replicas(tmp_path, demand):
+    entries = create_entries(1000)
+    slot_ids = compute_slot_ids(Cell(create_global_config(tmp_path), "east-0"), entries, demand)
+    region_counts = Counter(entry.region for entry in entries if entry.slot_id in slot_ids)
+    assert region_counts == {"east": 250, "west": MIN_SHARED_REPLICAS}
 
 
-def test_loss_of_one_replica_changes_few_weights(tmp_path):
+def test_loss_of_one_replica_changes_few_members(tmp_path):
     cell, entries = Cell(create_global_config(tmp_path), "east-0"), create_entries(400)
-    before = compute_weights(cell, entries, scale_shares(350))
+    before = compute_slot_ids(cell, entries, scale_shares(350))
     for lost_index in range(20):
-        after = compute_weights(cell, entries[:lost_index] + entries[lost_index + 1 :], scale_shares(350))
-        assert sum(abs(before.get(name, 0) - after.get(name, 0)) for name in before | after) < 3
-
-
-def test_wave_leaves_a_small_fleets_division_unchanged_at_first(tmp_path):
-    config, entries, demand = create_global_config(tmp_path), create_entries(60), scale_shares(50)
-    cell, survivors = Cell(config, "east-0"), [entry for entry in entries if entry.region != "west"]
-    before = compute_weights(cell, entries, demand)
-    assert (
-        compute_weights(cell, survivors, demand, 10) == compute_weights(cell, survivors, demand, 70) == before
-    )
-    expected_weights = compute_weights(Cell(config, "east-0"), survivors, demand)
-    assert compute_weights(cell, survivors, demand, 3600) == expected_weights != before
+        after = compute_slot_ids(cell, entries[:lost_index] + entries[lost_index + 1 :], scale_shares(350))
+        assert len(before ^ after) <= 4
 
 
 def test_links_are_bounded_at_2000_replicas(tmp_path):
     config, entries = create_global_config(tmp_path, routers_per_geography=8), create_entries(2000)
     link_counts = Counter()
     for name, router in config.routers.items():
-        weights = compute_weights(Cell(config, name), entries, scale_shares(1800))
-        assert len(weights) < 360
-        link_counts.update(dict.fromkeys(weights, router.worker_count))
+        slot_ids = compute_slot_ids(Cell(config, name), entries, scale_shares(1800))
+        assert len(slot_ids) < 360 + MIN_SHARED_REPLICAS
+        link_counts.update(dict.fromkeys(slot_ids, router.worker_count))
     assert len(link_counts) == len(entries)
-    assert sum(link_counts.values()) / len(entries) < 1.01 * MAX_CELL_WORKERS
+    assert sum(link_counts.values()) / len(entries) < 1.1 * MAX_CELL_WORKERS
 
 
 def test_demand_is_published_for_a_shift_but_not_for_noise(tmp_path):

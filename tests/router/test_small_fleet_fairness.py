@@ -9,6 +9,7 @@ from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router.admission import Admission
 from spotmesh.router.balancer import Balancer
+from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.replica_load import ReplicaLoad
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.shedding import Tenant
@@ -30,6 +31,7 @@ REQUEST = CompletionRequest("completions", b"{}", "", 1, 1, True)
 class SimulatedLink:
     is_ready = True
     round_trip_s = 0.0
+    entry = ReplicaEntry("slot", "region", "")
 
     def __init__(self, bounds):
         self.load = ReplicaLoad(bounds, 0.0)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Hashable
 from dataclasses import dataclass
 
+from spotmesh.agent.conversations import HeldConversations
 from spotmesh.agent.credit import CreditAccount, CreditPool
 from spotmesh.agent.prefill import PrefillQueue
 from spotmesh.agent.prefix_index import PrefixIndex, PrefixMatch
@@ -13,7 +14,7 @@ from spotmesh.protocol.load import Load, Workload
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class WorkerAccount:
     streams: CreditAccount
     prompt_tokens: CreditAccount
@@ -30,6 +31,7 @@ class Capacity:
         self.bounds = derive_replica_bounds(config)
         self.prefill = PrefillQueue(config.replica)
         self.index = PrefixIndex()
+        self.conversations = HeldConversations(config.replica.rated_streams)
         self.stream_count = 0
         """Sequences in the engine: a request with n choices counts n times."""
         self.flex_stream_count = 0
@@ -41,9 +43,12 @@ class Capacity:
         self._evictable_count = 0
 
     def open_account(self) -> WorkerAccount:
-        return WorkerAccount(self._stream_credit.open_account(), self._prompt_credit.open_account())
+        account = WorkerAccount(self._stream_credit.open_account(), self._prompt_credit.open_account())
+        self.conversations.add_subscriber(account)
+        return account
 
     def close_account(self, account: WorkerAccount) -> None:
+        self.conversations.remove_subscriber(account)
         self._stream_credit.close_account(account.streams)
         self._prompt_credit.close_account(account.prompt_tokens)
 
@@ -72,6 +77,8 @@ class Capacity:
                 cached_token_count=workload.prompt_token_count - token_count,
                 is_sampled=not self.index.is_uncertain(match),
             )
+            if workload.conversation_key and workload.kind != "warm":
+                self.conversations.record_use(workload.conversation_key, is_known=workload.is_cached)
         return has_room
 
     def has_stream(self, key: Hashable) -> bool:
@@ -81,7 +88,7 @@ class Capacity:
         """Call for every Start that admit_stream() does not see."""
         if workload.kind != "warm":
             account.streams.used += workload.stream_count
-            account.prompt_tokens.used += workload.charged_token_count
+        account.prompt_tokens.used += workload.charged_token_count
 
     def record_first_token(self, key: Hashable, now: float) -> None:
         """Call once per generation."""
@@ -89,6 +96,8 @@ class Capacity:
         if (admission := self._admissions.get(key)) is None:
             return
         self.index.add_prompt(admission.match, admission.workload.prompt_token_count)
+        if admission.workload.kind == "warm":
+            self.conversations.record_use(admission.workload.conversation_key, is_known=False)
         if admission.workload.is_flex:
             self._evictable[key] = None
             self._evictable_count += admission.workload.stream_count
@@ -153,7 +162,7 @@ class Capacity:
             return True
         if workload.kind == "warm":
             return wait_s + own_s <= bounds.warm_prefill_wait_s
-        if workload.kind == "hashed":
+        if workload.kind == "conversation":
             if workload.is_far or token_count < workload.prompt_token_count / 2:
                 # Rejecting these costs a round trip or a cache hit, so the others leave room for them.
                 max_wait_s = max(max_wait_s, workload.max_delay_s)

@@ -15,7 +15,7 @@ from spotmesh.agent.progress import ProgressMeter
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.control import AgentState, MachineIdentity
 from spotmesh.protocol.frames import AgentFrame, Cut, Start
-from spotmesh.protocol.load import Status, Warm, Workload
+from spotmesh.protocol.load import Status, Warm
 from spotmesh.protocol.openai import parse_segments
 
 WARM_REQUEST_ID = "warm"
@@ -52,6 +52,7 @@ class Replica:
                 generation.cut(cause)
         if cause == "engine_failure":
             self.capacity.index.clear()
+            self.capacity.conversations.clear()
 
     def evict_flex_streams(self) -> None:
         while generation := cast(ForwardedGeneration | None, self.capacity.choose_eviction()):
@@ -69,13 +70,16 @@ class Replica:
         if self.capacity.has_stream(generation):
             self.engine.cancel(generation)
             generation.cut("handover")
+        # Until they know, workers would warm the conversation on other replicas too.
+        for session in self.sessions:
+            session.outbox.schedule_status()
 
 
 class WorkerSession:
     """The streams and the credit of one router worker."""
 
     def __init__(self, replica: Replica, send: Callable[[AgentFrame], None]) -> None:
-        self.outbox = Outbox(send, self._build_status)
+        self.outbox = Outbox(send, self._take_status)
         self.generations: dict[int, ForwardedGeneration] = {}
         self._replica = replica
         self._account = replica.capacity.open_account()
@@ -109,13 +113,13 @@ class WorkerSession:
 
     def warm_cache(self, warm: Warm) -> None:
         """Run the request up to its first token, and discard that."""
-        replica, workload = self._replica, Workload(warm.prompt_token_count, "warm")
+        replica = self._replica
         request = Start(
             stream_id=next(self._warm_stream_ids),
             request_id=WARM_REQUEST_ID,
             endpoint=warm.endpoint,
             body=warm.body,
-            workload=workload,
+            workload=warm.workload,
             completion_id=WARM_REQUEST_ID,
             created=0,
         )
@@ -166,6 +170,12 @@ class WorkerSession:
         if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
             for session in replica.sessions:
                 session.outbox.schedule_status()
+
+    def _take_status(self) -> Status:
+        """The result must be sent, since each change is reported once."""
+        status = self._build_status()
+        status.conversation_changes = self._replica.capacity.conversations.take_changes(self._account)
+        return status
 
     def _build_status(self) -> Status:
         replica, now = self._replica, time.monotonic()

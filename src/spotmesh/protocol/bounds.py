@@ -29,7 +29,11 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     idle_prefill_wait_s: float
     """A queue this short takes a prompt of any size, or the largest prompts could never run."""
     target_prefill_wait_s: float
+    spare_prefill_wait_s: float
+    """Routers warm a successor up to this: enough to keep its prefill busy between two load reports."""
     warm_prefill_wait_s: float
+    placement_prefill_wait_s: float
+    """A conversation that is not cached joins a shorter queue. The rest is for cached turns."""
     unreserved_prefill_wait_s: float
     """What a prompt without credit can expect: the hard bound less the half of the credit that is granted."""
     credit_prefill_wait_s: float
@@ -58,7 +62,9 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
         idle_prefill_wait_s=max_wait_s * 0.1,
         # The rest of the TTFT target covers the request's own prefill and the overshoot.
         target_prefill_wait_s=max_wait_s * 0.45,
+        spare_prefill_wait_s=max_wait_s * 0.2,
         warm_prefill_wait_s=max_wait_s * 0.6,
+        placement_prefill_wait_s=max_wait_s * 0.72,
         unreserved_prefill_wait_s=max_wait_s - credit_wait_s / 2,
         credit_prefill_wait_s=credit_wait_s,
         max_prefill_wait_s=max_wait_s,

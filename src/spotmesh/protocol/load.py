@@ -7,7 +7,7 @@ import msgspec
 from spotmesh.protocol.control import AgentState
 
 Endpoint = Literal["chat", "completions", "responses", "messages"]
-WorkloadKind = Literal["balanced", "hashed", "committed", "warm"]
+WorkloadKind = Literal["balanced", "conversation", "committed", "warm"]
 
 
 class Workload(msgspec.Struct, array_like=True, gc=False):
@@ -16,8 +16,8 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     prompt_token_count: int
     """Estimated from the size of the prompt and of the answer so far, cached or not."""
     kind: WorkloadKind = "balanced"
-    """`balanced` is placed by load, against credit. `hashed` belongs to a conversation, so only the agent
-    can tell what it costs. `committed` can no longer be refused, and uses the agent's slack. `warm` only
+    """`balanced` is placed against credit. `conversation` needs none, since only the agent can tell how
+    much of it is cached. `committed` can no longer be refused, and uses the agent's slack. `warm` only
     fills the cache."""
     stream_count: int = 1
     is_flex: bool = False
@@ -25,10 +25,13 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     """The queueing and prefill that this attempt can afford within the TTFT target."""
     is_far: bool = False
     """A rejection would take much of the time within which the request may be refused."""
+    conversation_key: int = 0
+    is_cached: bool = False
+    """The replica holds the conversation, as far as the worker knows."""
 
     @property
     def charged_token_count(self) -> int:
-        return 0 if self.kind == "hashed" else self.prompt_token_count
+        return 0 if self.is_cached else self.prompt_token_count
 
 
 class Load(msgspec.Struct, array_like=True, gc=False):
@@ -61,6 +64,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     max_model_len: int | None = None
     last_stream_id: int = 0
     """Of the last Start that the agent has received on this link."""
+    conversation_changes: dict[int, bool] | None = None
+    """By conversation key, whether the replica now holds it. A link's first Status has all held keys."""
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):
@@ -68,4 +73,4 @@ class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):
 
     endpoint: Endpoint
     body: bytes
-    prompt_token_count: int
+    workload: Workload

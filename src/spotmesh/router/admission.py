@@ -68,7 +68,8 @@ class Admission:
             return errors.ROUTER_OVERLOADED
         if request.is_flex and (self._is_at_limit or self.capacity.load > BUSY_LOAD):
             return errors.ROUTER_OVERLOADED
-        if pressure := max(worker_pressure, self.shedder.get_pressure()):
+        is_cached = self._balancer.assign_key(request)
+        if pressure := max(worker_pressure, self.shedder.get_pressure(is_cached)):
             if request.is_flex:
                 return errors.OVER_CAPACITY
             can_refuse = self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S

@@ -11,7 +11,7 @@ MAX_KEY_SHARE = 0.1
 COMPLETION_OPENING_BYTES = 1024
 """A completion has no messages, so this much of its prompt stands for its opening."""
 REUSE_SHARE_RANGE = (0.02, 0.08)
-"""Hashing stops below this share of follow-up requests and starts above it. It costs links and evenness."""
+"""Keys stop below this share of follow-up requests and start above it. They cost links and memory."""
 REUSE_WEIGHT = 1 / 256
 MAX_RECENT_PROMPTS = 4096
 _MASK = (1 << 64) - 1

@@ -1,8 +1,6 @@
 """Chooses the replica for a stream, from what the worker knows locally. docs/routing.md has the rules."""
 
-import itertools
 import math
-import random
 import time
 from collections.abc import Iterator
 from operator import attrgetter
@@ -18,15 +16,13 @@ from spotmesh.router.fleet_load import (
     compute_stream_utilization,
     update_relative_speeds,
 )
-from spotmesh.router.ranking import LinkRanking
+from spotmesh.router.placements import PlacementTable
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import NO_NOTICE, REFUSAL_DEADLINE_S
+from spotmesh.router.sampling import SAMPLE_SIZE, get_cost, sample_links
 from spotmesh.router.stream import Stream, StreamLink
 from spotmesh.router.succession import Succession
 
-SAMPLE_SIZE = 8
-"""The best of a random sample, not of all links: every worker would pick that same one."""
-HASHED_CHOICE_COUNT = 2
 MAX_LOSS_PER_SAVED_S = 200
 """For its cache, a request accepts queueing and congestion of this many times its whole prefill time.
 Only very short prompts leave: each miss lengthens the queues that caused it (journal/routing.md)."""
@@ -35,16 +31,11 @@ REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
 MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
-MAX_FAR_PREFILL_OCCUPANCY = 0.5
-"""Above this, a conversation that a far replica rejects might find no other in time."""
-MAX_SPILL_PREFILL_OCCUPANCY = 0.4
-"""Above this, a conversation is refused rather than moved: its prefill would displace many cached turns."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
 MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, and others only as a last resort."""
 
-_get_cost = attrgetter("load.cost")
 _get_total_stream_count = attrgetter("load.total_stream_count")
 
 
@@ -56,19 +47,25 @@ class Balancer:
         self._bounds = bounds
         self._tokens_per_s = config.replica.tokens_per_s
         self._max_tokens = config.limits.max_tokens
-        self._ranking = LinkRanking(CellPlan({}, 1, True), [])
-        self._succession = Succession(config, bounds)
+        self.placements = PlacementTable()
+        self._succession = Succession(config, bounds, self.placements)
+        self._link_set: set[ReplicaLink] = set()
+        self._cell_slot_ids: frozenset[str] = frozenset()
         self._prefill_occupancy = 0.0
         self._has_spare_prefill = True
 
     def set_cell(self, plan: CellPlan) -> None:
         self.keys.cell_worker_count = plan.worker_count
-        self._ranking = LinkRanking(plan, self.links)
+        self._cell_slot_ids = plan.slot_ids
 
     def set_links(self, links: list[ReplicaLink]) -> None:
         """Call on every tick, and when a link opens or closes."""
-        if links != self.links:
-            self.links, self._ranking = links, LinkRanking(self._ranking.plan, links)
+        self.links, self._link_set = links, set(links)
+        self._succession.successors = [
+            link
+            for link in links
+            if link.load.remaining_s == NO_NOTICE and link.entry.slot_id in self._cell_slot_ids
+        ]
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
             update_relative_speeds(loads)
@@ -91,10 +88,14 @@ class Balancer:
         free_count = sum([max(0, target_count - link.load.stream_count) for link in self.links])
         return free_count, target_count * len(self.links)
 
+    def assign_key(self, request: CompletionRequest) -> bool:
+        """Set the request's conversation key, and return whether a usable replica has it cached."""
+        key = request.affinity_key = self.keys.choose_key(request)
+        request.segments = []
+        return bool(key) and self._get_holder(key) is not None
+
     def choose_for_request(self, request: CompletionRequest) -> ReplicaLink | None:
         """Return a link whose agent will accept the request, or whose rejection can be handled in time."""
-        request.affinity_key = self.keys.choose_key(request)
-        request.segments = []
         return self._choose_for_admission(request, 0.0, None)
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
@@ -122,7 +123,7 @@ class Balancer:
 
     def handle_start(self, stream: Stream, link: ReplicaLink) -> None:
         if stream.request.affinity_key and not stream.request.is_flex:
-            self._succession.handle_start(stream, link, self._ranking)
+            self._succession.handle_start(stream, link)
 
     def list_early_handovers(self, interval_s: float) -> Iterator[Stream]:
         """Warm successors, and yield the streams that should leave a replica under notice now.
@@ -130,54 +131,59 @@ class Balancer:
         Call once per interval_s.
         """
         now, links = time.monotonic(), [link for link in self.links if link.load.remaining_s != NO_NOTICE]
-        self._succession.warm_idle_conversations(links, self._ranking, now)
+        self._succession.warm_idle_conversations(links, now)
         for link in links:
-            yield from self._succession.list_early_handovers(link, self._ranking, interval_s, now)
+            yield from self._succession.list_early_handovers(link, interval_s, now)
 
     def _choose_for_admission(
         self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
         duration_s = self._estimate_duration_s(request, 0)
         if request.affinity_key:
-            prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
-            max_loss_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
-            for link in self._list_hashed_links(request, duration_s, failed_link):
-                max_wait_s = self._bounds.max_delay_s - elapsed_s - link.round_trip_s
-                if failed_link and elapsed_s + link.round_trip_s > REFUSAL_DEADLINE_S:
-                    # That agent will accept the request even if it is not cached, and no attempt can follow.
-                    max_wait_s -= prefill_s + elapsed_s
-                if (
-                    link.load.reported_prefill_wait_s <= min(max_wait_s, max_loss_s - link.load.congestion_s)
-                    and self._has_room(link, request, duration_s)
-                    and self._can_risk_rejection(link, elapsed_s)
-                    # Streams above the rated figure make long answers late. A miss is better if it is free.
-                    and not (self._has_spare_prefill and link.load.stream_count >= self._bounds.rated_streams)
-                ):
-                    return link
-            if self._prefill_occupancy > MAX_SPILL_PREFILL_OCCUPANCY:
-                return None
+            link = self._get_holder(request.affinity_key)
+            if link and link is not failed_link and self._should_stay(link, request, duration_s, elapsed_s):
+                return link
         return self._choose_by_load(request, duration_s, elapsed_s)
+
+    def _get_holder(self, key: int) -> ReplicaLink | None:
+        link = self.placements.get_holder(key)
+        return link if link in self._link_set else None
+
+    def _should_stay(
+        self, link: ReplicaLink, request: CompletionRequest, duration_s: float, elapsed_s: float
+    ) -> bool:
+        load, bounds = link.load, self._bounds
+        prefill_s = request.prompt_token_count / bounds.prefill_tokens_per_s
+        return (
+            load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s
+            and load.prefill_wait_s + load.congestion_s
+            <= NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
+            and self._has_room(link, request, duration_s)
+            # Streams above the rated figure make long answers late. A miss is better if it is free.
+            and not (self._has_spare_prefill and load.stream_count >= bounds.rated_streams)
+        )
 
     def _choose_by_load(
         self, request: CompletionRequest, duration_s: float, elapsed_s: float
     ) -> ReplicaLink | None:
-        sample = self.links if len(self.links) <= SAMPLE_SIZE else random.choices(self.links, k=SAMPLE_SIZE)
-        for link in sorted(sample, key=_get_total_stream_count if request.is_flex else _get_cost):
+        # A conversation belongs on a replica that lasts, and that the cell's other workers reach too.
+        sample = sample_links(self._succession.successors if request.affinity_key else self.links)
+        for link in sorted(sample, key=_get_total_stream_count if request.is_flex else get_cost):
             if self._has_room(link, request, duration_s) and self._is_assured(link, request, elapsed_s):
                 return link
-        if request.is_flex and sample is not self.links:
+        if request.is_flex and len(self.links) > SAMPLE_SIZE:
             # Flex is refused most of the time, and a search of all links for each refusal would be costly.
             return None
         bounds = self._bounds
-        max_wait_s = bounds.max_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
+        max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
         open_links = [link for link in self.links if link.load.prefill_wait_s < max_wait_s]
         links = [link for link in open_links if self._has_room(link, request, duration_s)]
         if not links and not request.is_flex:
             links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
         candidates = [link for link in links if self._is_assured(link, request, elapsed_s)]
-        if not candidates and not (request.affinity_key and elapsed_s):
+        if not candidates and not request.affinity_key:
             candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
-        return min(candidates, key=_get_cost, default=None)
+        return min(candidates, key=get_cost, default=None)
 
     def _choose_with_slack(self, stream: Stream) -> ReplicaLink | None:
         request, bounds = stream.request, self._bounds
@@ -193,7 +199,7 @@ class Balancer:
             )
 
         if request.affinity_key and stream.is_resume:
-            link = self._ranking.find_successor(request.affinity_key)
+            link = self._get_holder(request.affinity_key)
             if (
                 link
                 and not stream.has_left(link)
@@ -202,27 +208,15 @@ class Balancer:
             ):
                 return link
 
-        def get_cost(link: ReplicaLink) -> tuple[bool, float]:
+        def get_rank(link: ReplicaLink) -> tuple[bool, bool, float]:
             # A request without a first token has used its time for round trips. Only its delay counts.
             delay_s = link.round_trip_s + link.load.prefill_wait_s
-            return stream.has_left(link), link.load.cost if stream.is_resume else delay_s
+            would_move_again = link.load.relative_speed < 1 or (
+                request.affinity_key != 0 and link.load.remaining_s != NO_NOTICE
+            )
+            return stream.has_left(link), would_move_again, link.load.cost if stream.is_resume else delay_s
 
-        return min(filter(is_candidate, self.links), key=get_cost, default=None)
-
-    def _list_hashed_links(
-        self, request: CompletionRequest, duration_s: float, failed_link: StreamLink | None
-    ) -> Iterator[ReplicaLink]:
-        """Yield the key's first choices that outlive the request, or those behind failed_link."""
-        links = (
-            link
-            for link in self._ranking.rank_links(request.affinity_key)
-            if self._can_finish(link, request, duration_s)
-        )
-        for link in itertools.islice(links, HASHED_CHOICE_COUNT):
-            if failed_link is None:
-                yield link
-            elif link is failed_link:
-                failed_link = None
+        return min(filter(is_candidate, self.links), key=get_rank, default=None)
 
     def _list_links_without_credit(
         self, links: list[ReplicaLink], token_count: int, elapsed_s: float
@@ -263,23 +257,20 @@ class Balancer:
         """Return whether the link has a short queue, and credit for the request or no need of it."""
         load, token_count = link.load, request.prompt_token_count
         if request.affinity_key:
+            if load.prefill_wait_s >= self._bounds.placement_prefill_wait_s:
+                return False
+            # Only the agent knows how much is cached, so it is asked if there is time for a rejection.
+            if not elapsed_s and link.round_trip_s <= REJECTION_DEADLINE_S:
+                return True
             delay_s = self._bounds.max_delay_s - elapsed_s - link.round_trip_s
-            return (
-                load.has_prefill_room(token_count, min(self._bounds.max_prefill_wait_s, delay_s))
-                and self._can_risk_rejection(link, elapsed_s)
-                and (load.stream_credit > 0 or link.round_trip_s <= REJECTION_DEADLINE_S)
+            return load.stream_credit > 0 and load.has_prefill_room(
+                token_count, min(self._bounds.max_prefill_wait_s, delay_s)
             )
         return (
             load.prefill_wait_s < self._bounds.target_prefill_wait_s
             and load.stream_credit >= request.choice_count
             and load.prompt_credit >= token_count
         )
-
-    def _can_risk_rejection(self, link: ReplicaLink, elapsed_s: float) -> bool:
-        """A rejection must leave time for a refusal, or else find another replica that serves the request."""
-        is_near = elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S
-        # After a second long round trip, no queue could still serve the request in time.
-        return is_near or self._prefill_occupancy <= (0.0 if elapsed_s else MAX_FAR_PREFILL_OCCUPANCY)
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
         """Return how long a replica under notice must still live to be given this request."""

@@ -1,11 +1,12 @@
 """Divides the replicas among cells of routers, in proportion to their demand. No I/O.
 
-The workers of a cell hash conversations over the same replicas. The division depends only on the
+The workers of a cell place conversations on the same replicas. The division depends only on the
 configuration and the control store, so all workers compute the same one without talking to each other.
 """
 
+import functools
+import hashlib
 import math
-import zlib
 from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
@@ -18,19 +19,19 @@ MAX_CELL_WORKERS = 32
 """Bounds a replica's links. A worker's links are then bounded by the replicas that this many workers fill."""
 MAX_LOCAL_UTILIZATION = 0.2
 """A geography borrows replicas only above this load, and never more than its share of the fleet."""
-MAX_SPANNED_REPLICAS = 256
-"""Up to this fleet size, a worker links to every replica. The conversations of a lost replica are then spread
-over all others, which keeps the cells balanced without moving any other conversation."""
-VACANCY_LOAD_TIME_RANGE = (2, 5)
-"""In such a fleet, a lost replica stays in the division for this many load times. Its removal moves
-conversations, which the fleet can afford only one replica at a time, and after the replacements are warm."""
+MIN_CELL_REPLICAS = 128
+MIN_SHARED_REPLICAS = 16
+"""A cell adds the nearest other replicas to its share. Load evens out between cells through them."""
 
 
 class CellPlan(NamedTuple):
-    weights: dict[str, float]
-    """By slot ID, the part of each replica that belongs to the cell, where it is above 0."""
+    slot_ids: frozenset[str]
     worker_count: int
-    spans_fleet: bool
+
+
+@functools.lru_cache(maxsize=16_384)
+def _hash_text(text: str) -> bytes:
+    return hashlib.blake2b(text.encode(), digest_size=8).digest()
 
 
 class Cell:
@@ -54,54 +55,32 @@ class Cell:
             groups[-1][name] = count
         index = next(index for index, group in enumerate(groups) if router_name in group)
         worker_count = sum(groups[index].values())
-        self.plan = CellPlan({}, worker_count, True)
-        self.expires_at = math.inf
-        self._members: dict[str, tuple[ReplicaEntry, float]] = {}
-        """Each with the time at which it is forgotten, which is infinite until it leaves the directory."""
+        self._worker_count = worker_count
+        self._name = f"{self._geography} {index}"
         start_count = sum(sum(group.values()) for group in groups[:index])
         self._share_range = (start_count / total_count, (start_count + worker_count) / total_count)
 
-    def update_plan(self, entries: Collection[ReplicaEntry], demand: GeographyDemand, now: float) -> CellPlan:
-        """Call when the replicas or the demand change, and after expires_at."""
-        for slot_id, (entry, expires_at) in list(self._members.items()):
-            if expires_at == math.inf:
-                lowest, highest = VACANCY_LOAD_TIME_RANGE
-                factor = lowest + (highest - lowest) * zlib.crc32(slot_id.encode()) / 2**32
-                expires_at = now + factor * self._config.replica.load_time_s
-                self._members[slot_id] = (entry, expires_at)
-            elif expires_at <= now:
-                del self._members[slot_id]
-        self._members |= {entry.slot_id: (entry, math.inf) for entry in entries}
-        self.expires_at = min([expires_at for _, expires_at in self._members.values()], default=math.inf)
-        if spans_fleet := len(entries) <= MAX_SPANNED_REPLICAS:
-            weights = self._compute_weights([entry for entry, _ in self._members.values()], demand)
-        else:
-            # A replica under notice leaves the line at once, but keeps its weight for as long as it serves.
-            weights = self._compute_weights([entry for entry in entries if not entry.has_notice], demand)
-            for entry in entries:
-                if entry.has_notice and entry.slot_id in self.plan.weights:
-                    weights[entry.slot_id] = self.plan.weights[entry.slot_id]
-        self.plan = CellPlan(weights, self.plan.worker_count, spans_fleet)
-        return self.plan
-
-    def _compute_weights(self, entries: list[ReplicaEntry], demand: GeographyDemand) -> dict[str, float]:
+    def compute_plan(self, entries: Collection[ReplicaEntry], demand: GeographyDemand) -> CellPlan:
         """Each geography's replicas lie on a line in hash order, and each user of them gets an interval.
 
-        So a change in demand or in the fleet changes only the weights at the ends of the intervals.
+        So a change in demand or in the fleet changes only the ends of the intervals.
         """
-        weights = {}
         lines: dict[str, list[str]] = defaultdict(list)
+        others = []
         for entry in entries:
             if region := self._config.regions.get(entry.region):
-                lines[region.geography].append(entry.slot_id)
+                round_trip_s = self._config.get_round_trip_s(self._geography, region.geography)
+                others.append((round_trip_s, _hash_text(self._name + entry.slot_id), entry.slot_id))
+                if not entry.has_notice:
+                    lines[region.geography].append(entry.slot_id)
+        slot_ids: set[str] = set()
         intervals = self._assign_intervals({name: len(line) for name, line in lines.items()}, demand)
         for name, (start, end) in intervals.items():
-            line = sorted(lines[name], key=lambda slot_id: (zlib.crc32(slot_id.encode()), slot_id))
-            start, end = (start + share * (end - start) for share in self._share_range)
-            for index in range(int(start), min(len(line), math.ceil(end))):
-                if (weight := round(min(end, index + 1) - max(start, index), 3)) > 0:
-                    weights[line[index]] = weight
-        return weights
+            start, end = (round(start + share * (end - start), 3) for share in self._share_range)
+            slot_ids.update(sorted(lines[name], key=_hash_text)[int(start) : math.ceil(end)])
+        other_ids = [slot_id for _, _, slot_id in sorted(others) if slot_id not in slot_ids]
+        slot_ids.update(other_ids[: max(MIN_SHARED_REPLICAS, MIN_CELL_REPLICAS - len(slot_ids))])
+        return CellPlan(frozenset(slot_ids), self._worker_count)
 
     def _assign_intervals(
         self, replica_counts: dict[str, int], demand: GeographyDemand

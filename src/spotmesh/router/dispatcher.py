@@ -31,6 +31,7 @@ class Dispatcher:
         self.counters = Counters()
         self.send_queue = SendQueue(1 / config.replica.tokens_per_s)
         self.balancer = Balancer(config, self.bounds)
+        self.placements = self.balancer.placements
         self.admission = Admission(config, self.bounds, self.balancer, self.send_queue)
         self.resumer = Resumer(config, self.bounds, self.balancer, self.counters)
         self.links: set[ReplicaLink] = set()
@@ -78,6 +79,7 @@ class Dispatcher:
 
     def handle_link_closed(self, link: ReplicaLink) -> None:
         self.links.discard(link)
+        self.placements.schedule_sweep()
         self._update_balancer()
         self.resumer.handle_link_loss(link)
 
@@ -106,6 +108,7 @@ class Dispatcher:
         self._pause_deadline = now + interval_s + AGENT_LINK_TIMEOUT_S
         health.update_ejections([link.health for link in self.links], interval_s)
         self._update_balancer()
+        self.placements.sweep_shard()
         self.admission.run_tick(self.count_generating_streams(), loop_lag_s)
         self.resumer.run_tick(interval_s, len(self.streams))
         for link in [link for link in self.links if link.health.accumulated_delay_s]:

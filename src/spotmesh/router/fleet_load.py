@@ -26,8 +26,8 @@ def compute_prefill_occupancy(wait_s: float, bounds: ReplicaBounds, *, has_reuse
     """Return 1 at the quartile's wait_s at which new requests find no queue that takes them."""
     if not has_reuse:
         return wait_s / bounds.target_prefill_wait_s
-    # Conversations wait for their caches, so queues are long well before any request must be refused.
-    return max(0.0, 1 - 4 * (1 - wait_s / bounds.max_prefill_wait_s))
+    # A wave fills the queues for a few seconds, which ends by itself as conversations become cached.
+    return max(0.0, 1 - 4 * (1 - wait_s / bounds.placement_prefill_wait_s))
 
 
 def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds, *, has_reuse: bool) -> float:

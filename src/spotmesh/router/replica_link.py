@@ -24,6 +24,7 @@ from spotmesh.protocol.frames import (
 from spotmesh.protocol.load import Status
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.health import LinkHealth
+from spotmesh.router.placements import PlacementTable
 from spotmesh.router.replica_load import ReplicaLoad
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.stream import Send, State, Stream
@@ -35,6 +36,7 @@ TRANSCRIPT_BATCH_SIZE = 32
 
 class LinkOwner(Protocol):
     bounds: ReplicaBounds
+    placements: PlacementTable
     send_queue: SendQueue
 
     def check_pause(self) -> None: ...
@@ -87,13 +89,15 @@ class ReplicaLink(Link[AgentFrame]):
         request, stream_id = stream.request, next(self._stream_ids)
         stream.attach(self, stream_id)
         self.streams[stream_id] = stream
+        key = request.affinity_key
+        is_cached = key != 0 and self._owner.placements.get_holder(key) is self
         self.send(
             Start(
                 stream_id,
                 stream.request_id.decode(),
                 request.endpoint,
                 request.body,
-                self.load.record_start(stream),
+                self.load.record_start(stream, is_cached),
                 stream.completion_id,
                 stream.created,
                 stream.is_resume,
@@ -215,6 +219,8 @@ class ReplicaLink(Link[AgentFrame]):
         self.revision, self.max_model_len = status.revision, status.max_model_len
         self.last_received_id = status.last_stream_id
         self.load.apply_status(status)
+        if status.conversation_changes:
+            self._owner.placements.apply_changes(self, status.conversation_changes)
         was_ready, self.is_ready = self.is_ready, status.state == "ready"
         if self.is_ready and not was_ready:
             self._owner.handle_link_ready(self)

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.load import Status, Workload, WorkloadKind
+from spotmesh.protocol.openai import CompletionRequest
 
 if TYPE_CHECKING:
     from spotmesh.router.stream import Stream
@@ -27,8 +28,6 @@ class ReplicaLoad:
         self.stream_count = 0
         self.flex_stream_count = 0
         self.prefill_wait_s = 0.0
-        self.reported_prefill_wait_s = 0.0
-        """Without the unreported Starts, of which only the agent knows how much is cached."""
         self.queued_stream_count = 0
         """Streams that wait for prefill. They are gone from the count as soon as the queue is."""
         self.stream_credit = 0
@@ -45,24 +44,39 @@ class ReplicaLoad:
         self._link_count = 1
         self._unreported_count = 0
 
-    def record_start(self, stream: "Stream") -> Workload:
+    def record_start(self, stream: "Stream", is_cached: bool) -> Workload:
         request = stream.request
         token_count = request.prompt_token_count + stream.token_count
         delay_s = self._round_trip_s + (time.monotonic() - stream.admitted_at if stream.failed_link else 0.0)
-        kind: WorkloadKind = "hashed" if request.affinity_key else "balanced"
+        kind: WorkloadKind = "conversation" if request.affinity_key else "balanced"
         if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
             kind = "committed"
         max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > 0.4 * REFUSAL_DEADLINE_S
-        workload = Workload(token_count, kind, request.choice_count, request.is_flex, max_delay_s, is_far)
+        workload = Workload(
+            token_count,
+            kind,
+            request.choice_count,
+            request.is_flex,
+            max_delay_s,
+            is_far,
+            request.affinity_key,
+            is_cached,
+        )
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
         self._unreported_count += request.choice_count
         self.stream_count += request.choice_count
         self.stream_credit -= request.choice_count
         self.prompt_credit -= workload.charged_token_count
-        self.prefill_wait_s += token_count / self._prefill_tokens_per_s
+        self.prefill_wait_s += workload.charged_token_count / self._prefill_tokens_per_s
         self._update_cost()
         return workload
+
+    def record_warming(self, request: CompletionRequest) -> Workload:
+        self._sent_token_count += request.prompt_token_count
+        self.prefill_wait_s += request.prompt_token_count / self._prefill_tokens_per_s
+        self._update_cost()
+        return Workload(request.prompt_token_count, "warm", conversation_key=request.affinity_key)
 
     def apply_status(self, status: Status) -> None:
         load = status.load
@@ -74,7 +88,6 @@ class ReplicaLoad:
         self._unreported_count = self._sent_stream_count - load.received_stream_count
         self.stream_count = load.stream_count + self._unreported_count
         self.flex_stream_count = load.flex_stream_count
-        self.reported_prefill_wait_s = load.prefill_wait_s
         self.queued_stream_count = load.queued_stream_count
         unreported_token_count = self._sent_token_count - load.received_token_count
         self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s

@@ -45,7 +45,8 @@ def _decrement_count(counts: dict[Any, int], key: Hashable) -> None:
 
 class LoadShedder:
     def __init__(self) -> None:
-        self._other_pressure = 0.0
+        self._prefill_pressure = 0.0
+        self._reservation_pressure = 0.0
         self._stream_occupancy = 0.0
         self._occupancy_per_stream = 0.0
         self._updated_open_count = 0
@@ -72,20 +73,22 @@ class LoadShedder:
         # Two standard deviations of the open streams, which is little of a large fleet.
         reserved_count = max(1.0, 2 * total_count**0.5)
         reservation_weight = 1 - normalize_to_range(free_count, (reserved_count / 2, reserved_count))
-        self._other_pressure = max(
-            normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0)),
-            self._refusal_pressure * reservation_weight,
-        )
+        self._prefill_pressure = normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0))
+        self._reservation_pressure = self._refusal_pressure * reservation_weight
         self._stream_occupancy, self._updated_open_count = stream_occupancy, self.open_count
         self._occupancy_per_stream = 1 / max(1, total_count)
 
-    def get_pressure(self) -> float:
-        """Count this worker's admissions since the update, which in a surge would cross the whole range."""
+    def get_pressure(self, is_cached: bool = False) -> float:
+        """Refusing a cached request would free almost no prefill, so only streams count for it."""
+        pressure = self._reservation_pressure
+        if not is_cached and self._prefill_pressure > pressure:
+            pressure = self._prefill_pressure
+        # In a surge, this worker's admissions since the update would cross the whole range.
         added_count = self.open_count - self._updated_open_count
         occupancy = self._stream_occupancy + added_count * self._occupancy_per_stream
         if occupancy <= STREAM_SHEDDING_START:
-            return self._other_pressure
-        return max(self._other_pressure, normalize_to_range(occupancy, (STREAM_SHEDDING_START, 1.0)))
+            return pressure
+        return max(pressure, normalize_to_range(occupancy, (STREAM_SHEDDING_START, 1.0)))
 
     def record_capacity_refusal(self, tenant: Tenant) -> None:
         """Count only a tenant that is lighter than others: a sole tenant reserves nothing."""

@@ -49,6 +49,8 @@ class _Candidate:
     is_home: bool
     is_pinned: bool = False
     """Linked whatever its rank."""
+    in_cell_at: float = 0.0
+    """A replica that leaves the cell keeps its conversations, so it ranks before those that have none."""
     is_listed: bool = True
     link: ReplicaLink | None = None
     failure_count: int = 0
@@ -133,7 +135,7 @@ class LinkSubset:
 
     def update_links(self) -> None:
         has_reuse = self._dispatcher.balancer.keys.has_reuse
-        if self._ranked_for_reuse is not has_reuse or time.monotonic() > self._cell.expires_at:
+        if self._ranked_for_reuse is not has_reuse:
             self._rank_candidates(has_reuse)
         # Its pinned replicas must not crowd out the random ones, which connect this worker to the others.
         size = max(self._update_size(), self._pinned_count + MIN_LINK_COUNT / 2)
@@ -187,13 +189,15 @@ class LinkSubset:
     def _rank_candidates(self, has_reuse: bool) -> None:
         candidates = self._candidates.values()
         entries = [each.entry for each in candidates if each.is_listed]
-        plan = self._cell.update_plan(entries, self._demand, time.monotonic())
+        plan = self._cell.compute_plan(entries, self._demand)
         self._dispatcher.balancer.set_cell(plan)
+        now = time.monotonic()
         for candidate in candidates:
-            candidate.is_pinned = candidate.is_home or (
-                has_reuse and (plan.spans_fleet or candidate.entry.slot_id in plan.weights)
-            )
-        self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, each.rank))
+            is_in_cell = has_reuse and candidate.entry.slot_id in plan.slot_ids
+            candidate.is_pinned = candidate.is_home or is_in_cell
+            if is_in_cell or not has_reuse:
+                candidate.in_cell_at = now if has_reuse else 0.0
+        self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, -each.in_cell_at, each.rank))
         self._pinned_count = sum(candidate.is_pinned for candidate in candidates)
         self._ranked_for_reuse = has_reuse
 

@@ -8,9 +8,10 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
-from spotmesh.router.ranking import LinkRanking
+from spotmesh.router.placements import PlacementTable
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import NO_NOTICE
+from spotmesh.router.sampling import get_cost, sample_links
 from spotmesh.router.stream import Stream
 
 EARLY_HANDOVER_PACE = 4
@@ -20,8 +21,15 @@ MAX_RETAINED_S = 600.0
 """A worker keeps each recent conversation's last request, to warm those that are idle during a notice."""
 
 
+def _send_warming(request: CompletionRequest, successor: ReplicaLink) -> None:
+    successor.send(Warm(request.endpoint, request.body, successor.load.record_warming(request)))
+
+
 class Succession:
-    def __init__(self, config: ServiceConfig, bounds: ReplicaBounds) -> None:
+    def __init__(self, config: ServiceConfig, bounds: ReplicaBounds, placements: PlacementTable) -> None:
+        self.successors: list[ReplicaLink] = []
+        """The links that take new conversations."""
+        self._placements = placements
         self._bounds = bounds
         self._tokens_per_s = config.replica.tokens_per_s
         self._max_tokens = config.limits.max_tokens
@@ -31,7 +39,7 @@ class Succession:
         self._idle_keys: dict[str, list[int]] = {}
         """For each replica under notice, the retained keys that are still to be warmed, newest last."""
 
-    def handle_start(self, stream: Stream, link: ReplicaLink, ranking: LinkRanking) -> None:
+    def handle_start(self, stream: Stream, link: ReplicaLink) -> None:
         request = stream.request
         self._discard_request(request.affinity_key)
         if link.load.remaining_s == NO_NOTICE:
@@ -39,31 +47,25 @@ class Succession:
             self._retained_bytes += len(request.body)
             while self._retained_bytes > MAX_RETAINED_BYTES:
                 self._discard_request(next(iter(self._retained)))
-        elif successor := self._find_free_successor(request, ranking, self._bounds.warm_prefill_wait_s):
-            successor.send(Warm(request.endpoint, request.body, request.prompt_token_count))
+        elif successor := self._find_free_successor(request, self._bounds.spare_prefill_wait_s):
+            _send_warming(request, successor)
 
-    def warm_idle_conversations(
-        self, noticed_links: list[ReplicaLink], ranking: LinkRanking, now: float
-    ) -> None:
+    def warm_idle_conversations(self, noticed_links: list[ReplicaLink], now: float) -> None:
         """Call on every tick. They may never return, so each waits for an idle successor."""
         while self._retained and next(iter(self._retained.values()))[2] < now - MAX_RETAINED_S:
             self._discard_request(next(iter(self._retained)))
         self._idle_keys = self._list_idle_keys([link.entry.slot_id for link in noticed_links])
-        used_links = set()
         for slot_id, keys in self._idle_keys.items():
             while keys:
-                request, holder_id, _ = self._retained.get(keys[-1], (None, "", 0.0))
-                if request is not None and holder_id == slot_id:
-                    successor = self._find_free_successor(request, ranking, self._bounds.idle_prefill_wait_s)
-                    if successor is None or successor in used_links:
+                retained, holder = self._retained.get(keys[-1]), self._placements.get_holder(keys[-1])
+                if retained and holder and holder.entry.slot_id == slot_id:
+                    successor = self._find_free_successor(retained[0], self._bounds.idle_prefill_wait_s / 2)
+                    if successor is None:
                         break
-                    used_links.add(successor)
-                    successor.send(Warm(request.endpoint, request.body, request.prompt_token_count))
+                    _send_warming(retained[0], successor)
                 keys.pop()
 
-    def list_early_handovers(
-        self, link: ReplicaLink, ranking: LinkRanking, interval_s: float, now: float
-    ) -> Iterator[Stream]:
+    def list_early_handovers(self, link: ReplicaLink, interval_s: float, now: float) -> Iterator[Stream]:
         """Each handover costs a prefill. At the end of a notice, they would fill every queue at once."""
         streams, remaining_s = list(link.streams.values()), link.load.remaining_s
         share = min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s))
@@ -72,7 +74,7 @@ class Succession:
             longest_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s - age_s
             # max_tokens is only a bound, so the stream must also have shown that it is long.
             if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, 2 * age_s):
-                successor = self._find_free_successor(request, ranking, self._bounds.warm_prefill_wait_s)
+                successor = self._find_free_successor(request, self._bounds.warm_prefill_wait_s)
                 if successor and successor.revision == link.revision and not request.is_flex:
                     yield stream
 
@@ -86,10 +88,8 @@ class Succession:
         all_keys = self._idle_keys | new_keys
         return {slot_id: all_keys[slot_id] for slot_id in slot_ids}
 
-    def _find_free_successor(
-        self, request: CompletionRequest, ranking: LinkRanking, max_wait_s: float
-    ) -> ReplicaLink | None:
-        link = ranking.find_successor(request.affinity_key)
+    def _find_free_successor(self, request: CompletionRequest, max_wait_s: float) -> ReplicaLink | None:
+        link = min(sample_links(self.successors), key=get_cost, default=None)
         if link is None or link.load.prefill_wait_s >= max_wait_s:
             return None
         return link if link.load.has_stream_room(request.choice_count, self._bounds.target_streams) else None

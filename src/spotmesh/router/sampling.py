@@ -1,0 +1,15 @@
+"""Random samples of a worker's links. No I/O."""
+
+import random
+from operator import attrgetter
+
+from spotmesh.router.replica_link import ReplicaLink
+
+SAMPLE_SIZE = 8
+"""The best of a random sample, not of all links: every worker would pick that same one."""
+
+get_cost = attrgetter("load.cost")
+
+
+def sample_links(links: list[ReplicaLink]) -> list[ReplicaLink]:
+    return links if len(links) <= SAMPLE_SIZE else random.choices(links, k=SAMPLE_SIZE)
