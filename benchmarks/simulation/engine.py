@@ -8,6 +8,7 @@ import json
 import tempfile
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import uvloop
@@ -42,6 +43,9 @@ async def measure_kind(log_file, fields):
     outboxes = [Outbox(msgspec.msgpack.encode, lambda: None) for _ in range(WORKER_COUNT)]
     body = json.dumps(fields | {"model": "coder", "max_tokens": TOKEN_COUNT, "stream": True}).encode()
     ended = asyncio.Queue()
+    owner = SimpleNamespace(
+        handle_first_token=lambda *_: None, handle_first_output=lambda _: None, handle_end=ended.put_nowait
+    )
     start_cpu_s = time.process_time()
     for index in range(STREAM_COUNT):
         outbox = outboxes[index % WORKER_COUNT]
@@ -49,7 +53,7 @@ async def measure_kind(log_file, fields):
         start = Start(
             index, "id", "chat" if "messages" in fields else "completions", body, Workload(1), "c", 0
         )
-        generation = ForwardedGeneration(start, outbox, meter, lambda *_: None, ended.put_nowait)
+        generation = ForwardedGeneration(start, outbox, meter, owner)
         generation.record_start(time.monotonic())
         engine.start(generation)
     for _ in range(STREAM_COUNT):

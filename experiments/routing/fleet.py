@@ -44,7 +44,7 @@ class Stream:
     def __init__(self, worker, request, now):
         self.worker, self.request, self.admitted_at = worker, request, now
         self.prompt = b"".join(request.segments)
-        self.is_resume, self.is_resumable = False, True
+        self.is_resume, self.is_resumable, self.is_evictable = False, True, False
         self.token_count = self.attempt_count = 0
         self.failed_link = self.link = self.first_token_at = None
         self.revision = "1"

@@ -187,8 +187,10 @@ def test_warming_uses_only_a_short_queue(driver):
 
 def test_newest_flex_stream_with_output_gives_way_above_the_rated_streams(driver):
     keys = [driver.start(1, is_flex=True) for _ in range(9)]
-    for key in keys[:-1]:
+    for key in keys:
         driver.emit_first_token(key)
+    for key in keys[:-1]:
+        driver.capacity.record_first_output(key)
     assert driver.start(1)
     assert driver.capacity.choose_eviction() is None
     assert driver.start(1)

@@ -104,6 +104,7 @@ def create_stream(request, elapsed_s=0.0, failed_link=None, is_resume=False):
         request=request,
         admitted_at=time.monotonic() - elapsed_s,
         token_count=0,
+        is_evictable=request.is_flex,
         revision="1",
         failed_link=failed_link,
         has_left=lambda link: link is failed_link,

@@ -92,6 +92,53 @@ async def test_long_answer_leaves_before_the_end_of_a_notice_and_stays_whole(tmp
         assert text + await read_text(stream) == get_expected_text("hello", 600)
 
 
+@pytest.mark.parametrize("is_streaming", [False, True])
+async def test_flex_without_output_is_never_evicted_and_leaves_room_for_standard_requests(
+    tmp_path, is_streaming
+):
+    def write_answer(generation):
+        if generation.request.workload.is_flex and is_streaming:
+            generation.add_delta({"tool_calls": [{"index": 0, "function": {"name": "f", "arguments": "{}"}}]})
+        else:
+            generation.add_text("some")
+
+    async def send_flex_request():
+        reply = await plane.client.chat.completions.create(
+            model=MODEL, messages=[{"role": "user", "content": "a"}], service_tier="flex", stream=is_streaming
+        )
+        return ([event async for event in reply][-1] if is_streaming else reply).choices[0].finish_reason
+
+    engine = ScriptedEngine(write_answer)
+    async with start_data_plane(
+        tmp_path, engines=[engine], replica={"rated_streams": 10, "tokens_per_s": 0.01}
+    ) as plane:
+        flex_tasks = [asyncio.create_task(send_flex_request()) for _ in range(2)]
+        await wait_until(lambda: len(engine.generations) == 2)
+        with pytest.raises(openai.RateLimitError):
+            await asyncio.wait_for(send_flex_request(), 10)
+        standard_streams = [await plane.open_stream() for _ in range(9)]
+        for generation in list(engine.generations):
+            generation.finish()
+        assert await asyncio.gather(*flex_tasks) == ["stop"] * 2
+        assert [await read_text(stream) for stream in standard_streams] == ["some"] * 9
+
+
+async def test_flex_without_output_is_resumed_on_a_replica_without_flex_room(tmp_path):
+    engine = ScriptedEngine(lambda generation: None)
+    async with start_data_plane(tmp_path, replica={"rated_streams": 10}) as plane:
+        standard_streams = [await plane.open_stream("standard", 4000) for _ in range(8)]
+        await plane.add_replica(engine)
+        reply = asyncio.create_task(
+            plane.client.completions.create(
+                model=MODEL, prompt="a", max_tokens=5, extra_body={"service_tier": "flex"}
+            )
+        )
+        (generation,) = await wait_until(lambda: engine.generations)
+        generation.cut("handover")
+        assert (await reply).choices[0].text == get_expected_text("a", 5)
+        assert plane.replicas[0].replica.stream_count == len(standard_streams)
+
+
 async def test_flex_streams_give_way_to_standard_ones_with_an_error(tmp_path):
     async with start_data_plane(tmp_path, replica={"rated_streams": 10}) as plane:
         flex_streams = []

@@ -39,7 +39,7 @@ class Capacity:
         self._prompt_credit = CreditPool()
         self._admissions: dict[Hashable, _Admission] = {}
         self._evictable: dict[Hashable, None] = {}
-        """Flex streams with output, oldest first. Cutting one that has none would be a late refusal."""
+        """Flex streams whose client has output, oldest first. Cutting any other would be a late refusal."""
         self._evictable_count = 0
 
     def open_account(self) -> WorkerAccount:
@@ -98,7 +98,10 @@ class Capacity:
         self.index.add_prompt(admission.match, admission.workload.prompt_token_count)
         if admission.workload.kind == "warm":
             self.conversations.record_use(admission.workload.conversation_key, is_known=False)
-        if admission.workload.is_flex:
+
+    def record_first_output(self, key: Hashable) -> None:
+        """Call at most once per generation, when a token goes to its client."""
+        if (admission := self._admissions.get(key)) and admission.workload.is_flex:
             self._evictable[key] = None
             self._evictable_count += admission.workload.stream_count
 
@@ -139,6 +142,7 @@ class Capacity:
             stream_limit=self._stream_credit.grant_credit(account.streams, free_stream_count),
             token_limit=self._prompt_credit.grant_credit(account.prompt_tokens, free_token_count),
             queued_stream_count=self.prefill.count_queued_prompts(now),
+            unevictable_stream_count=self.flex_stream_count - self._evictable_count,
         )
 
     def _has_stream_room(self, workload: Workload, account: WorkerAccount) -> bool:

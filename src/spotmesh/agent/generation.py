@@ -1,7 +1,7 @@
 """Passes one answer from the engine to the outbox of the worker that asked for it."""
 
 import time
-from collections.abc import Callable
+from typing import Protocol
 
 from spotmesh.agent.engine import OutputSource, TokenCounts
 from spotmesh.agent.outbox import Outbox
@@ -12,40 +12,41 @@ NON_STREAMING_INTERVAL_S = 0.5
 """The router needs a non-streaming answer's transcript only to resume."""
 
 
+class GenerationOwner(Protocol):
+    def handle_first_token(self, generation: "ForwardedGeneration", now: float) -> None: ...
+
+    def handle_first_output(self, generation: "ForwardedGeneration") -> None:
+        """A token is on its way to the client. Never called for a non-streaming request."""
+
+    def handle_end(self, generation: "ForwardedGeneration") -> None: ...
+
+
 class ForwardedGeneration:
     """Implements spotmesh.agent.engine.Generation."""
 
     __slots__ = (
         "_first_output_at",
+        "_has_output",
         "_has_token",
         "_is_batched",
         "_meter",
-        "_on_end",
-        "_on_first_token",
         "_outbox",
+        "_owner",
         "_progress",
         "_stream_id",
         "counts",
         "request",
     )
 
-    def __init__(
-        self,
-        request: Start,
-        outbox: Outbox,
-        meter: ProgressMeter,
-        on_first_token: Callable[["ForwardedGeneration", float], None],
-        on_end: Callable[["ForwardedGeneration"], None],
-    ) -> None:
+    def __init__(self, request: Start, outbox: Outbox, meter: ProgressMeter, owner: GenerationOwner) -> None:
         self.request = request
         self.counts: TokenCounts | None = None
-        """Set before on_end() if the answer is whole."""
+        """Set before handle_end() if the answer is whole."""
         self._stream_id = request.stream_id
         self._outbox = outbox
         self._meter = meter
-        self._on_first_token = on_first_token
-        self._on_end = on_end
-        self._has_token = False
+        self._owner = owner
+        self._has_token = self._has_output = False
         self._first_output_at: float | None = None
         self._is_batched = False
 
@@ -76,10 +77,13 @@ class ForwardedGeneration:
         if token_count and not self._has_token:
             self._has_token = True
             self._meter.record_first_token(self, now)
-            self._on_first_token(self, now)
+            self._owner.handle_first_token(self, now)
             outbox.add_urgent_output(self._stream_id, source)
         if source is None:
             return
+        if self._has_token and not self._has_output and self.request.is_streaming:
+            self._has_output = True
+            self._owner.handle_first_output(self)
         if self._first_output_at is None or self._progress.token_count == token_count:
             self._first_output_at = now
             outbox.add_urgent_output(self._stream_id, source)
@@ -106,15 +110,15 @@ class ForwardedGeneration:
 
     def finish(self, end: bytes, counts: TokenCounts) -> None:
         self.counts = counts
-        self._on_end(self)
+        self._owner.handle_end(self)
         self._add_message(Finish(self._stream_id, end, *counts))
 
     def respond(self, status: int, body: bytes) -> None:
-        self._on_end(self)
+        self._owner.handle_end(self)
         self._add_message(Response(self._stream_id, status, body))
 
     def cut(self, cause: CutCause, message: str = "") -> None:
-        self._on_end(self)
+        self._owner.handle_end(self)
         self._add_message(Cut(self._stream_id, cause, message), is_urgent=True)
 
     def _add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
@@ -126,15 +130,8 @@ class NonStreamingGeneration(ForwardedGeneration):
 
     __slots__ = ("_forward_at", "_source")
 
-    def __init__(
-        self,
-        request: Start,
-        outbox: Outbox,
-        meter: ProgressMeter,
-        on_first_token: Callable[[ForwardedGeneration, float], None],
-        on_end: Callable[[ForwardedGeneration], None],
-    ) -> None:
-        super().__init__(request, outbox, meter, on_first_token, on_end)
+    def __init__(self, request: Start, outbox: Outbox, meter: ProgressMeter, owner: GenerationOwner) -> None:
+        super().__init__(request, outbox, meter, owner)
         self._source: OutputSource | None = None
         self._forward_at = 0.0
 

@@ -60,23 +60,9 @@ class Replica:
             self.engine.cancel(generation)
             generation.cut("evicted")
 
-    def handle_first_token(self, generation: ForwardedGeneration, now: float) -> None:
-        self.capacity.record_first_token(generation, now)
-        if generation.request.workload.kind == "warm":
-            # The engine is in the middle of a call, which a cancel must not interrupt.
-            asyncio.get_running_loop().call_soon(self._end_warming, generation)
-
-    def _end_warming(self, generation: ForwardedGeneration) -> None:
-        if self.capacity.has_stream(generation):
-            self.engine.cancel(generation)
-            generation.cut("handover")
-        # Until they know, workers would warm the conversation on other replicas too.
-        for session in self.sessions:
-            session.outbox.schedule_status()
-
 
 class WorkerSession:
-    """The streams and the credit of one router worker."""
+    """The streams and the credit of one router worker. Implements GenerationOwner."""
 
     def __init__(self, replica: Replica, send: Callable[[AgentFrame], None]) -> None:
         self.outbox = Outbox(send, self._take_status)
@@ -129,7 +115,7 @@ class WorkerSession:
     def cancel_stream(self, stream_id: int) -> None:
         if generation := self.generations.get(stream_id):
             self._replica.engine.cancel(generation)
-            self._remove_generation(generation)
+            self.handle_end(generation)
 
     def close(self) -> None:
         for stream_id in list(self.generations):
@@ -137,12 +123,31 @@ class WorkerSession:
         self._replica.sessions.remove(self)
         self._replica.capacity.close_account(self._account)
 
+    def handle_first_token(self, generation: ForwardedGeneration, now: float) -> None:
+        self._replica.capacity.record_first_token(generation, now)
+        if generation.request.workload.kind == "warm":
+            # The engine is in the middle of a call, which a cancel must not interrupt.
+            asyncio.get_running_loop().call_soon(self._end_warming, generation)
+
+    def handle_first_output(self, generation: ForwardedGeneration) -> None:
+        self._replica.capacity.record_first_output(generation)
+
+    def handle_end(self, generation: ForwardedGeneration) -> None:
+        replica, now = self._replica, time.monotonic()
+        del self.generations[generation.request.stream_id]
+        previous_wait_s = replica.capacity.prefill.get_wait_s(now)
+        if (counts := generation.counts) is not None:
+            replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
+        replica.capacity.release_stream(generation, now)
+        replica.meter.record_end(generation, now)
+        if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
+            for session in replica.sessions:
+                session.outbox.schedule_status()
+
     def _start_generation(self, request: Start, outbox: Outbox) -> bool:
         replica, capacity, now = self._replica, self._replica.capacity, time.monotonic()
         generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
-        generation = generation_type(
-            request, outbox, replica.meter, replica.handle_first_token, self._remove_generation
-        )
+        generation = generation_type(request, outbox, replica.meter, self)
         # Traffic without reuse would only fill the prefix index.
         has_reuse = request.workload.kind != "balanced"
         prompt = b"".join(parse_segments(request.endpoint, request.body)) if has_reuse else b""
@@ -159,17 +164,13 @@ class WorkerSession:
                 session.outbox.schedule_status()
         return True
 
-    def _remove_generation(self, generation: ForwardedGeneration) -> None:
-        replica, now = self._replica, time.monotonic()
-        del self.generations[generation.request.stream_id]
-        previous_wait_s = replica.capacity.prefill.get_wait_s(now)
-        if (counts := generation.counts) is not None:
-            replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
-        replica.capacity.release_stream(generation, now)
-        replica.meter.record_end(generation, now)
-        if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
-            for session in replica.sessions:
-                session.outbox.schedule_status()
+    def _end_warming(self, generation: ForwardedGeneration) -> None:
+        if self._replica.capacity.has_stream(generation):
+            self._replica.engine.cancel(generation)
+            generation.cut("handover")
+        # Until they know, workers would warm the conversation on other replicas too.
+        for session in self._replica.sessions:
+            session.outbox.schedule_status()
 
     def _take_status(self) -> Status:
         """The result must be sent, since each change is reported once."""

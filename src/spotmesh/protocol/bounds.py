@@ -22,6 +22,8 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     """Flex requests are admitted up to this: half a standard deviation below the rated streams."""
     eviction_streams: int
     """Flex streams are evicted above this. The gap lets them end by themselves when standard load varies."""
+    unevictable_streams: int
+    """Flex requests without output cannot be evicted. This many leave standard requests all their credit."""
     target_streams: int
     credit_streams: int
     max_streams: int
@@ -51,12 +53,14 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
     overhead_s = round_trip_s + max(config.replica.first_token_s, round_trip_s) + DELIVERY_MARGIN_S
     max_wait_s = max(config.ttft_target_s - overhead_s, config.ttft_target_s / 2)
     credit_wait_s = max_wait_s * 0.85
+    target_streams, credit_streams = int(rated_streams * TARGET_UTILIZATION), int(rated_streams * 1.25)
     return ReplicaBounds(
         rated_streams=rated_streams,
         flex_streams=max(1, round(rated_streams - 0.5 * rated_streams**0.5)),
-        eviction_streams=(rated_streams + int(rated_streams * TARGET_UTILIZATION) + 1) // 2,
-        target_streams=int(rated_streams * TARGET_UTILIZATION),
-        credit_streams=int(rated_streams * 1.25),
+        eviction_streams=(rated_streams + target_streams + 1) // 2,
+        unevictable_streams=credit_streams - target_streams,
+        target_streams=target_streams,
+        credit_streams=credit_streams,
         max_streams=max(int(rated_streams * 1.5), rated_streams + 1),
         prefill_tokens_per_s=config.replica.prefill_tokens_per_s,
         idle_prefill_wait_s=max_wait_s * 0.1,

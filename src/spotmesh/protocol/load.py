@@ -49,6 +49,8 @@ class Load(msgspec.Struct, array_like=True, gc=False):
     token_limit: int
     queued_stream_count: int = 0
     """Of stream_count, the requests whose prefill has not ended."""
+    unevictable_stream_count: int = 0
+    """Of flex_stream_count, the requests whose client has no output yet."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False):

@@ -107,9 +107,9 @@ class Balancer:
         return link
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
-        """Standard resumes use the slack above the targets, which is how they go before new requests."""
+        """Resumes use the slack above the targets, and so go before new requests. Evictable ones do not."""
         link = self._choose_with_slack(stream)
-        if link is not None and stream.request.is_flex and not link.load.has_flex_room(1):
+        if link is not None and stream.is_evictable and not link.load.has_flex_room(1):
             return None
         return link
 

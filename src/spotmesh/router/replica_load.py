@@ -43,6 +43,7 @@ class ReplicaLoad:
         self._sent_token_count = 0
         self._link_count = 1
         self._unreported_count = 0
+        self._unevictable_count = 0
 
     def record_start(self, stream: "Stream", is_cached: bool) -> Workload:
         request = stream.request
@@ -88,6 +89,7 @@ class ReplicaLoad:
         self._unreported_count = self._sent_stream_count - load.received_stream_count
         self.stream_count = load.stream_count + self._unreported_count
         self.flex_stream_count = load.flex_stream_count
+        self._unevictable_count = load.unevictable_stream_count
         self.queued_stream_count = load.queued_stream_count
         unreported_token_count = self._sent_token_count - load.received_token_count
         self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s
@@ -101,9 +103,14 @@ class ReplicaLoad:
 
     def has_flex_room(self, stream_count: int) -> bool:
         total_count = self.total_stream_count
+        unevictable_count = self._unevictable_count + self._unreported_count * (self._link_count + 1) / 2
         return (
-            total_count + stream_count <= self._bounds.flex_streams or not total_count
-        ) and self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+            (total_count + stream_count <= self._bounds.flex_streams or not total_count)
+            and (
+                unevictable_count + stream_count <= self._bounds.unevictable_streams or not unevictable_count
+            )
+            and self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+        )
 
     def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
         # Half of the agent's limit, so that the queue may grow while the Start is in flight.
@@ -119,7 +126,7 @@ class ReplicaLoad:
         """
         stream_count = self.stream_count + self._unreported_count * (self._link_count - 1) / 2
         rated_streams = self._bounds.rated_streams
-        utilization = stream_count / rated_streams
+        utilization = (stream_count + self._unevictable_count) / rated_streams
         self.total_stream_count = stream_count + self.flex_stream_count
         self.congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
         if self.flex_stream_count and self.total_stream_count >= rated_streams:

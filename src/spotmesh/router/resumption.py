@@ -160,7 +160,7 @@ class Resumer:
         stream.log_event("resumed", cause)
         if self._start_resume(stream, is_charged=is_charged):
             return
-        if stream.request.is_flex:
+        if stream.is_evictable:
             stream.evict()
         else:
             self._queue[stream] = (is_charged, 0.0)

@@ -73,6 +73,7 @@ class Stream:
         "_connection",
         "_finish",
         "_has_head",
+        "_has_output",
         "_held_output",
         "_is_claim_pending",
         "_is_sealed",
@@ -127,7 +128,7 @@ class Stream:
         self.slot_id = self.revision = ""
         self._owner = owner
         self._connection = connection
-        self._has_head = self._is_sealed = self._is_claim_pending = False
+        self._has_head = self._has_output = self._is_sealed = self._is_claim_pending = False
         self._held_output = b""
         self._ttft_s: float | None = None
         self._finish: Finish | None = None
@@ -149,6 +150,11 @@ class Stream:
     @property
     def is_resumable(self) -> bool:
         return not (self._is_sealed and self._has_head)
+
+    @property
+    def is_evictable(self) -> bool:
+        """Without output for the client, an eviction would be a late refusal."""
+        return self.request.is_flex and self._has_output
 
     def has_left(self, link: StreamLink) -> bool:
         return link is self.failed_link or (
@@ -190,7 +196,7 @@ class Stream:
         if self._has_head or not (self.transcript or self._is_sealed):
             return False
         self.transcript.clear()
-        self._held_output, self._is_sealed = b"", False
+        self._held_output, self._has_output, self._is_sealed = b"", False, False
         if self.state is State.HOLDING:
             self._move_to(State.WAITING)
         return True
@@ -201,6 +207,7 @@ class Stream:
         When that function takes only a part, call this method with the size that it did take.
         """
         connection, self.is_served = self._connection, True
+        self._has_output |= bool(data)
         if sent_size is not None:
             connection.buffer_unsent(data[sent_size:])
         elif self._has_head:
@@ -212,7 +219,7 @@ class Stream:
             self._ttft_s = time.monotonic() - self.admitted_at
             if not self.request.is_flex:
                 self._owner.counters.record_ttft(self._ttft_s)
-        return connection.send if self._has_head and not connection.unsent else None
+        return connection.send if self._has_head and self._has_output and not connection.unsent else None
 
     def send_keep_alive(self) -> None:
         """This gives up the chance to answer with an HTTP error."""
