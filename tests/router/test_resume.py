@@ -7,6 +7,7 @@ import openai
 import pytest
 
 from spotmesh.protocol.frames import AgentFrame
+from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.counters import Counters
 from tests.support.data_plane import (
     MODEL,
@@ -289,3 +290,19 @@ async def test_eviction_after_the_first_token_is_an_event_even_while_the_claim_i
         assert await read_text(stream, event_limit=1) == "some"
         with pytest.raises(openai.APIError, match="flex"):
             await read_text(stream)
+
+
+async def test_text_held_for_a_stop_string_does_not_wait_for_the_grant(tmp_path):
+    def write_answer(generation):
+        generation.add_text("some")
+        generation.add_text("EN")
+        generation.finish()
+
+    async with start_data_plane(tmp_path, engines=[ScriptedEngine(write_answer)]) as plane:
+        plane.worker.dispatcher.ledger.commit = lambda key, token, handle: handle(Verdict.UNAVAILABLE)
+        stream, choices = await plane.open_stream(request_id="id", stop="END"), []
+        with pytest.raises(openai.APIError, match="ledger"):
+            async for event in stream:
+                choices += event.choices
+    assert "".join(choice.delta.content for choice in choices) == "someEN"
+    assert not any(choice.finish_reason for choice in choices)

@@ -101,8 +101,8 @@ class RecordedGeneration:
     def seal(self):
         self.is_sealed = True
 
-    def finish(self, end, counts):
-        self.end, self.counts = end, counts
+    def finish(self, end, counts, last_events=b""):
+        self.end, self.counts = last_events + end, counts
         self.outcome.set_result("finished")
 
     def respond(self, status, body):

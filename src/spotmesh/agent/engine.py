@@ -41,8 +41,11 @@ class Generation(Protocol):
     def seal(self) -> None:
         """No engine can continue the output that follows."""
 
-    def finish(self, end: bytes, counts: TokenCounts) -> None:
-        """end is a stream's completion marker, or the body of a non-streaming reply."""
+    def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
+        """end is a stream's completion marker, or the body of a non-streaming reply.
+
+        last_events precede it. They have no transcript entry, since no cut can separate them from end.
+        """
 
     def respond(self, status: int, body: bytes) -> None:
         """Reject the request, of which the client has seen nothing."""

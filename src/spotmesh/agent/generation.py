@@ -6,7 +6,17 @@ from typing import Protocol
 from spotmesh.agent.engine import OutputSource, TokenCounts
 from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
-from spotmesh.protocol.frames import Cut, CutCause, Finish, Response, Seal, Stall, Start, StreamMessage
+from spotmesh.protocol.frames import (
+    Cut,
+    CutCause,
+    Finish,
+    Response,
+    Seal,
+    Stall,
+    Start,
+    StreamMessage,
+    format_chunk,
+)
 
 NON_STREAMING_INTERVAL_S = 0.5
 """The router needs a non-streaming answer's transcript only to resume."""
@@ -108,10 +118,10 @@ class ForwardedGeneration:
     def seal(self) -> None:
         self._add_message(Seal(self._stream_id), is_urgent=True)
 
-    def finish(self, end: bytes, counts: TokenCounts) -> None:
+    def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
         self.counts = counts
         self._owner.handle_end(self)
-        self._add_message(Finish(self._stream_id, end, *counts))
+        self._add_message(Finish(self._stream_id, end, *counts, last_events and format_chunk(last_events)))
 
     def respond(self, status: int, body: bytes) -> None:
         self._owner.handle_end(self)

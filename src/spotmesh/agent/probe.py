@@ -45,7 +45,7 @@ class _Probe:
     def seal(self) -> None:
         pass
 
-    def finish(self, end: bytes, counts: TokenCounts) -> None:
+    def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
         self.end()
         if self._meter.speed < HUNG_SPEED:
             self._meter.reset_speed()

@@ -67,6 +67,8 @@ class Finish(Message, tag=5):
     prompt_tokens: int
     completion_tokens: int
     cached_tokens: int | None
+    last_output: bytes = b""
+    """An HTTP chunk of the text that was held until the end. It does not wait for the ledger's grant."""
 
 
 class Response(Message, tag=6):

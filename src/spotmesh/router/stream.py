@@ -229,6 +229,8 @@ class Stream:
 
     def commit(self, finish: Finish) -> None:
         """The replica's work is done. Hold the completion marker until the ledger grants it."""
+        if finish.last_output:
+            self.write_output(finish.last_output)
         self._move_to(State.COMMITTING)
         self._finish = finish
         totals = self._owner.counters.totals

@@ -209,10 +209,13 @@ class Answer:
             _remove_suffix(delta, self._last_label, ending.stop_text)
         usage_fields = ending.usage_fields or {}
         usage = self.build_usage(ending.completion_tokens, usage_fields.get("usage") or {})
+        last_events, plain_labels = b"", TEXT_LABELS - self.request.constrained_labels
+        if self.request.is_streaming and delta and delta.keys() <= plain_labels:
+            last_events, delta = self._output.format_delta(delta), {}
         format_end = self._output.format_marker if self.request.is_streaming else self._output.format_reply
         end = format_end(delta, ending.finish_reason, ending.extras, usage_fields | {"usage": usage})
         counts = TokenCounts(self._prompt_tokens, usage["completion_tokens"], self._cached_tokens)
-        self._generation.finish(end, counts)
+        self._generation.finish(end, counts, last_events)
 
     def build_usage(self, completion_tokens: int, engine_usage: JsonObject) -> JsonObject:
         """Return usage for the client's prompt and the whole answer."""

@@ -103,6 +103,10 @@ class AnswerOutput:
         self._close_run()
         self._entries.append(entry)
 
+    def format_delta(self, delta: JsonObject) -> bytes:
+        self._close_run()
+        return format_event(self._build_event(delta))
+
     def format_marker(
         self, delta: JsonObject, finish_reason: str, extras: Extras, usage_fields: JsonObject
     ) -> bytes:
