@@ -126,3 +126,29 @@ One live run at a tenth of the fleet had autoscaling, conversations that grow fi
 per million, and violated `fast_refusal` and `smooth_streams`. New users miss the cache, so the ramp really needed more prefill, yet 55 replicas carried the full load at about 77% utilization.
 The forecast peaked at 95 replicas and took until 1,170 s to come down to 54. The run ended with 64 ready, and **cost 0.97**, because spot ran out and on-demand was bought. That run used the upper quartile, which trails a rising share, and the forecast then held its peak for a load time. Now the percentile is higher and a warming cache lowers
 the forecast at once. **Those two changes have not run live**, and the smallest fixed fleet that meets the target was not measured.
+
+### New conversations are not growth
+
+The same scenario at a twentieth of the fleet, with the routers' reports recorded and replayed through the estimator, showed four causes. Lasting demand is 26 replicas.
+
+| Cause | Change | Forecast in replay |
+| --- | --- | --- |
+| In a ramp, many conversations have had no second turn. The share was 0.65 at 90 s and 0.78 at 300 s, for a steady 0.89. | Fit share = steady share times the warm part of the request rate, and size for one load time ahead. The fit gave 0.88 to 0.94 from 100 s on. Cold work keeps replicas and launches none. | At 360 s: from 53 to 30 |
+| When prefill overtook streams, the history was not rescaled, so the step counted as a trend of 20%. | Rescale across that change. | With the next row |
+| Spills in a long shortage lowered the share, and the reserve for spills was added on top of them. | A recent fall first draws on the reserve. | At 580 s: from 53 to 36 |
+| A new leader lacked that recent peak, and forecast 42. | It is in the stored state. | 34 without a change of leader |
+
+A step in the share was at first extrapolated too, from 0.9 to 0.96. A fit whose steady share exceeds 1 is now rejected.
+
+| Live run, before placement by load | Cores | Valid | Cost | Bad per million | Mean replicas in the last 120 s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 6 | No | 0.894 | 78,102 | 31 |
+| First change | 8 | No | 0.910 | 32,350 | 40 |
+| First three | 10 | Yes | 0.621 | 15,742, and 24 in the last 300 s | 41, and 33 ready at the end |
+
+All three violated `fast_refusal` and `smooth_streams`; the last had 384 late refusals, 302 late admissions and 24% long gaps. Their CPUs differ, so **the bad requests
+do not compare**. The first change alone only delayed the purchase. The ramp is shorter than a load time and outgrows the first fleet at 240 s. The old forecast's
+early purchase ended that shortage at 650 s, and **the new one ends it at 840 s**. A larger `initial_replicas` should avoid it, but was not run.
+
+**Settling within 10% is not shown.** Half of the 68 replicas at a tenth of the fleet is 34, and the last run was still shedding what the new leader had bought.
+Its forecast was 26 or 27 from 1,240 s. The fourth change has not run live, and the smallest fixed fleet at this scale was not measured.

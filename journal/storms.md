@@ -127,3 +127,63 @@ cost of 0.335. Of 844,456 flex requests, 305,430 were refused and 100,748 evicte
 | One request waited 1.73 s, and 22.7% of the streams had a long gap | Not traced. A replica host was 97% busy. |
 
 In a shortage of a quarter at 12% of the fleet, also invalid, the forecast with the slow replicas' missing capacity peaked 8% above the demand.
+
+### On one 32-core machine
+
+One machine pools its cores: a full fleet at `--stream-scale 0.05` keeps 18 to 21 busy, and 23 with flex. These runs were valid, held every promise,
+and refused nothing with room. Flex arrived at 35% of the standard rate. The first three predate the second design below, and their offline costs are the first design's.
+
+| seed | setting | cost: live, offline | capacity short, per million | bad per million | bad over short (target 1.3) | served cost |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1001, the first 1,200 of 1,620 s | default | 0.357, 0.354 | 334 | 1,099 | **3.3** | 0.361 |
+| 1002 | default | 0.352, 0.343 | 1,079 | 2,556 | **2.4** | 0.356 |
+| 1002 | 35% of headroom, and flex | 0.411, 0.402 | 0 | 0 | | 0.342 |
+
+Seeds 1001 and 1003 were not run with flex.
+
+- **Shallow shortages miss the ratio.** In 1002 the fleet was 1.2% short for 140 s, and routers refused 2.9%. No answer was late then, so shedding could
+  probably start later. That was not tried. 867 refused requests were admitted as retries after their TTFT target, and took capacity from others.
+- **107 answers ended late when replicas slowed down** in 1002, with 10% spare. The likely cause, since fixed, was a move that chose another slow replica and was abandoned.
+- **Flex and TTFT.** The standard p99 was 0.403 s with flex and 0.457 s in the default run, which has a shortage. In the calm first 300 s, the mean of the
+  windows' p99 was 0.428 s against 0.387 s: **10.5% more**, where 10% is allowed. The proper control, 35% of headroom without flex, was not run.
+
+## Second design: no gain on these storms, and no shape is lost
+
+Three changes, tuned on seeds 1 to 400 and on other seeds of the two shapes that lost:
+
+1. **Clouds.** Placement counts a quarter of the replicas in a cloud's other regions as exposed to the same wave. Its weight was tuned again.
+2. **Confidence.** The surge is scaled by the share of past suspicions that were confirmed, or by the storm's probability if that is higher.
+3. **Early suspicion.** A storm is suspected at 3.5 times its probability after a long calm, and only at a drop. The old constant, 0.005, was 11.5 times
+   with 12 regions. With few regions and frequent storms, a calm alone would exceed it for ever, and no surge would start again.
+
+Unserved per million at 0.41, on 600 fresh seeds (5001 to 5600) and 128 seeds of each shape. * is extrapolated.
+
+| storms | fixed | first design | second | second over fixed | without one idea |
+| --- | --- | --- | --- | --- | --- |
+| generated | 1,032 | 729 | 711 | **0.69** | clouds 758*, confidence 714, early suspicion 741 |
+| one cloud | 382 | 489 | 359 | 0.94 | clouds 529* |
+| independent waves | 69 | 66* | 43 | 0.62 | confidence 49* |
+| long | 2,104 | 1,602 | 1,635* | 0.78 | |
+| cascades | 2,086 | 1,724 | 1,727 | 0.83 | |
+| single zones | 358 | 140 | 165 | 0.46 | |
+
+Single zones got worse. Removing the clouds keeps the new weight, which overstates their gain. SpotHedge leaves 4,314, a ratio of 0.16.
+At the default target, `peak`'s offline cost fell from 0.393 to 0.390 (16 seeds). `ample` has 0.4185 and 70, `tight` 0.412 and 91, and `ramp` 0.414 and 0.
+
+**A bound.** A reaction that costs nothing, and ends every shortage one load time after the first wave, leaves 490, or **0.47** of the fixed count
+(`storms.py --cases bound`). With this reserve and placement, one half therefore needs nearly perfect foresight from the first notice, or a warning before it.
+
+Everything else was flat. Each row is the first design with one change, on the tuning seeds, where it leaves 799. Costs were converted at 0.014 per halving.
+
+| change | unserved at 0.41 |
+| --- | --- |
+| Trends detected at 2 standard errors, which the fixed count would share | 766 |
+| No preference for locality | 770 |
+| No early replacement | 774 |
+| No on-demand for the reserve, which probably gains only because generated stockouts end with the storm | 781 |
+| No learning of the rate of storms | 787 |
+| Correlation within a geography | 791 |
+| No moves | 794 |
+| A stronger preference for long notices | 803 |
+| A smaller surge that is held longer; a larger and shorter one | 809; 821 |
+| A cubic cost of concentration | 810 |
