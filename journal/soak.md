@@ -132,7 +132,7 @@ bytes that are allocated, beside the resident size, which separates three causes
 | Reference cycles of failed gRPC calls | Each restart of an etcd member left 0.2 to 0.3 MB in a ledger, which a collection freed. No ledger or controller had run a full collection in 24 minutes. | Both collect every 30 s. Workers do not, since it would pause their streams. |
 | Free memory after a burst | A ledger's resident size rose by 4.7 MB when its store paused, with no more allocated. A starved worker kept 2.3 MB with its allocated bytes flat. | Every process calls `malloc_trim` every 30 s, which returned most of the first. CPython's own arenas cannot be trimmed, so the check changed. |
 
-**The criterion changed.** If a Python process exceeds its 2 MB, one lasting step of at most 3 MB is excused. The growth
+**The criterion changed**, until [the next section](#the-original-check-restored). If a Python process exceeds its 2 MB, one lasting step of at most 3 MB is excused. The growth
 that counts is still at least that of the allocated bytes, and at least the median slope over the same time. So a leak fails
 as before, steady or sudden, and so does continuing fragmentation. My first version had no cap, and a second reading found
 that a step of 900 MB would have passed. Judging by allocated bytes alone was rejected: it would have missed the first bug
@@ -160,3 +160,50 @@ new criterion, and exceeds two by the old.
 - **Ledgers** still gain 0.5 to 1.2 MB of allocated memory at some faults, which no collection frees. An idle ledger under 36
   pauses and store restarts gained 0.5 MB in the first 8 and 0.07 MB in the last 12, outside Python's heap and with 32 threads
   throughout. That suggests per-thread caches that fill. The larger steps under load were not traced.
+
+## The original check, restored
+
+Excusing a step was looser than the check that it replaced, so `check.py` is again that of 8852ef3. Its tests reject 2.01 MB,
+steady or sudden. The filler writes and the smaller prefix index remain. Runs G and H had seed 1 and four exclusive cores.
+Both are valid, held every promise, and trimmed every probed ID after its retention. F's timeouts did not recur, and were not
+traced. **Both exit with 1**, each for one process.
+
+| Largest growth, MB | Limit | G: 95ebf00 | H: one malloc arena too |
+| --- | --- | --- | --- |
+| Worker | 2 | 1.2 | **2.2** |
+| Ledger | 2 | **2.1** | 1.4 |
+| Controller | 2 | 1.8 | 1.2 |
+| Router supervisor | 2 | 1.0 | 0.6 |
+| Replica | 2 | 0.7 | 0.7 |
+| Control store's etcd; ledger store's | 10 | 4.2; 2.3 | 6.3; 3.8 |
+| Bad requests, of 363,360 | | 1,245 | 1,217 |
+| Streams with a gap over 250 ms | 1% | 0.78% | 0.95% |
+
+### The ledger
+
+A ledger meets only a few faults in one soak. `python -m benchmarks.soak.ledger` gives three servers a fault every 6 s and
+never kills them. Each row is one run. Allocated memory is that of the first server, and resident memory the range of all
+medians of 20 faults, from the second on.
+
+| Variant | Resident, MB | Allocated after 20, 100 and 200 faults |
+| --- | --- | --- |
+| glibc's defaults | 61.1 to 69.8 | 51.3, 52.9, 53.3 |
+| **One arena** | 57.5 to 62.8 | 51.4, 52.7, 53.3; 54.4 after 600 |
+| One arena, no thread caches (`glibc.malloc.tcache_count=0`) | 56.7 to 61.7 | 50.8, 51.1, 51.4 |
+| The same, without gRPC's channelz | 56.6 to 61.5 | 50.8, 51.1, 51.3 |
+| One arena, no thread caches, and no faults for as long | 56.1 to 56.9 | 50.70, 50.75, 50.76 |
+
+- **Fixed: about 6 MB of free memory.** Each of gRPC's 16 threads had its own arena, whose end `malloc_trim` does not release.
+  The etcd client now limits its process to one. Its effect on throughput was not measured. Resident memory still alternates
+  between two levels 4 MB apart, probably the 1.5 MB warm-up reads between two trims.
+- **Bounded: about 1.3 MB of thread caches.**
+- **Open: about 3 KB per fault**, which had not levelled off after 600. It is outside CPython's small-object heap, which stayed at
+  24.0 MB, and without faults nothing grows. Loops of refused, cancelled and expired gRPC calls, of reconnections and of TLS links
+  did not reproduce it.
+
+### The worker
+
+H's worker rose by 1.8 MB at its 5 s pause and stayed there, while its allocated bytes fell. It is the same worker and fault as
+in runs A and B. To see whether such steps add up, all six routers were paused for 5 s every 25 s, 15 times. Workers went from
+51 or 52 MB resident to between 56 and 59 after six pauses, and ended at 57 to 60. So the steps shrink, as a high-water mark's
+would, but this run is too short to show a bound. CPython has no call that releases a partly used arena.

@@ -59,8 +59,8 @@ def test_sigkill_of_the_harness_leaves_no_process_not_even_a_paused_one(tmp_path
     ]
     with start_cluster(tmp_path, {"events": events}) as cluster:
         processes = psutil.Process(cluster.process.pid).children(recursive=True)
-        victim_pids = [*cluster.manifest["routers"][0]["pids"], cluster.list_running_machines()[0]["pid"]]
-        targets = [psutil.Process(pid) for pid in victim_pids]
+        target_pids = [*cluster.manifest["routers"][0]["pids"], cluster.list_running_machines()[0]["pid"]]
+        targets = [psutil.Process(pid) for pid in target_pids]
         wait_until(lambda: all(target.status() == psutil.STATUS_STOPPED for target in targets), "the pauses")
         cluster.process.kill()
         wait_until(lambda: not any(map(is_running, processes)), "the end of all processes")

@@ -112,7 +112,7 @@ async def test_partition_is_silent_and_then_delivers_bytes_before_the_close(port
 
 
 @run_on_emulated_loop
-async def test_one_way_partition_still_delivers_to_its_victim(port):
+async def test_one_way_partition_still_delivers_to_its_target(port):
     async with connect_streams(port) as (reader, writer, server_reader, server_writer):
         set_partitions(Partition(names=frozenset({"client"}), is_one_way=True))
         writer.write(b"a")
