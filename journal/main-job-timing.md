@@ -106,3 +106,19 @@ next benchmark and have no paired run of 8852ef3. The main job was not timed aga
 
 Within each run, 9699cf4 held 1.94, 1.78 and 1.79 times HAProxy's streams over HTTP/1.1, so **the target of 2 is missed**. It held
 1.20, 1.03 and 1.15 times those over HTTP/2, and 1.12, 1.08 and 1.28 times 8852ef3's, at twice the memory per stream.
+
+## A profile of one agent
+
+One agent of five under `conversations.yaml` at `--fleet-scale 0.006` used 0.064 core. The run shared two cores and was overloaded, and
+py-spy took 2,773 samples, so the shares are approximate. Nothing was changed as a result.
+
+| Part | Share |
+| --- | --- |
+| Tokens: the sleeping engine and the answer path | 26% |
+| Encoding and writing frames | 21% |
+| Starting a request, of which the prefix index is 3% and the engine's block cache 1% | 16% |
+| Building a `Status`, of which summing the other links' credit is 3% | 10% |
+| Formatting events | 7% |
+| The progress meter | 3% |
+
+The guess that the two caches matter was wrong. No single part explains the 30 to 40% above 8852ef3.

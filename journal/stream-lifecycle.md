@@ -48,3 +48,26 @@ at a given context length reaches three, and one that takes machines down in mid
 The agent could send the comments, but a stream also waits for a replica and for the ledger. Sending one to every stream
 each 4 s would add 3% to the sends. So a link notes the IDs in its frames, and every 1.5 s the others get a comment. A stream's first
 3 s get none, since the head would turn an engine's 400 into an event.
+
+## Evicting flex requests without a late refusal
+
+A lack-of-capacity error before the first content is a refusal, and is due within 200 ms. Agents evicted any flex request that had
+a first token, also one whose client had nothing: a non-streaming request, or a withheld tool call. In the audit's `flex-eviction`
+case, 86 such requests got a 429 after 0.2 to 6 s.
+
+| Option | Result |
+| --- | --- |
+| Send the head, then an error event | Not built. It is the same refusal under another status. |
+| Suspend the request, and resume it when there is room | Not built. An admitted request would wait in a queue past the TTFT target. |
+| **Evict only after output, and bound the other flex requests** | The case passes: 3,014 attempts and 60 evictions. That was one run, at a load of 3.2 per core. |
+
+The bound is the gap between a replica's target and its credit, 19% of the rated streams, so these requests take no credit
+that standard ones need. When their replica is lost, they resume as standard requests do. There are two costs, neither measured at full scale.
+Non-streaming flex requests alone cannot fill a headroom of 35%. In a sudden shortage, they slow a full replica by up to 15% until they end.
+
+## Held text at the end of an answer
+
+Text that might begin a stop string went out with the completion marker, and so waited 7.35 s for a paused ledger. It is now a field
+of `Finish`, which the worker writes before it commits. As an ordinary output it would need a transcript entry, and a link that broke before
+`Finish` would resume an answer that had already met its stop string. Text beside a withheld call still waits with that call,
+and so do the last held events of `/v1/responses` and `/v1/messages`.
