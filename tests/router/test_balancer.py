@@ -190,6 +190,14 @@ def test_new_conversation_goes_by_load_and_stays_when_its_replica_is_busier(flee
     assert fleet.choose(create_turn("other topic")) is busy_link
 
 
+def test_conversations_that_never_overlap_use_the_caches_of_all_replicas(fleet):
+    links, holders = fleet.add_links(3), set()
+    for index in range(30):
+        holders.add(fleet.admit(create_turn(str(index), 2)))
+        fleet.run_tick()
+    assert holders == set(links)
+
+
 def test_new_conversations_go_only_to_the_cells_lasting_replicas_while_they_have_room(fleet):
     links = fleet.add_links(20)
     links[15].report(credit=100, remaining_s=30)

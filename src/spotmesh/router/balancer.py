@@ -1,6 +1,7 @@
 """Chooses the replica for a stream, from what the worker knows locally. docs/routing.md has the rules."""
 
 import math
+import random
 import time
 from collections.abc import Iterator
 from operator import attrgetter
@@ -66,6 +67,9 @@ class Balancer:
             for link in links
             if link.load.remaining_s == NO_NOTICE and link.entry.slot_id in self._cell_slot_ids
         ]
+        if self.keys.has_reuse:
+            # Idle replicas have equal costs, and the first would otherwise cache every conversation.
+            random.shuffle(self._succession.successors)
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
             update_relative_speeds(loads)
