@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 TIME_SLICE_S = 0.01
 """Of CPU time for reads, before sends and timers get a turn. It is 100 ms on a tenth of a core."""
+_DEFERRED_BATCH_SIZE = 8
 
 Source = Callable[[], Iterator[object]]
 """Takes one new connection per step, until none waits."""
@@ -65,7 +66,7 @@ class ClientPoller:
         _run_slice(source(), TIME_SLICE_S)
 
     def defer(self, callback: Callable[[], object]) -> None:
-        """Run callback later, in slices short enough that new requests go first."""
+        """Run callback later, a few per iteration of the event loop, so that new requests go first."""
         if not self._deferred:
             self._loop.call_soon(self._run_deferred)
         self._deferred.append(callback)
@@ -134,7 +135,8 @@ class ClientPoller:
     def _run_deferred(self) -> None:
         self.batch_count += 1
         try:
-            _run_slice((self._deferred.popleft()() for _ in range(len(self._deferred))), TIME_SLICE_S / 20)
+            for _ in range(min(len(self._deferred), _DEFERRED_BATCH_SIZE)):
+                self._deferred.popleft()()
         finally:
             if self._deferred:
                 self._loop.call_soon(self._run_deferred)

@@ -198,11 +198,13 @@ class Worker:
 
 
 def collect_garbage() -> None:
-    """Collect now and once per tick.
+    """Collect now and once per tick, instead of automatically.
 
     The collector's own trigger is allocations minus deallocations, which stays near 0 under a steady load.
     The young generation would grow to hold every open stream, and its collection would stall them for 40 ms.
+    In a surge, that trigger would start full collections.
     """
+    gc.disable()
     is_full = gc.get_count()[2] * TICK_INTERVAL_S > FULL_COLLECTION_INTERVAL_S
     gc.collect(2 if is_full else 1)
     asyncio.get_running_loop().call_later(TICK_INTERVAL_S, collect_garbage)
