@@ -130,13 +130,14 @@ In a shortage of a quarter at 12% of the fleet, also invalid, the forecast with 
 
 ### On one 32-core machine
 
-One machine pools its cores: a full fleet at `--stream-scale 0.05` keeps 18 to 21 busy, and 23 with flex. These runs were valid, held every promise,
-and refused nothing with room. Flex arrived at 35% of the standard rate. The first three predate the second design below, and their offline costs are the first design's.
+One machine pools its cores: a full fleet at `--stream-scale 0.05` keeps about 18 to 20 busy, and 22 with flex. These runs were valid, held every promise,
+and refused nothing with room. Flex arrived at 35% of the standard rate. Seeds 1001 and 1002 predate the second design below, and their offline costs are the first design's.
 
 | seed | setting | cost: live, offline | capacity short, per million | bad per million | bad over short (target 1.3) | served cost |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1001, the first 1,200 of 1,620 s | default | 0.357, 0.354 | 334 | 1,099 | **3.3** | 0.361 |
 | 1002 | default | 0.352, 0.343 | 1,079 | 2,556 | **2.4** | 0.356 |
+| 1003 | default | 0.391, 0.385 | 6,416 | 10,187 | **1.6** | 0.398 |
 | 1002 | 35% of headroom, and flex | 0.411, 0.402 | 0 | 0 | | 0.342 |
 
 Seeds 1001 and 1003 were not run with flex.
