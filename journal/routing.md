@@ -5,7 +5,8 @@
 In a public trace of coding conversations, 97% of prompt tokens repeat an earlier turn. Least-loaded placement scatters the
 turns, so engines prefill most of them again. Prefill was also charged by estimate and never refunded: two prompts that the
 engine rejected blocked an idle fleet, and 10 of 12 turns with one cached system prompt were refused.
-[The manual](../docs/routing.md) has the rules that resulted.
+[The manual](../docs/routing.md) has today's rules. The first design hashed conversations; it is in commit 95ebf00, with the variants named below.
+[A table of reported placements](#a-table-of-placements-replaces-hashing) replaced it. All other sections measure hashing.
 
 ## Method
 
@@ -96,10 +97,39 @@ recover from the cliff by itself while it is this full.** Whether it enters the 
 above 256 replicas have had no other run through a wave. The cold overload has 2 late refusals in virtual time, when the last attempt goes to a far
 replica; the others are probably the host's delays.
 
+## A table of placements replaces hashing
+
+Hashing had two costs that no rule removed. A turn that left a busy first choice was a miss, and the next turn went back. And each cold replica
+that joined took its share of the conversations at once, which needs 3.7 times its prefill rate. Now an unknown key is placed by load, and agents
+report the keys that they hold. A move is paid once, a new replica moves nothing, and the worker knows which requests are misses: in a shortage of
+prefill it refuses only those. Second choices, vacancies and the two rules for small and large fleets are gone.
+
+Virtual time, seed 22, 68 replicas of which 14 are reclaimed. Hashing lost 14 at random, and the table's runs the same share of each geography, except †.
+
+| | Hashing | Table |
+| --- | --- | --- |
+| Rejections by agents, 380 to 420 s | 29 | 2† |
+| Bad requests, 420 to 480 s | 78 | 22 |
+| Million tokens prefilled, 480 to 500 s | 8.4 | 7.0† |
+| Bad requests as the cold replicas join, 840 to 900 s | 999 | Not simulated |
+
+| Tried with the table | Bad requests, 420 to 480 s |
+| --- | --- |
+| Misses join queues of up to 0.56 s, **0.70 s** or 0.82 s | 101, **27**, 29 |
+| Warm successors up to a queue of 0.44 s instead of 0.2 s | 41 instead of 29 |
+| The best of 3 sampled replicas instead of 8, at 0.56 s† | 225 instead of 195 |
+| A cached turn stays up to 1.25 times the rated streams | 25 instead of 22 |
+| 18 of 68 reclaimed | 7,489 of 150,000 |
+
+**Large fleets still miss.** With 204 replicas, 20 workers and cells scaled to match a fleet of 680, 3,300 of 450,000 requests were bad in that minute.
+At 450 s a replica in the east had 424 streams and one in Asia 337: a cell that lends replicas keeps using them, since they are its nearest shared ones,
+and the borrower cannot reach the rest. Three or five times as many shared replicas made it worse (3,900 and 5,200).
+
+One run with real processes (fleet scale 0.1, 14 reclaimed, 11 saturated cores) was invalid. It had 3,046 bad requests before the wave and 5,500 in the 90 s
+after the notice, and then recovered by itself: 17 in the 30 s up to 570 s.
+
 ## Not built
 
-- A replacement could inherit the hash position of the replica that it replaces, so that only displaced conversations move. That needs
-  an index in the slot record.
 - Each replica could publish a price that steers keys. Prices that follow load move keys all the time, and the hit rate can afford
   about 0.1% a second.
 - Prompt credit cannot count uncached tokens, which only the agent knows, and 16 workers' shares are smaller than one prompt. So
