@@ -149,3 +149,70 @@ socket settings, the poll interval and the handshake thread's priority.
 
 On an idle machine, the HAProxy test's router kept over a quarter of the traffic while it ran for 5 of every 105 ms. Its one timer per 100 ms tick
 was set just after each wake-up, so it was probably only about 5 ms late. A worker with a `weight_port` now samples its delay five times per tick, and the unchanged test passed in both runs.
+
+That count was a 16th constant. The samples now follow the poll interval.
+
+## Slow siblings overloaded each other
+
+The late first tokens were traced with a record of every tick and a sampling profiler, on one router with 437 requests/s per worker.
+**One worker at 0.3 of a core had no bad request, but two had about 900 in 20 s.** A request costs 480 µs besides its sends, so such a
+worker is over 90% busy even at a 1 s interval, and any further work makes a backlog. The siblings supplied that work:
+
+- Their noisy load levels differed from tick to tick, so each in turn passed all its requests to the other.
+- A tick of over 0.5 s made a worker look stopped. Its sibling then served its queues without a time slice (up to 3.6 s), and looked stopped in turn.
+- The listening socket had one turn per round of the backlog. That is the likely cause of the timeouts at 0.12.
+- The median of five ticks recognized starvation only after three, which by then took 1.5 s each.
+
+Each row is one run of two workers, and its changes were not measured apart. Throttles lasted 15 to 30 s.
+
+| Step | Bad at 0.3 | At 0.12: timeouts | Late ends | Late refusals after it | Long gaps |
+| --- | --- | --- | --- | --- | --- |
+| 95ebf00 | About 900 | 364 | 38 | 0 | 0.44% |
+| Continuous loads, sliced handoffs and accepts, each request's own wait (invalid run, with the profiler) | About 1,500 | 0 | 2,754 | 32 | 2.35% |
+| A slice for silent siblings, a handoff queue of 40, none to a lagging worker, credit for a backlog | 0 | 0 | 1,157 | 0 | 1.15% |
+| Ticks weighted by duration; no fair-share refusal that would be late | Not run | 0 | 0 | 0 | 0.66% |
+
+In the last two runs, the long gaps are those of streams that began within a second after a throttle, while the interval was still long.
+A worker at 0.12 still admits almost nothing, since a refusal costs it over 100 µs.
+
+**The whole scenario was not confirmed with three seeds.** At a tenth of the fleet with `one-machine.yaml` on 16 cores, `pin_cpus` left eight for
+the generators and 60 replicas, and they saturated from the start. Seeds 23 and 24 were invalid, with 16,480 and 23,401 bad per million before 380 s,
+over 60% long gaps, 2,914 and 3,883 timeouts (mostly the paused worker's streams), and both timing promises broken. Seed 25 was stopped at 240 s.
+Seed 23 then ran f72d17d unpinned on 14 cores, without link TLS. It was valid and broke `fast_refusal` and `smooth_streams`,
+with 179 bad per million before 380 s and 16.15% long gaps. Its bad requests in all: 33,268 `refused`, 2,719 `timeout`, 411 `late_first_token`.
+
+## Garbage collection
+
+Under a steady load, allocations equal deallocations, so the young generation grew to hold every stream, and a collection took 20 to 42 ms.
+Collecting at each tick keeps it small. The first version (ce10b3d) left the automatic collector on with its default thresholds, which allow full collections
+in a surge. Its 12 surge runs had p99 gaps of 241 to 365 ms, one under 250, and two had refusals of 223 and 229 ms. 8852ef3, alternating with it, had
+178 to 289 ms, nine under 250, and refused within 62 ms, but was offered 12% less and refused more of it. The automatic collector is now off.
+Three commits then ran side by side on a busy machine. The refusals recovered, and the gaps miss 250 ms with every commit:
+
+| | 95ebf00 | ce10b3d | f72d17d |
+| --- | --- | --- | --- |
+| Slowest refusal, ms | 47, 104, 63 | 93, 261, 142 | 49, 57, 75 |
+| p99 gap, ms | 322, 391, 311 | 298, 441, 347 | 257, 384, 392 |
+
+## CPU time and memory
+
+Merging sends from 40% of the core instead of 60% gives back what the adaptive interval spent. Alternating runs, with other benchmarks on the remaining cores:
+
+| | 8852ef3 | ce10b3d |
+| --- | --- | --- |
+| Main job on 24 cores: router cores | 5.28, 5.54, 5.52 | 3.99, 4.22, 4.25 |
+| Its p99 gap, ms | 108, 107, 141 | 803, 196, 202 |
+| One worker at peak, adaptive: cores | 0.500, 0.511, 0.552 | 0.448, 0.461, 0.484 |
+| The same at 136 ms | 0.485, 0.465, 0.494 | 0.440, 0.457, 0.475 |
+| Streams per core | 2,288, 3,349, 3,187 | 3,098, 3,374, 2,082 |
+| KiB per stream, at 1,000 | 4.6, 5.3, 4.7 | 9.1, 9.5, 9.3 |
+| TLS storm: p99 gap, ms | 468 to 487 | 249, 242, 192, 181, 281, 308 |
+
+The first main job of ce10b3d was invalid, with 15.6% long gaps and no bad request; it was not traced. HAProxy's search exceeded this series' time limit.
+At an equal interval the ratio is 0.94, where an earlier series had 0.84. `send()` is 44% of a worker and no other line reaches 5%, so nothing more was tried.
+Releasing a request's headers saved 1 KiB per stream.
+
+## TLS clients
+
+Requiring P-256 rejected clients that offer only X25519 or P-384, which 8852ef3 served. The router now reads the hello's groups, and requires P-256
+only from a client that supports it but prefers P-384 or P-521. A draining worker did cut paused readers on uvloop, and now leaves the close to the client.
