@@ -518,3 +518,20 @@ Not tried: vLLM, client TLS, HAProxy, systemd, and any fleet above 24 replicas. 
 | `test_short_hang_or_partition_replaces_nothing` | Replaced by design: successors are bought. Its replacement still forbids draining or terminating the replicas. |
 | The stream limit's and batching's tests | Removed with their code. `test_capacity.py` covers the same surges, stalls and slow machines. |
 | The product's checker, and the oracle of `sweep_cuts.py` | Stricter. |
+
+## The check of `b4eb56e`
+
+A model that wrote none of the data path repeated the audit, with a tenth case, `flex-eviction`: standard bursts meet a fleet full of
+flex answers, half of them non-streaming, with no fault to exempt a late 429. It first found 86 late refusals, of up to 6 s. `d0e5b3b` fixed them.
+
+In 73,357 attempts there was then no double completion, wrong text, clean truncation, late refusal, queueing or double launch. Six cases
+passed. **Four exceeded the limit of `smooth_streams`**, with long gaps in 1.6 to 4.2% of their streams. That is inconclusive: three
+clusters shared five cores, at a machine load of 3.9 per core. The [longer flush interval](main-job-timing.md) may contribute.
+
+| Other runs, once each | Commit | Result |
+| --- | --- | --- |
+| `tests.upgrade` from 8852ef3 | `347c1fb` | Passed: 5,590 IDs completed once each. |
+| `overload`, etcd, fleet 0.08, streams 0.05, five cores | `359d959` | Valid. **`fast_refusal` violated** by 4 of 34,666 refusals. All took 254 ms and were sent in one millisecond to three routers, just after the stockout ended, which suggests one stall. Good requests used 96.7% of the rated streams, below the target of 97%. |
+| The soak's cluster, with all routers paused 15 times for 5 s, four cores | `b0fa568` | Valid. **`fast_refusal` violated:** 13 of 25,035 refusals took up to 1.6 s, and 11 admitted requests waited too long. The ten printed examples were sent within a second after a pause. Open, and documented. |
+
+`floor`, `controller-faults`, `stream-faults` and `ramp` were not run, for lack of cores.

@@ -122,3 +122,20 @@ py-spy took 2,773 samples, so the shares are approximate. Nothing was changed as
 | The progress meter | 3% |
 
 The guess that the two caches matter was wrong. No single part explains the 30 to 40% above 8852ef3.
+
+## After workers merged sends earlier
+
+The main job again, by the same method. All six runs were valid, held every promise and had no bad request, at a relative cost
+of 0.43. 3694d5a was not timed against this commit.
+
+| | 8852ef3 | 0c5007a | Ratio of medians |
+| --- | --- | --- | --- |
+| TTFT p50, ms | 213, 213, 213 | 227, 229, 227 | 1.07 |
+| TTFT p99, ms | 379, 379, 381 | 406, 406, 405 | 1.07 |
+| Longest gap p99, ms | 107, 107, 142 | 199, 199, 197 | 1.86 |
+| Gap after a kill p99, ms | 443, 398, 426 | 533, 450, 487 | 1.14 |
+| Router cores | 5.21, 5.24, 5.54 | 4.19, 4.03, 4.10 | 0.78 |
+| Replica cores | 6.69, 6.75, 7.18 | 8.61, 8.60, 8.57 | 1.27 |
+| All cores | 15.7, 15.8, 16.8 | 16.5, 16.3, 16.3 | 1.03 |
+
+Routers now use less CPU time than 8852ef3's, but the longer gaps leave only 50 ms below the limit of `smooth_streams`.
