@@ -532,6 +532,7 @@ clusters shared five cores, at a machine load of 3.9 per core. The [longer flush
 | --- | --- | --- |
 | `tests.upgrade` from 8852ef3 | `347c1fb` | Passed: 5,590 IDs completed once each. |
 | `overload`, etcd, fleet 0.08, streams 0.05, five cores | `359d959` | Valid. **`fast_refusal` violated** by 4 of 34,666 refusals. All took 254 ms and were sent in one millisecond to three routers, just after the stockout ended, which suggests one stall. Good requests used 96.7% of the rated streams, below the target of 97%. |
+| `floor-health`, etcd, fleet 0.25, streams 0.05, five cores | `0c5007a` | Valid, and every promise held. |
 | The soak's cluster, with all routers paused 15 times for 5 s, four cores | `b0fa568` | Valid. **`fast_refusal` violated:** 13 of 25,035 refusals took up to 1.6 s, and 11 admitted requests waited too long. The ten printed examples were sent within a second after a pause. Open, and documented. |
 
 `floor`, `controller-faults`, `stream-faults` and `ramp` were not run, for lack of cores.
