@@ -299,8 +299,11 @@ async def test_text_held_for_a_stop_string_does_not_wait_for_the_grant(tmp_path)
         generation.finish()
 
     async with start_data_plane(tmp_path, engines=[ScriptedEngine(write_answer)]) as plane:
-        plane.worker.dispatcher.ledger.commit = lambda key, token, handle: handle(Verdict.UNAVAILABLE)
+        handlers = []
+        plane.worker.dispatcher.ledger.commit = lambda key, token, handle: handlers.append(handle)
         stream, choices = await plane.open_stream(request_id="id", stop="END"), []
+        await wait_until(lambda: handlers)
+        handlers[0](Verdict.UNAVAILABLE)
         with pytest.raises(openai.APIError, match="ledger"):
             async for event in stream:
                 choices += event.choices
