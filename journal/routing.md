@@ -126,7 +126,10 @@ At 450 s a replica in the east had 424 streams and one in Asia 337: a cell that 
 and the borrower cannot reach the rest. Three or five times as many shared replicas made it worse (3,900 and 5,200).
 
 One run with real processes (fleet scale 0.1, 14 reclaimed, 11 saturated cores) was invalid. It had 3,046 bad requests before the wave and 5,500 in the 90 s
-after the notice, and then recovered by itself: 17 in the 30 s up to 570 s.
+after the notice, and then recovered by itself: 17 in the 30 s up to 570 s. A valid run of 620 s on 32 cores had 138 bad requests per million and 82.6% cached.
+It broke `fast_refusal`: 6 admitted requests waited past the target.
+
+`examples/real_engine/check_long_prompts.py` passed with hashing, and failed twice with the table: a short request of the other user got a 429. The cause is not traced.
 
 ## Not built
 
