@@ -91,7 +91,9 @@ async def test_traffic_leaves_a_slow_a_stopped_and_a_dead_router(tmp_path):
     service.config["replica"] |= {"load_time_s": 1, "rated_streams": 100}
     for router in service.entries["router"].values():
         router["weight_port"] = int(reserve_address().partition(":")[2])
-    connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=tmp_path / "tls/ca.crt"))
+    # Requests at the stopped router keep their connections, and would fill a limited pool.
+    context = ssl.create_default_context(cafile=tmp_path / "tls/ca.crt")
+    connector = aiohttp.TCPConnector(ssl=context, limit=0)
     async with service, aiohttp.ClientSession(connector=connector) as session:
         await service.start_all_processes(release)
         supervisor = psutil.Process(service.processes["router-1"].pid)
