@@ -338,6 +338,23 @@ def test_slow_replica_gets_short_answers_first_and_long_ones_as_a_last_resort(fl
     assert fleet.choose(create_request(max_tokens=500)) is slow_link
 
 
+def test_very_slow_replica_takes_a_short_answer_while_the_fast_one_prefills(fleet):
+    fleet.add_link(credit=100, wait_s=16)
+    slow_link = fleet.add_link(credit=100, streams=40, speed=0.25)
+    assert fleet.choose(create_request(max_tokens=10)) is slow_link
+
+
+@pytest.mark.parametrize(("token_count", "stays"), [(1000, False), (16_000, True)])
+def test_turn_stays_on_a_slow_replica_if_a_miss_would_cost_more(fleet, token_count, stays):
+    fleet.add_links(2)
+    holder = fleet.admit(create_turn("topic"))
+    holder.report(credit=10_000, speed=0.5)
+    fleet.run_tick()
+    request = create_turn("topic", 2, max_tokens=500)
+    request.prompt_token_count = token_count
+    assert (fleet.choose(request) is holder) == stays
+
+
 def test_resume_prefers_a_busy_fast_replica_to_an_idle_slow_one(fleet):
     fast_link = fleet.add_link(credit=100, streams=92)
     fleet.add_link(credit=100, speed=0.5)

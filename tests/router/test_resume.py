@@ -49,6 +49,15 @@ async def test_stream_moves_to_another_replica_unseen(tmp_path, monkeypatch, fau
     assert len({event.id for event in events}) == 1
 
 
+async def test_stream_stays_on_a_slow_replica_if_a_new_prefill_would_take_longer(tmp_path):
+    async with start_data_plane(tmp_path, 2, replica={"prefill_tokens_per_s": 1000}) as plane:
+        stream = await plane.open_stream("word " * 4000, max_tokens=70)
+        await anext(stream)
+        plane.get_busy_replica().replica.engine.set_speed(0.3)
+        await read_text(stream)
+        assert not any(handle.replica.start_counts["resumed"] for handle in plane.replicas)
+
+
 async def test_non_streaming_answer_survives_a_killed_replica(tmp_path):
     async with start_data_plane(tmp_path, 2) as plane:
         call = asyncio.create_task(plane.client.completions.create(model=MODEL, prompt="p", max_tokens=100))

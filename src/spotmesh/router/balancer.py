@@ -35,7 +35,8 @@ MIN_FREE_LINK_SHARE = 0.9
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
 MAX_SLOWDOWN_S = 2.0
-"""A slow replica gets the answers that it delays by at most this much, and others only as a last resort."""
+"""A slow replica gets the answers that it delays by at most this much, beyond the prefill that its cache
+saves. It gets others only as a last resort."""
 
 _get_total_stream_count = attrgetter("load.total_stream_count")
 
@@ -162,7 +163,7 @@ class Balancer:
             load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s
             and load.prefill_wait_s + load.congestion_s
             <= NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
-            and self._has_room(link, request, duration_s)
+            and self._has_room(link, request, duration_s, load.estimate_prefill_s(request.prompt_token_count))
             # Streams above the rated figure make long answers late. A miss is better if it is free.
             and not (self._has_spare_prefill and load.stream_count >= bounds.rated_streams)
         )
@@ -239,7 +240,9 @@ class Balancer:
             duration_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s + FINISH_MARGIN_S
         return link.is_ready and link.load.remaining_s > duration_s
 
-    def _has_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+    def _has_room(
+        self, link: ReplicaLink, request: CompletionRequest, duration_s: float, saved_s: float = 0.0
+    ) -> bool:
         load = link.load
         if not self._can_finish(link, request, duration_s):
             return False
@@ -247,12 +250,13 @@ class Balancer:
             return load.has_flex_room(request.choice_count)
         max_count = self._bounds.target_streams + (load.queued_stream_count if request.affinity_key else 0)
         return load.has_stream_room(request.choice_count, max_count) and (
-            load.relative_speed == 1 or duration_s * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S
+            load.relative_speed == 1
+            or (duration_s - FINISH_MARGIN_S) * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S + saved_s
         )
 
     def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
         """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
-        max_count = link.load.relative_speed * self._bounds.target_streams
+        max_count = math.ceil(link.load.relative_speed * self._bounds.target_streams)
         return self._can_finish(link, request, duration_s) and link.load.has_stream_room(
             request.choice_count, max_count
         )

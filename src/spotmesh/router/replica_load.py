@@ -97,6 +97,10 @@ class ReplicaLoad:
         self.prompt_credit = load.token_limit - self._sent_token_count
         self._update_cost()
 
+    def estimate_prefill_s(self, token_count: int) -> float:
+        """Return the time for token_count uncached tokens, at the rate that the agent has observed."""
+        return token_count / self._prefill_tokens_per_s
+
     def has_stream_room(self, stream_count: int, max_count: float) -> bool:
         """An empty replica takes a request with any number of choices."""
         return self.stream_count + stream_count <= max_count or not self.stream_count

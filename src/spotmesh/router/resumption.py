@@ -102,7 +102,7 @@ class Resumer:
             # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
             if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
                 self.handle_stall(stream, link, health.stalled_s)
-            elif health.requires_evacuation and has_target:
+            elif health.requires_evacuation and has_target and self._is_worth_prefill(stream, link):
                 self._move_stream(stream, link, "slow")
 
     def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
@@ -133,6 +133,11 @@ class Resumer:
         if stream.has_first_token or index is None or failures is None:
             return False
         return failures.is_cause_of_outage(index)
+
+    def _is_worth_prefill(self, stream: Stream, link: ReplicaLink) -> bool:
+        """Leave once slowness has cost as much as a cold prefill: at worst twice the delay of hindsight."""
+        token_count = stream.request.prompt_token_count + stream.token_count
+        return link.health.accumulated_delay_s > link.load.estimate_prefill_s(token_count)
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
         """In a shortage, a slow replica keeps its streams: the slack is for those that have none."""
