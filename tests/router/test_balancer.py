@@ -107,6 +107,7 @@ def create_stream(request, elapsed_s=0.0, failed_link=None, is_resume=False):
         is_evictable=request.is_flex,
         revision="1",
         failed_link=failed_link,
+        lost_region=None,
         has_left=lambda link: link is failed_link,
         is_resume=is_resume,
         is_resumable=True,

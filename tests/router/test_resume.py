@@ -202,6 +202,23 @@ async def test_all_counters_return_to_zero_after_mixed_endings(tmp_path):
         assert [handle.replica.stream_count for handle in plane.replicas] == [0, 0, 0]
 
 
+async def test_stream_resumes_outside_the_region_in_which_its_replica_died(tmp_path):
+    region = {"cloud": "c", "zones": ["a"], "spot_price": 1, "on_demand_price": 3, "notice_s": 30}
+    regions = {
+        name: region | {"geography": geography, "provider": "market"}
+        for name, geography in (("r", "g"), ("other", "far"))
+    }
+    settings = {"regions": regions, "round_trip_ms": {"g": {"far": 65}}, "replica": {"first_token_s": 0.2}}
+    async with start_data_plane(tmp_path, 2, **settings) as plane:
+        await plane.add_replica(region="other")
+        stream = await plane.open_stream(max_tokens=100)
+        (link,) = [link for link in plane.worker.dispatcher.links if link.streams]
+        assert link.entry.region == "r"
+        link.close()
+        assert [link.entry.region for link in plane.worker.dispatcher.links if link.streams] == ["other"]
+        assert await read_text(stream) == get_expected_text("hello", 100)
+
+
 async def test_stream_survives_when_all_but_one_replica_die_together(tmp_path):
     async with start_data_plane(tmp_path, 8) as plane:
         stream = await plane.open_stream(max_tokens=100)

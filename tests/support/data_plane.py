@@ -157,7 +157,7 @@ class DataPlane:
         await wait_until(lambda: self.supervisor.is_open)
         self.supervisor.send(ApiKeys(frozenset([API_KEY.encode(), OTHER_API_KEY.encode()])))
 
-    async def add_replica(self, engine=None, revision="1"):
+    async def add_replica(self, engine=None, revision="1", region="r"):
         machine = FakeMachine(f"slot-{len(self.replicas)}", revision)
         engine = engine or SleepingEngine(self.config.replica, self._directory / machine.identity.slot_id, 0)
         handle = ReplicaHandle(
@@ -166,7 +166,7 @@ class DataPlane:
         self.replicas.append(handle)
         self._start_task(Agent(self.config, machine, handle.replica).run())
         await handle.proxy.start()
-        entry = ReplicaEntry(machine.identity.slot_id, "r", handle.proxy.address)
+        entry = ReplicaEntry(machine.identity.slot_id, region, handle.proxy.address)
         self.supervisor.send(DirectoryUpdate([entry], []))
         await wait_until(lambda: any(link.entry == entry for link in self.worker.dispatcher.balancer.links))
         return handle

@@ -48,6 +48,7 @@ class Balancer:
         self.keys = ConversationKeys(bounds.rated_streams)
         self._bounds = bounds
         self._tokens_per_s = config.replica.tokens_per_s
+        self._first_token_s = config.replica.first_token_s
         self._max_tokens = config.limits.max_tokens
         self.placements = PlacementTable()
         self._succession = Succession(config, bounds, self.placements)
@@ -219,7 +220,9 @@ class Balancer:
             would_move_again = link.load.relative_speed < 1 or (
                 request.affinity_key != 0 and link.load.remaining_s != NO_NOTICE
             )
-            return stream.has_left(link), would_move_again, link.load.cost if stream.is_resume else delay_s
+            # A region's replicas die together, and a second cut would cost another first token.
+            cost = link.load.cost + self._first_token_s * (link.entry.region == stream.lost_region)
+            return stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
 
         return min(filter(is_candidate, self.links), key=get_rank, default=None)
 

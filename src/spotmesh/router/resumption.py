@@ -80,6 +80,7 @@ class Resumer:
             self._record_outage(link)
         for stream in list(link.streams.values()):
             link.cancel_stream(stream)
+            stream.record_replica_loss(link.entry.region)
             was_accepted = not stream.is_resume or stream.stream_id <= link.last_received_id
             stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
             if was_accepted and self._is_cause_of_outage(stream, link):

@@ -90,6 +90,7 @@ class Stream:
         "is_resume",
         "is_served",
         "link",
+        "lost_region",
         "request",
         "request_id",
         "revision",
@@ -121,6 +122,8 @@ class Stream:
         self.link: StreamLink | None = None
         self.failed_link: StreamLink | None = None
         self.failures: FailureHistory | None = None
+        self.lost_region: str | None = None
+        """The region of the last replica that died with this stream."""
         self.is_resume = False
         self.is_served = False
         """The current replica has sent a token."""
@@ -185,6 +188,9 @@ class Stream:
         if was_accepted:
             self.failures.slot_ids.add(link.slot_id)
         return self.failures
+
+    def record_replica_loss(self, region: str) -> None:
+        self.lost_region = region
 
     def prepare_resume(self) -> None:
         """Call without a link."""
