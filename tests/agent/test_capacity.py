@@ -160,6 +160,28 @@ def test_hits_and_misses_teach_how_much_new_text_evicts_a_prefix(driver):
     assert serve_after_others(create_prompt(4), 4, 2000)
 
 
+def test_hit_on_an_older_prompt_ages_a_prefix_once(driver):
+    def get_age():
+        return driver.capacity.index.match_prompt(prompt, len(prompt)).age
+
+    older_prompt, prompt = create_prompt(1), create_prompt(2)
+    driver.serve(older_prompt, 0)
+    driver.serve(older_prompt, 2000)
+    driver.serve(prompt, 0)
+    assert get_age() == 0
+    for _ in range(3):
+        driver.serve(older_prompt, 2000)
+    assert get_age() == pytest.approx(len(older_prompt), rel=0.1)
+
+
+def test_growing_conversations_that_take_turns_are_predicted_as_hits(driver):
+    prompts = [create_prompt(seed, 4000) for seed in range(5)]
+    for token_count in (2000, 2100, 2200, 2300):
+        for prompt in prompts:
+            assert token_count < 2200 or driver.predict_prefill_s(prompt[: 4 * token_count]) < 0.3
+            driver.serve(prompt[: 4 * token_count], token_count - 100 if token_count > 2000 else 0)
+
+
 def test_hit_on_a_shared_system_prompt_proves_nothing_about_the_older_rest(driver):
     system_prompt, old_rest = create_prompt(0, 1200), create_prompt(1, 800)
     driver.serve(system_prompt + old_rest, 0)

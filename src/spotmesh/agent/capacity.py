@@ -95,7 +95,7 @@ class Capacity:
         self.prefill.record_first_token(key, now)
         if (admission := self._admissions.get(key)) is None:
             return
-        self.index.add_prompt(admission.match, admission.workload.prompt_token_count)
+        self.index.add_prompt(admission.match)
         if admission.workload.kind == "warm":
             self.conversations.record_use(admission.workload.conversation_key, is_known=False)
 

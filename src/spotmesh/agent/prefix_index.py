@@ -4,6 +4,8 @@ import math
 import zlib
 from typing import NamedTuple
 
+from spotmesh.agent.reuse_distance import ReuseDistances
+
 MIN_BLOCK_BYTES = 256
 BLOCK_GROWTH_DIVISOR = 16
 """A block is this fraction of the text before it, so a prompt of 1 MB has only about 100 blocks."""
@@ -17,10 +19,11 @@ RETENTION_MARGIN = 0.8
 
 class PrefixMatch(NamedTuple):
     block_hashes: list[int]
+    block_sizes: list[int]
     matched_share: float
     """The part of the prompt that began an earlier prompt."""
     age: float
-    """The tokens that the engine has prefilled since it last used that part."""
+    """The bytes of distinct text that the engine has used since that part. Hits count too, as in any LRU."""
     cached_share: float
     """The part that the engine has probably not evicted."""
     younger_share: float
@@ -29,36 +32,42 @@ class PrefixMatch(NamedTuple):
 
 class PrefixIndex:
     def __init__(self) -> None:
-        self._clock = 1.0
-        """The tokens prefilled so far. New prompts evict old ones, and time alone does not."""
+        self._distances = ReuseDistances()
         self._retention = -math.inf
         """The age up to which the engine keeps a prefix. No cache is assumed until it has shown one."""
         self._shortest_miss_age = math.inf
-        self._used_at: dict[int, float] = {}
-        self._previous_used_at: dict[int, float] = {}
+        self._has_missed = False
+        self._used_at: dict[int, int] = {}
+        """By block hash, the number of the last prompt that had the block."""
+        self._previous_used_at: dict[int, int] = {}
 
     def match_prompt(self, prompt: bytes, byte_count: int) -> PrefixMatch:
         """byte_count also counts what follows the prompt: the answer so far, if the request is resumed."""
-        view, sizes, hashes = memoryview(prompt), [], []
+        view, sizes, hashes, block_sizes = memoryview(prompt), [], [], []
         start, end, checksum = 0, MIN_BLOCK_BYTES, 0
         while end <= len(prompt):
             checksum = zlib.crc32(view[start:end], checksum)
+            block_sizes.append(end - start)
             start, end = end, end + max(MIN_BLOCK_BYTES, end // BLOCK_GROWTH_DIVISOR)
             hashes.append(checksum)
             # If this is the last block that matches, the prompts differ somewhere in the next one.
             sizes.append((start + min(end, len(prompt))) // 2)
         matched_share, matched_age, cached_share, younger_share = 0.0, math.inf, 0.0, 0.0
+        matched_number = 0
         # From the start, so that a hash collision in a later block is no match.
         for checksum, size in zip(hashes, sizes, strict=True):
             used_at = self._used_at.get(checksum) or self._previous_used_at.get(checksum)
             if used_at is None:
                 break
-            if self._clock - used_at > 2 * matched_age:
-                younger_share = matched_share
-            matched_share, matched_age = size / max(len(prompt), byte_count), self._clock - used_at
+            if used_at != matched_number:
+                age = self._distances.get_distance(used_at)
+                if age > 2 * matched_age:
+                    younger_share = matched_share
+                matched_number, matched_age = used_at, age
+            matched_share = size / max(len(prompt), byte_count)
             if matched_age <= self._retention:
                 cached_share = matched_share
-        return PrefixMatch(hashes, matched_share, matched_age, cached_share, younger_share)
+        return PrefixMatch(hashes, block_sizes, matched_share, matched_age, cached_share, younger_share)
 
     def is_uncertain(self, match: PrefixMatch) -> bool:
         """Return whether much of the prompt has an age at which the engine has neither hit nor missed."""
@@ -67,22 +76,29 @@ class PrefixIndex:
             and match.age < self._shortest_miss_age
         )
 
-    def add_prompt(self, match: PrefixMatch, token_count: int) -> None:
+    def add_prompt(self, match: PrefixMatch) -> None:
         """Call once the engine has prefilled the prompt."""
         if len(self._used_at) >= MAX_GENERATION_BLOCKS:
             self._previous_used_at, self._used_at = self._used_at, {}
-        self._clock += token_count * (1 - match.cached_share)
-        self._used_at.update(dict.fromkeys(match.block_hashes, self._clock))
+        for checksum, size in zip(match.block_hashes, match.block_sizes, strict=True):
+            if used_at := self._used_at.get(checksum) or self._previous_used_at.get(checksum):
+                self._distances.remove_bytes(used_at, size)
+        prompt_number = self._distances.add_prompt(sum(match.block_sizes))
+        self._used_at.update(dict.fromkeys(match.block_hashes, prompt_number))
 
     def record_usage(self, match: PrefixMatch, cached_share: float | None) -> None:
         """Learn the retention. An engine that reports no cached tokens is assumed to cache, as most do."""
         if match.matched_share - match.younger_share < MIN_EVIDENCE_SHARE:
             return
         if cached_share is None or cached_share > (match.matched_share + match.younger_share) / 2:
-            self._retention = max(self._retention, RETENTION_MARGIN * match.age)
+            # Until a miss shows that the cache is full, the conversations in it may also grow by one prompt.
+            age = RETENTION_MARGIN * match.age if self._has_missed else match.age + sum(match.block_sizes)
+            self._retention = max(self._retention, age)
             if match.age >= self._shortest_miss_age:
                 self._shortest_miss_age = math.inf
         else:
+            if not self._has_missed:
+                self._has_missed, self._retention = True, RETENTION_MARGIN * self._retention
             self._shortest_miss_age = min(self._shortest_miss_age, match.age)
             self._retention = min(self._retention, RETENTION_MARGIN * match.age - 1)
 
