@@ -10,12 +10,12 @@ from spotmesh.protocol.bounds import TARGET_UTILIZATION, derive_replica_bounds
 from spotmesh.protocol.load import Status
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.cells import Cell
-from spotmesh.router.replica_load import ReplicaLoad
+from spotmesh.router.failures import FailureHistory
+from spotmesh.router.replica_load import REFUSAL_DEADLINE_S, ReplicaLoad
 from spotmesh.router.shedding import LoadShedder, Tenant
 from spotmesh.router.subset import RETIREMENT_MARGIN
 from spotmesh.sim.prefill_queue import PrefixCache
 
-MAX_ATTEMPTS = 4
 REPORT_INTERVAL_S = 0.125
 
 
@@ -45,8 +45,8 @@ class Stream:
         self.worker, self.request, self.admitted_at = worker, request, now
         self.prompt = b"".join(request.segments)
         self.is_resume, self.is_resumable, self.is_evictable = False, True, False
-        self.token_count = self.attempt_count = 0
-        self.failed_link = self.link = self.first_token_at = None
+        self.token_count = 0
+        self.failed_link = self.failures = self.link = self.first_token_at = None
         self.revision = "1"
 
     def has_left(self, link):
@@ -77,9 +77,10 @@ class Replica:
             return
         cached_count, _ = self._cache.add_prompt(stream.prompt)
         uncached_count = workload.prompt_token_count - cached_count
-        self._prefill_ends_at = (
-            max(now, self._prefill_ends_at) + uncached_count / self._spec.prefill_tokens_per_s
-        )
+        starts_at = max(now, self._prefill_ends_at)
+        self._prefill_ends_at = starts_at + uncached_count / self._spec.prefill_tokens_per_s
+        if workload.kind != "warm" and not stream.is_resume:
+            self._fleet.record_wait(starts_at + link.round_trip_s / 2 - stream.admitted_at)
         totals.update({"prefilled_tokens": uncached_count, workload.kind: 1})
         if workload.kind != "warm":
             totals.update({"prompt_tokens": workload.prompt_token_count, "cached_tokens": cached_count})
@@ -188,16 +189,13 @@ class Link:
         if stream.is_resume:
             self._worker.clock.call_later(0.05, self._worker.resume_stream, stream)
             return
-        stream.attempt_count += 1
-        link = (
-            self._worker.balancer.choose_after_rejection(stream)
-            if stream.attempt_count < MAX_ATTEMPTS
-            else None
-        )
+        elapsed_s = self._worker.clock.now - stream.admitted_at
+        stream.failures = stream.failures or FailureHistory()
+        may_retry = stream.failures.add_rejection(is_refusal_late=elapsed_s > REFUSAL_DEADLINE_S)
+        link = self._worker.balancer.choose_after_rejection(stream) if may_retry else None
         if link is None:
             self._worker.remove_stream(stream)
-            is_late = self._worker.clock.now - stream.admitted_at > 0.2
-            self._worker.fleet.totals["late_refusals" if is_late else "refused"] += 1
+            self._worker.fleet.totals["late_refusals" if elapsed_s > 0.2 else "refused"] += 1
         else:
             link.start_stream(stream)
 
@@ -274,10 +272,16 @@ class Fleet:
     def __init__(self, scenario, config, clock):
         self.scenario, self.config, self.clock = scenario, config, clock
         self.totals = Counter()
+        self.max_wait_s = 0.0
         self.replicas = []
         self.workers = [
             Worker(self, name) for name, router in config.routers.items() for _ in range(router.worker_count)
         ]
+
+    def record_wait(self, wait_s):
+        """wait_s is what `fast_refusal` limits: round trips and queueing, without its own prefill."""
+        self.max_wait_s = max(self.max_wait_s, wait_s)
+        self.totals["overdue"] += wait_s > self.config.ttft_target_s
 
     def run_steps(self, count=0):
         for replica in self.replicas:

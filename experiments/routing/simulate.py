@@ -138,7 +138,8 @@ def simulate(scenario, options):
         "simulated_s": round(run.clock.now),
         "bad_per_million": round(1e6 * sum(totals[cause] for cause in BAD_CAUSES) / totals["requests"]),
         "cached_token_share": round(totals["cached_tokens"] / totals["prompt_tokens"], 3),
-    } | {name: totals[name] for name in ("requests", "shed", "rejections", "warm", *BAD_CAUSES)}
+        "max_wait_s": round(run.fleet.max_wait_s, 2),
+    } | {name: totals[name] for name in ("requests", "overdue", "shed", "rejections", "warm", *BAD_CAUSES)}
 
 
 def create_parser(description):

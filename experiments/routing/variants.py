@@ -15,4 +15,5 @@ VARIANTS = {
     "no_prefix_index": [_NO_INDEX],
     # A small fleet then has the cells of a large one.
     "small_cells": [patch.multiple("spotmesh.router.cells", MIN_CELL_REPLICAS=13, MIN_SHARED_REPLICAS=2)],
+    "medium_cells": [patch.multiple("spotmesh.router.cells", MIN_CELL_REPLICAS=38, MIN_SHARED_REPLICAS=5)],
 }

@@ -8,8 +8,9 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from spotmesh.agent.capacity import Capacity
 from spotmesh.protocol.bounds import derive_replica_bounds
-from spotmesh.protocol.load import Load, Status
+from spotmesh.protocol.load import Load, Status, Workload
 from spotmesh.protocol.openai import ApiKey, parse_request
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.cells import CellPlan
@@ -36,8 +37,9 @@ class FakeLink:
         return self
 
 
-def create_plan(links):
-    return CellPlan(frozenset(link.entry.slot_id for link in links), 1)
+def create_plan(links, shared_links=()):
+    slot_ids = frozenset(link.entry.slot_id for link in links)
+    return CellPlan(slot_ids | {link.entry.slot_id for link in shared_links}, 1, slot_ids)
 
 
 class Fleet:
@@ -147,6 +149,28 @@ def test_rejected_request_uses_the_slack_only_once_a_refusal_would_be_late(fleet
     assert link.load.record_start(stream, False).kind == "committed"
 
 
+def test_turn_that_a_far_replica_rejected_uses_near_slack_instead_of_a_stale_far_report(fleet):
+    failed_link, _ = fleet.add_links(2, round_trip_s=0.23, wait_s=0.2)
+    near_link = fleet.add_link(streams=110, wait_s=0.8)
+    request = create_turn("topic", 2)
+    fleet.balancer.assign_key(request)
+    assert fleet.balancer.choose_after_rejection(create_stream(request, 0.23, failed_link)) is near_link
+
+
+@pytest.mark.parametrize(
+    ("elapsed_s", "is_resume", "is_admitted"), [(0.0, False, True), (0.23, False, False), (9.0, True, True)]
+)
+def test_agent_counts_earlier_attempts_toward_the_wait_of_a_committed_request(
+    fleet, monkeypatch, elapsed_s, is_resume, is_admitted
+):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    link, capacity = fleet.add_link(0.23), Capacity(fleet.config)
+    account = capacity.open_account()
+    capacity.admit_stream("queued", Workload(1100), b"", account, 0.0)
+    workload = link.load.record_start(create_stream(create_request(), elapsed_s, link, is_resume), False)
+    assert capacity.admit_stream("committed", workload, b"", account, 0.0) == is_admitted
+
+
 def test_longest_prefill_wait_leaves_time_for_one_far_rejection(fleet):
     assert fleet.bounds.max_prefill_wait_s + 2 * LONGEST_ROUND_TRIP_S < fleet.config.ttft_target_s
 
@@ -208,6 +232,41 @@ def test_new_conversations_go_only_to_the_cells_lasting_replicas_while_they_have
     for link in links[15:]:
         link.report(streams=200)
     assert fleet.choose(create_turn("topic", 2)) in links[:15]
+
+
+def test_cell_fills_its_borrowed_replicas_before_the_local_ones_are_nearly_full(fleet):
+    fleet.add_link(credit=100, streams=75)
+    borrowed_link = fleet.add_link(0.16, credit=100, streams=60)
+    assert fleet.choose(create_turn("topic", 2)) is borrowed_link
+
+
+@pytest.mark.parametrize(("stream_count", "is_overflow"), [(75, False), (95, True)])
+def test_cell_uses_a_replica_that_it_has_lent_only_for_overflow(fleet, stream_count, is_overflow):
+    own_link, lent_link = fleet.add_link(streams=stream_count), fleet.add_link(streams=60)
+    fleet.balancer.set_cell(create_plan([own_link], [lent_link]))
+    fleet.balancer.set_links(fleet.links)
+    assert (fleet.choose(create_turn("topic", 2)) is lent_link) == is_overflow
+
+
+@pytest.mark.parametrize(
+    ("stream_count", "wait_s", "is_moved"), [(80, 0.0, True), (65, 0.0, False), (80, 0.3, False)]
+)
+def test_conversation_leaves_a_busier_lent_replica_only_if_prefill_is_spare(
+    fleet, stream_count, wait_s, is_moved
+):
+    lent_link = fleet.add_link()
+    fleet.admit(create_turn("topic", 2)).report(streams=stream_count, wait_s=wait_s)
+    own_link = fleet.add_link(streams=60, wait_s=wait_s)
+    fleet.balancer.set_cell(create_plan([own_link], [lent_link]))
+    fleet.balancer.set_links(fleet.links)
+    assert (fleet.choose(create_turn("topic", 3)) is own_link) == is_moved
+
+
+def test_small_share_of_a_large_cell_takes_all_new_conversations_while_it_has_room(fleet):
+    links = fleet.add_links(60)
+    fleet.balancer.set_cell(create_plan(links[:3], links[3:]))
+    fleet.balancer.set_links(links)
+    assert {fleet.choose(create_turn(str(index), 2)) for index in range(100)} <= set(links[:3])
 
 
 def test_prompt_cache_key_joins_different_openings(fleet):
@@ -323,7 +382,9 @@ def test_flex_uses_only_spare_streams_and_hides_none_from_standard_requests(flee
     link.report(credit=100, streams=50, flex_streams=50)
     assert fleet.choose(create_request(service_tier="flex")) is None
     assert fleet.balancer.choose_for_resume(create_stream(create_request(service_tier="flex"))) is None
-    fleet.add_link(0.065, credit=100, streams=50)
+    far_link = fleet.add_link(0.065, credit=100, streams=50)
+    fleet.balancer.set_cell(create_plan([link], [far_link]))
+    fleet.balancer.set_links(fleet.links)
     assert fleet.choose(create_request()) is link
     assert fleet.balancer.get_utilization()[0] == 0.5
 

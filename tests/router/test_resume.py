@@ -9,6 +9,8 @@ import pytest
 from spotmesh.protocol.frames import AgentFrame
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.counters import Counters
+from spotmesh.router.failures import MAX_REJECTIONS
+from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
 from tests.support.data_plane import (
     MODEL,
     format_request,
@@ -160,6 +162,23 @@ async def test_rejections_do_not_use_up_resumes(tmp_path):
             model=MODEL, messages=[{"role": "user", "content": "p"}]
         )
     assert reply.choices[0].message.content == "whole"
+
+
+async def test_request_that_is_too_old_to_refuse_gets_more_attempts(tmp_path):
+    causes = ["rejected"] * (MAX_REJECTIONS + 2)
+
+    def write_answer(generation):
+        if causes:
+            for stream in plane.worker.dispatcher.streams:
+                stream.admitted_at -= REFUSAL_DEADLINE_S
+            generation.cut(causes.pop())
+        else:
+            generation.add_text("whole")
+            generation.finish()
+
+    engines = [ScriptedEngine(write_answer) for _ in range(2)]
+    async with start_data_plane(tmp_path, engines=engines, ttft_target_s=60) as plane:
+        assert await read_text(await plane.open_stream()) == "whole"
 
 
 async def test_replica_that_fails_instantly_gets_only_probe_traffic(tmp_path):

@@ -175,7 +175,7 @@ class Capacity:
                 own_s > max_wait_s and wait_s <= bounds.target_prefill_wait_s
             )
         if workload.kind == "committed":
-            return wait_s <= max(max_wait_s, bounds.max_delay_s)
+            return wait_s <= min(max(max_wait_s, bounds.max_delay_s), workload.max_wait_s)
         if token_count <= account.prompt_tokens.get_reserved():
             return wait_s <= max_wait_s
         reserved_count = self._prompt_credit.get_reserved_by_others(account.prompt_tokens)

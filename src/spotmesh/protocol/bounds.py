@@ -42,6 +42,8 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     max_prefill_wait_s: float
     max_delay_s: float
     """What the TTFT target leaves for round trips, queueing and prefill."""
+    max_total_wait_s: float
+    """No admitted request spends longer than this in round trips and queues."""
 
 
 def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
@@ -73,4 +75,5 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
         credit_prefill_wait_s=credit_wait_s,
         max_prefill_wait_s=max_wait_s,
         max_delay_s=config.ttft_target_s - config.replica.first_token_s - DELIVERY_MARGIN_S,
+        max_total_wait_s=config.ttft_target_s - DELIVERY_MARGIN_S,
     )

@@ -1,5 +1,6 @@
 """What routers and agents tell each other about load."""
 
+import math
 from typing import Literal
 
 import msgspec
@@ -28,6 +29,8 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     conversation_key: int = 0
     is_cached: bool = False
     """The replica holds the conversation, as far as the worker knows."""
+    max_wait_s: float = math.inf
+    """The queueing that is left before the request has waited longer than the TTFT target in all."""
 
     @property
     def charged_token_count(self) -> int:

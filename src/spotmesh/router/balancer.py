@@ -1,7 +1,6 @@
 """Chooses the replica for a stream, from what the worker knows locally. docs/routing.md has the rules."""
 
 import math
-import random
 import time
 from collections.abc import Iterator
 from operator import attrgetter
@@ -10,6 +9,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.affinity import ConversationKeys
+from spotmesh.router.cell_links import CellLinks
 from spotmesh.router.cells import CellPlan
 from spotmesh.router.fleet_load import (
     compute_prefill_occupancy,
@@ -19,7 +19,7 @@ from spotmesh.router.fleet_load import (
 )
 from spotmesh.router.placements import PlacementTable
 from spotmesh.router.replica_link import ReplicaLink
-from spotmesh.router.replica_load import NO_NOTICE, REFUSAL_DEADLINE_S
+from spotmesh.router.replica_load import FAR_DELAY_S, NO_NOTICE, REFUSAL_DEADLINE_S
 from spotmesh.router.sampling import SAMPLE_SIZE, get_cost, sample_links
 from spotmesh.router.stream import Stream, StreamLink
 from spotmesh.router.succession import Succession
@@ -32,6 +32,8 @@ REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
 MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
+STALE_REPORT_WEIGHT = 4
+"""While a load report and a Start are in flight, a queue that all workers prefer grows this fast."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
 MAX_SLOWDOWN_S = 2.0
@@ -51,27 +53,20 @@ class Balancer:
         self._first_token_s = config.replica.first_token_s
         self._max_tokens = config.limits.max_tokens
         self.placements = PlacementTable()
-        self._succession = Succession(config, bounds, self.placements)
+        self._cell = CellLinks(bounds.rated_streams)
+        self._succession = Succession(config, bounds, self.placements, self._cell)
         self._link_set: set[ReplicaLink] = set()
-        self._cell_slot_ids: frozenset[str] = frozenset()
         self._prefill_occupancy = 0.0
         self._has_spare_prefill = True
 
     def set_cell(self, plan: CellPlan) -> None:
         self.keys.cell_worker_count = plan.worker_count
-        self._cell_slot_ids = plan.slot_ids
+        self._cell.plan = plan
 
     def set_links(self, links: list[ReplicaLink]) -> None:
         """Call on every tick, and when a link opens or closes."""
         self.links, self._link_set = links, set(links)
-        self._succession.successors = [
-            link
-            for link in links
-            if link.load.remaining_s == NO_NOTICE and link.entry.slot_id in self._cell_slot_ids
-        ]
-        if self.keys.has_reuse:
-            # Idle replicas have equal costs, and the first would otherwise cache every conversation.
-            random.shuffle(self._succession.successors)
+        self._cell.set_links(links, has_reuse=self.keys.has_reuse)
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
             update_relative_speeds(loads)
@@ -107,6 +102,9 @@ class Balancer:
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
         elapsed_s = time.monotonic() - stream.admitted_at
+        if stream.request.affinity_key and elapsed_s > FAR_DELAY_S:
+            # Without credit, another far replica could reject it too, and no time would be left to queue.
+            return self._choose_with_slack(stream)
         link = self._choose_for_admission(stream.request, elapsed_s, stream.failed_link)
         if link is None and elapsed_s > REFUSAL_DEADLINE_S:
             return self._choose_with_slack(stream)
@@ -165,15 +163,17 @@ class Balancer:
             and load.prefill_wait_s + load.congestion_s
             <= NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
             and self._has_room(link, request, duration_s, load.estimate_prefill_s(request.prompt_token_count))
-            # Streams above the rated figure make long answers late. A miss is better if it is free.
-            and not (self._has_spare_prefill and load.stream_count >= bounds.rated_streams)
+            and not (self._has_spare_prefill and self._is_worth_a_miss(link))
         )
+
+    def _is_worth_a_miss(self, link: ReplicaLink) -> bool:
+        """Streams above the rated figure make long answers late, and overflow takes another cell's room."""
+        return link.load.stream_count >= self._bounds.rated_streams or self._cell.is_busy_overflow(link)
 
     def _choose_by_load(
         self, request: CompletionRequest, duration_s: float, elapsed_s: float
     ) -> ReplicaLink | None:
-        # A conversation belongs on a replica that lasts, and that the cell's other workers reach too.
-        sample = sample_links(self._succession.successors if request.affinity_key else self.links)
+        sample = self._cell.sample_lasting_links() if request.affinity_key else sample_links(self.links)
         for link in sorted(sample, key=_get_total_stream_count if request.is_flex else get_cost):
             if self._has_room(link, request, duration_s) and self._is_assured(link, request, elapsed_s):
                 return link
@@ -216,7 +216,7 @@ class Balancer:
 
         def get_rank(link: ReplicaLink) -> tuple[bool, bool, float]:
             # A request without a first token has used its time for round trips. Only its delay counts.
-            delay_s = link.round_trip_s + link.load.prefill_wait_s
+            delay_s = (1 + STALE_REPORT_WEIGHT) * link.round_trip_s + link.load.prefill_wait_s
             would_move_again = link.load.relative_speed < 1 or (
                 request.affinity_key != 0 and link.load.remaining_s != NO_NOTICE
             )

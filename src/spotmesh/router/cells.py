@@ -17,16 +17,18 @@ from spotmesh.router.directory import ReplicaEntry
 
 MAX_CELL_WORKERS = 32
 """Bounds a replica's links. A worker's links are then bounded by the replicas that this many workers fill."""
-MAX_LOCAL_UTILIZATION = 0.2
+MAX_LOCAL_UTILIZATION = 0.4
 """A geography borrows replicas only above this load, and never more than its share of the fleet."""
 MIN_CELL_REPLICAS = 128
 MIN_SHARED_REPLICAS = 16
-"""A cell adds the nearest other replicas to its share. Load evens out between cells through them."""
+"""A cell adds the nearest other replicas to its share. They take its overflow."""
 
 
 class CellPlan(NamedTuple):
     slot_ids: frozenset[str]
     worker_count: int
+    share_slot_ids: frozenset[str]
+    """Of slot_ids, the cell's own share. The others take its overflow."""
 
 
 @functools.lru_cache(maxsize=16_384)
@@ -78,9 +80,10 @@ class Cell:
         for name, (start, end) in intervals.items():
             start, end = (round(start + share * (end - start), 3) for share in self._share_range)
             slot_ids.update(sorted(lines[name], key=_hash_text)[int(start) : math.ceil(end)])
+        share_slot_ids = frozenset(slot_ids)
         other_ids = [slot_id for _, _, slot_id in sorted(others) if slot_id not in slot_ids]
         slot_ids.update(other_ids[: max(MIN_SHARED_REPLICAS, MIN_CELL_REPLICAS - len(slot_ids))])
-        return CellPlan(frozenset(slot_ids), self._worker_count)
+        return CellPlan(frozenset(slot_ids), self._worker_count, share_slot_ids)
 
     def _assign_intervals(
         self, replica_counts: dict[str, int], demand: GeographyDemand

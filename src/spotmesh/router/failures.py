@@ -49,7 +49,7 @@ class FailureHistory:
             self._outage_index = outage_index
         return self._outage_count >= MAX_FAILURES
 
-    def add_rejection(self) -> bool:
-        """Return whether another agent may be tried."""
+    def add_rejection(self, *, is_refusal_late: bool) -> bool:
+        """Return whether another agent may be tried. A late refusal is worth more attempts."""
         self.rejection_count += 1
-        return self.rejection_count <= MAX_REJECTIONS
+        return self.rejection_count <= MAX_REJECTIONS * (2 if is_refusal_late else 1)

@@ -1,5 +1,6 @@
 """A worker's view of one replica's load and credit: the last Status, plus the Starts not counted in it."""
 
+import math
 import time
 from typing import TYPE_CHECKING
 
@@ -13,6 +14,7 @@ if TYPE_CHECKING:
 NO_NOTICE = float("inf")
 REFUSAL_DEADLINE_S = 0.15
 """After this, a refusal might not reach the client within the promised 200 ms if the worker is busy."""
+FAR_DELAY_S = 0.4 * REFUSAL_DEADLINE_S
 EVICTION_COST_S = 0.05
 """Less than a round trip between geographies, so flex streams never push standard ones away from home."""
 SLOWNESS_COST_S = 0.5
@@ -37,7 +39,7 @@ class ReplicaLoad:
         self.congestion_s = 0.0
         self.cost = 0.0
         self._bounds = bounds
-        self._round_trip_s = round_trip_s
+        self._round_trip_s = self._distance_cost_s = round_trip_s
         self._prefill_tokens_per_s = bounds.prefill_tokens_per_s
         self._sent_stream_count = 0
         self._sent_token_count = 0
@@ -52,7 +54,7 @@ class ReplicaLoad:
         kind: WorkloadKind = "conversation" if request.affinity_key else "balanced"
         if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
             kind = "committed"
-        max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > 0.4 * REFUSAL_DEADLINE_S
+        max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > FAR_DELAY_S
         workload = Workload(
             token_count,
             kind,
@@ -62,6 +64,7 @@ class ReplicaLoad:
             is_far,
             request.affinity_key,
             is_cached,
+            math.inf if stream.is_resume else self._bounds.max_total_wait_s - delay_s,
         )
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
@@ -101,6 +104,11 @@ class ReplicaLoad:
         """Return the time for token_count uncached tokens, at the rate that the agent has observed."""
         return token_count / self._prefill_tokens_per_s
 
+    def set_distance_cost(self, cost_s: float) -> None:
+        """cost_s replaces the round trip in `cost`."""
+        self.cost += cost_s - self._distance_cost_s
+        self._distance_cost_s = cost_s
+
     def has_stream_room(self, stream_count: int, max_count: float) -> bool:
         """An empty replica takes a request with any number of choices."""
         return self.stream_count + stream_count <= max_count or not self.stream_count
@@ -136,4 +144,4 @@ class ReplicaLoad:
         if self.flex_stream_count and self.total_stream_count >= rated_streams:
             would_evict = self.total_stream_count >= self._bounds.eviction_streams
             self.congestion_s += EVICTION_COST_S if would_evict else EVICTION_COST_S / 2
-        self.cost = self._round_trip_s + self.prefill_wait_s + self.congestion_s
+        self.cost = self._distance_cost_s + self.prefill_wait_s + self.congestion_s

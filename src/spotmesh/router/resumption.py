@@ -12,6 +12,7 @@ from spotmesh.router.counters import Counters
 from spotmesh.router.failures import MAX_FAILURES
 from spotmesh.router.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
 from spotmesh.router.stream import Stream
 
 RESUME_BUDGET_PER_ADMISSION = 0.5
@@ -55,7 +56,8 @@ class Resumer:
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
         failures = stream.record_cut(link, was_accepted=cut.cause != "rejected")
         if cut.cause == "rejected":
-            self._handle_rejection(stream, may_retry=failures.add_rejection())
+            is_late = time.monotonic() - stream.admitted_at > REFUSAL_DEADLINE_S
+            self._handle_rejection(stream, may_retry=failures.add_rejection(is_refusal_late=is_late))
         elif cut.cause == "evicted":
             stream.evict()
         elif cut.cause == "not_resumable":

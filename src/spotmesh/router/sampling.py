@@ -11,5 +11,5 @@ SAMPLE_SIZE = 8
 get_cost = attrgetter("load.cost")
 
 
-def sample_links(links: list[ReplicaLink]) -> list[ReplicaLink]:
-    return links if len(links) <= SAMPLE_SIZE else random.choices(links, k=SAMPLE_SIZE)
+def sample_links(links: list[ReplicaLink], size: int = SAMPLE_SIZE) -> list[ReplicaLink]:
+    return links if len(links) <= size else random.choices(links, k=size)

@@ -8,10 +8,11 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.router.cell_links import CellLinks
 from spotmesh.router.placements import PlacementTable
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import NO_NOTICE
-from spotmesh.router.sampling import get_cost, sample_links
+from spotmesh.router.sampling import get_cost
 from spotmesh.router.stream import Stream
 
 EARLY_HANDOVER_PACE = 4
@@ -26,9 +27,10 @@ def _send_warming(request: CompletionRequest, successor: ReplicaLink) -> None:
 
 
 class Succession:
-    def __init__(self, config: ServiceConfig, bounds: ReplicaBounds, placements: PlacementTable) -> None:
-        self.successors: list[ReplicaLink] = []
-        """The links that take new conversations."""
+    def __init__(
+        self, config: ServiceConfig, bounds: ReplicaBounds, placements: PlacementTable, cell: CellLinks
+    ) -> None:
+        self._cell = cell
         self._placements = placements
         self._bounds = bounds
         self._tokens_per_s = config.replica.tokens_per_s
@@ -89,7 +91,7 @@ class Succession:
         return {slot_id: all_keys[slot_id] for slot_id in slot_ids}
 
     def _find_free_successor(self, request: CompletionRequest, max_wait_s: float) -> ReplicaLink | None:
-        link = min(sample_links(self.successors), key=get_cost, default=None)
+        link = min(self._cell.sample_lasting_links(), key=get_cost, default=None)
         if link is None or link.load.prefill_wait_s >= max_wait_s:
             return None
         return link if link.load.has_stream_room(request.choice_count, self._bounds.target_streams) else None
