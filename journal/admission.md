@@ -179,3 +179,45 @@ All five `overload` runs, before and after, violated `smooth_streams` (14% to 77
 Two limits remain. Every worker allows each tenant one stream, so a fleet needs several times as many streams as
 workers. And with under 17 rated streams a replica, only the reservation protects light tenants: on 50 such replicas
 with 400 heavy and 150 light requests a second, the simulation refuses 18% of light attempts both before and after.
+
+## Shallow shortages
+
+In [live storms](storms.md#on-one-32-core-machine), the bad share was 1.6 to 3.3 times the shortfall of usable capacity, against a target of 1.3.
+There were two guesses: shedding starts too early, and overdue retries displace requests that could be good. A client that honors Retry-After returns
+after 1 to 3 s, so its request is usually bad already, and admitting it on a full fleet makes a second one bad.
+
+The runs used the settings of `shallow.yaml` on the base world with the real trace's lengths, on one idle 32-core machine. Variants ran at the same time
+on disjoint cores, with the same arrivals. All were valid, refused nothing with room, and had no bad request that had not been refused. The runs at
++25% had 80% blind retries, up to 4. *Good use* is the share of rated streams that requests within the TTFT target used, from 20 s on.
+The checker's `shortage_good_utilization` counts the empty start, and is only 0.88 to 0.94 in runs this short. *Light* tenants are all but the busiest 100.
+
+**A quarter of the fleet**, 70 s, 6 cores a variant. Cells list seeds.
+
+| Variant | Bad over shortfall: demand +1% | +5% | +25% | At +25%: good use | Bad share of light tenants |
+| --- | --- | --- | --- | --- | --- |
+| Before: an overdue attempt gets 0.25 of its tenant's cap | 1.94, 1.97, 2.35 | 1.63, 1.46 | 1.06 | 0.976 | 0.04% |
+| Shedding starts at 0.975 of the target, not 0.96 | 2.22, 2.13, 2.36 | 1.85, 1.65 | 1.08 | 0.968 | 0.21% |
+| Under any pressure, an overdue attempt gets full pressure | 1.80, 1.73, 2.02 | 1.39, 1.25 | 1.03 | 0.987 | 0.03% |
+| **The same, and also whenever the fleet is above its rated streams** | 1.52, 1.55, 1.55 | 1.27, 1.21 | 1.03 | 0.987 | 0.03% |
+| That, and shedding starts at 0.975 | 1.29, 1.28, 1.32 | 1.19, 1.14 | 1.02 | 0.989 | 0.21% |
+
+- **A later start alone loses.** It widens the range without pressure, in which overdue retries were admitted: 299 to 653 of them, against 221 to 357.
+- **With the new rule a later start gains, and was still rejected.** It refuses 7 times as many light requests in the deep shortage. The likely cause is
+  that a replica of 20 rated streams is full at 0.99 of the target, so pressure reaches only 0.6. It was not tried with 400 streams, where a fuller
+  fleet is also nearer to late answers.
+- **Six cores were too few.** The generators' p99 lag was 8 to 14 ms. Of 30 runs, 7 violated `smooth_streams` and 5 had up to 3 late refusals, spread
+  over all five variants. So the promises were checked again with more cores.
+
+**Half of the fleet**, 80 s, 16 cores a variant, fresh seeds 4 and 5. All 12 runs held every promise, and light tenants' bad share was under 0.005%.
+
+| Demand | Bad over shortfall: before | After | Good use: before | After | Overdue attempts served: before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| +1% | 1.71, 2.27 | **1.39, 1.84** | 0.974, 0.978 | 0.981, 0.983 | 337, 239 | 19, 14 |
+| +5% | 1.21, 1.29 | 1.08, 1.16 | 0.973, 0.974 | 0.980, 0.981 | 392, 391 | 95, 79 |
+| +25% | 1.03, 1.03 | 1.01, 1.02 | 0.985, 0.984 | 0.990, 0.985 | 455, 428 | 278, 285 |
+
+The rule replaces `OVERDUE_LIMIT_FACTOR`. **At +1% the target is still missed**, and neither the storms nor the full fleet were run again. It has two costs:
+
+- Requests that never complete, even late, rose by 4% to 14% at +1%, and changed by under 4% in deeper shortages.
+- On a fleet above its rated streams, a client whose clock is slow by over half the TTFT target keeps only one stream per worker and tenant.
+  Before, it kept a quarter of the cap. A key below its equal share is not affected.

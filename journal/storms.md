@@ -143,7 +143,8 @@ and refused nothing with room. Flex arrived at 35% of the standard rate. Seeds 1
 Seeds 1001 and 1003 were not run with flex.
 
 - **Shallow shortages miss the ratio.** In 1002 the fleet was 1.2% short for 140 s, and routers refused 2.9%. No answer was late then, so shedding could
-  probably start later. That was not tried. 867 refused requests were admitted as retries after their TTFT target, and took capacity from others.
+  probably start later. 867 refused requests were admitted as retries after their TTFT target, and took capacity from others.
+  Both were [tried afterwards on a fixed fleet](admission.md#shallow-shortages), and such retries are now refused first.
 - **107 answers ended late when replicas slowed down** in 1002, with 10% spare. The likely cause, since fixed, was a move that chose another slow replica and was abandoned.
 - **Flex and TTFT.** The standard p99 was 0.403 s with flex and 0.457 s in the default run, which has a shortage. In the calm first 300 s, the mean of the
   windows' p99 was 0.428 s against 0.387 s: **10.5% more**, where 10% is allowed. The proper control, 35% of headroom without flex, was not run.

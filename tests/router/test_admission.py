@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from spotmesh.protocol.bounds import TARGET_UTILIZATION
 from spotmesh.protocol.ledger import make_request_key
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router import errors
@@ -15,6 +16,7 @@ from spotmesh.router.shedding import Tenant
 from tests.support.data_plane import create_config
 
 HEAVY_TENANT, LIGHT_TENANT = Tenant(0, "heavy"), Tenant(0, "1")
+IDLE_TENANT = Tenant(0, "no open stream")
 LINK = object()
 
 
@@ -51,15 +53,35 @@ def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
         (0.5, HEAVY_TENANT, -5, False),
         (0.5, HEAVY_TENANT, 0, False),
         (0.5, HEAVY_TENANT, None, False),
-        (0.5, LIGHT_TENANT, 5, False),
+        (0.01, HEAVY_TENANT, 5, True),
+        (0.5, IDLE_TENANT, 5, False),
         (0.0, HEAVY_TENANT, 5, False),
     ],
 )
-async def test_only_an_old_request_of_a_tenant_near_its_cap_is_shed(
+async def test_pressure_sheds_an_overdue_request_unless_its_tenant_has_no_stream(
     admission, pressure, tenant, age_s, is_shed
 ):
     admission.shedder.get_pressure = lambda _=False: pressure
     assert (choose_link(admission, tenant, age_s) is errors.OVER_FAIR_SHARE) == is_shed
+
+
+@pytest.mark.parametrize(("utilization", "is_shed"), [(0.99, False), (1.01, True)])
+async def test_overdue_request_is_shed_above_the_rated_streams_before_any_pressure(
+    admission, utilization, is_shed
+):
+    admission.shedder.update_fleet(0.0, utilization / TARGET_UTILIZATION, 0.0, 40, 800)
+    assert admission.get_pressure() == 0
+    assert (choose_link(admission, HEAVY_TENANT, age_s=5) is errors.OVER_FAIR_SHARE) == is_shed
+    assert choose_link(admission, HEAVY_TENANT) is LINK
+    assert choose_link(admission, IDLE_TENANT, age_s=5) is LINK
+
+
+async def test_overdue_request_of_a_key_below_its_equal_share_is_admitted(admission):
+    tenant = Tenant(1, "sole")
+    for _ in range(50):
+        admission.shedder.add_stream(tenant)
+    admission.shedder.update_fleet(0.0, 0.98, 0.0, 16, 800)
+    assert choose_link(admission, tenant, age_s=5) is LINK
 
 
 async def test_flex_is_refused_before_any_standard_request_when_the_fleet_fills(admission):

@@ -69,11 +69,16 @@ class Admission:
         if request.is_flex and (self._is_at_limit or self.capacity.load > BUSY_LOAD):
             return errors.ROUTER_OVERLOADED
         is_cached = self._balancer.assign_key(request)
-        if pressure := max(worker_pressure, self.shedder.get_pressure(is_cached)):
+        pressure = max(worker_pressure, self.shedder.get_pressure(is_cached))
+        is_above_rated = self.shedder.get_stream_occupancy() * TARGET_UTILIZATION > 1
+        if (pressure or is_above_rated) and self._is_overdue(key):
+            # It would displace a request that can still meet the TTFT target, so the lowest cap applies.
+            pressure = 1.0
+        if pressure:
             if request.is_flex:
                 return errors.OVER_CAPACITY
             can_refuse = self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S
-            if can_refuse and self.shedder.is_over_fair_share(tenant, pressure, self._is_overdue(key)):
+            if can_refuse and self.shedder.is_over_fair_share(tenant, pressure):
                 return errors.OVER_FAIR_SHARE
         if link := self._balancer.choose_for_request(request):
             self._credit.consume_credit()

@@ -19,8 +19,6 @@ STREAM_SHEDDING_START = 0.96
 """Of the replicas' target streams. Lower values refuse the heaviest tenant at 3% spare."""
 PREFILL_SHEDDING_START = 0.5
 """Of the target for the prefill wait. One prompt moves a queue far more than one stream moves a count."""
-OVERDUE_LIMIT_FACTOR = 0.25
-"""A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
 RESERVATION_INCREASE = 0.3
 """Pressure per refusal of a light tenant. It is large because each worker sees few of them."""
 MEMORY_S = 20.0
@@ -78,14 +76,17 @@ class LoadShedder:
         self._stream_occupancy, self._updated_open_count = stream_occupancy, self.open_count
         self._occupancy_per_stream = 1 / max(1, total_count)
 
+    def get_stream_occupancy(self) -> float:
+        # In a surge, this worker's admissions since the update would cross the whole range of pressure.
+        added_count = self.open_count - self._updated_open_count
+        return self._stream_occupancy + added_count * self._occupancy_per_stream
+
     def get_pressure(self, is_cached: bool = False) -> float:
         """Refusing a cached request would free almost no prefill, so only streams count for it."""
         pressure = self._reservation_pressure
         if not is_cached and self._prefill_pressure > pressure:
             pressure = self._prefill_pressure
-        # In a surge, this worker's admissions since the update would cross the whole range.
-        added_count = self.open_count - self._updated_open_count
-        occupancy = self._stream_occupancy + added_count * self._occupancy_per_stream
+        occupancy = self.get_stream_occupancy()
         if occupancy <= STREAM_SHEDDING_START:
             return pressure
         return max(pressure, normalize_to_range(occupancy, (STREAM_SHEDDING_START, 1.0)))
@@ -98,7 +99,7 @@ class LoadShedder:
         if key_count < mean_count or (key_count and tenant not in self._tenant_stream_counts):
             self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
 
-    def is_over_fair_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
+    def is_over_fair_share(self, tenant: Tenant, pressure: float) -> bool:
         key_count = self._key_stream_counts.get(tenant.api_key_id)
         if not pressure or not key_count:
             return False
@@ -108,7 +109,7 @@ class LoadShedder:
             return False
         limit: float = key_count ** (1 - (2 * pressure if self._competition_s > 0 else pressure))
         if stream_count := self._tenant_stream_counts.get(tenant):
-            return stream_count >= limit * (OVERDUE_LIMIT_FACTOR if is_overdue else 1)
+            return stream_count >= limit
         return random.random() >= limit
 
     def add_stream(self, tenant: Tenant) -> None:
