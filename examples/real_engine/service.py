@@ -24,7 +24,7 @@ def fetch_text(url, token=""):
 
 
 class Service:
-    def __init__(self, directory, stack, **sections):
+    def __init__(self, directory, stack, market_options=(), **sections):
         """sections replace those of the configuration that `spotmesh init` writes."""
         subprocess.check_output([*SPOTMESH, "init", directory, "--model", MODEL, "--port", str(PORT)])
         config_file = directory / "spotmesh.yaml"
@@ -33,7 +33,8 @@ class Service:
         self.api_key = (directory / "secrets/api-keys").read_text().strip()
         self._admin_token = (directory / "secrets/admin-token").read_text().strip()
         self._processes = {}
-        for role, *options in (["market", "--engine", "configured"], ["ledger"], ["controller"], ["router"]):
+        market_arguments = ["market", "--engine", "configured", *market_options]
+        for role, *options in (market_arguments, ["ledger"], ["controller"], ["router"]):
             with open(directory / f"{role}.log", "w") as log:
                 arguments = [*SPOTMESH, role, "--config", config_file, *options]
                 process = subprocess.Popen(arguments, cwd=directory, stdout=log, stderr=log)
@@ -59,15 +60,18 @@ class Service:
             float(line.split()[1]) for line in lines if line.startswith("spotmesh_router_resumes_total")
         )
 
+    def list_engines(self):
+        processes = psutil.Process(self._processes["market"].pid).children(recursive=True)
+        return [process for process in processes if process.name() == "llama-server"]
+
     def kill_busy_engine(self):
-        for process in psutil.Process(self._processes["market"].pid).children(recursive=True):
-            if process.name() == "llama-server":
-                port = process.cmdline()[process.cmdline().index("--port") + 1]
-                if any(
-                    slot["is_processing"] for slot in json.loads(fetch_text(f"http://127.0.0.1:{port}/slots"))
-                ):
-                    process.kill()
-                    return
+        for process in self.list_engines():
+            port = process.cmdline()[process.cmdline().index("--port") + 1]
+            if any(
+                slot["is_processing"] for slot in json.loads(fetch_text(f"http://127.0.0.1:{port}/slots"))
+            ):
+                process.kill()
+                return
         sys.exit("error: no engine is generating")
 
     def _call_router(self, path):
