@@ -46,7 +46,7 @@ class Stream:
         self.prompt = b"".join(request.segments)
         self.is_resume, self.is_resumable, self.is_evictable = False, True, False
         self.token_count = 0
-        self.failed_link = self.failures = self.link = self.first_token_at = None
+        self.lost_region = self.failed_link = self.failures = self.link = self.first_token_at = None
         self.revision = "1"
 
     def has_left(self, link):

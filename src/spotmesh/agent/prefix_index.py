@@ -13,7 +13,7 @@ MAX_GENERATION_BLOCKS = 50_000
 """The index keeps two generations of blocks, about 8 MB."""
 MIN_EVIDENCE_SHARE = 0.25
 """A smaller part of a prompt is within the error of blocks, templates and token estimates."""
-RETENTION_MARGIN = 0.8
+RETENTION_MARGIN = 0.9
 """Of the age of a hit or a miss. A wrongly predicted hit delays every prompt behind it, so this errs low."""
 
 

@@ -68,9 +68,9 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
         idle_prefill_wait_s=max_wait_s * 0.1,
         # The rest of the TTFT target covers the request's own prefill and the overshoot.
         target_prefill_wait_s=max_wait_s * 0.45,
-        spare_prefill_wait_s=max_wait_s * 0.2,
+        spare_prefill_wait_s=max_wait_s * 0.3,
         warm_prefill_wait_s=max_wait_s * 0.6,
-        placement_prefill_wait_s=max_wait_s * 0.72,
+        placement_prefill_wait_s=max_wait_s * 0.8,
         unreserved_prefill_wait_s=max_wait_s - credit_wait_s / 2,
         credit_prefill_wait_s=credit_wait_s,
         max_prefill_wait_s=max_wait_s,
