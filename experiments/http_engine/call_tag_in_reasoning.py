@@ -7,7 +7,7 @@ Start vLLM as docs/engines.md says. The requests are not cut, and do not pass th
 import json
 import sys
 import urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 PATH_SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}}, "required": ["path"]}
@@ -20,12 +20,11 @@ def post_json(url, fields):
     return urllib.request.urlopen(urllib.request.Request(url, body, {"Content-Type": "application/json"}))
 
 
-def classify_arguments(arguments):
+def classify_calls(arguments_by_index):
     try:
-        json.loads(arguments)
+        return f"{len([json.loads(arguments) for arguments in arguments_by_index.values()])} valid calls"
     except json.JSONDecodeError:
-        return "invalid arguments" if arguments else "no call"
-    return "valid arguments"
+        return "invalid arguments"
 
 
 def sample_answer(server_url, seed):
@@ -39,22 +38,21 @@ def sample_answer(server_url, seed):
         "stream": True,
         "return_token_ids": True,
     }
-    token_ids, arguments = [], ""
+    token_ids, arguments = [], defaultdict(str)
     with post_json(f"{server_url}/v1/chat/completions", fields) as reply:
         for line in reply:
             for choice in json.loads(line[6:])["choices"] if line.startswith(b"data: {") else ():
                 token_ids += choice.get("token_ids") or []
                 for call in choice["delta"].get("tool_calls") or ():
-                    arguments += call["function"].get("arguments") or ""
+                    arguments[call["index"]] += call["function"].get("arguments") or ""
     with post_json(f"{server_url}/detokenize", {"tokens": token_ids}) as reply:
         text = json.load(reply)["prompt"]
-    reasoning, has_closed, _ = text.partition("</think>")
-    result = classify_arguments(arguments)
-    if result != "valid arguments":
-        print(f"seed {seed}: the model wrote {text[-400:]!r}; the arguments are {arguments!r}", flush=True)
-    if not has_closed:
-        return "unclosed reasoning", result
-    return "tag in the reasoning" if "<tool_call>" in reasoning else "no tag in the reasoning", result
+    if not text.endswith("<|im_end|>"):
+        return "reached max_tokens"
+    has_tag, result = "<tool_call>" in text.partition("</think>")[0], classify_calls(arguments)
+    if result != "1 valid calls":
+        print(f"seed {seed}: the model wrote {text!r}; the server sent {dict(arguments)}", flush=True)
+    return "tag in the reasoning" if has_tag else "no tag in the reasoning", result
 
 
 if __name__ == "__main__":
