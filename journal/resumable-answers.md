@@ -62,10 +62,20 @@ Request fields are harmless unless listed as constraining, and startup probes re
 Other wording comes from arithmetic that varies with the batch. vLLM's schema answers are withheld and start again from the
 unchanged request, and 29 of those 30 differ too.
 
-In both flagged answers, the model's reasoning ends at `within the `, where it evidently wrote `<tool_call>`, and vLLM
-returned arguments with an extra brace. The client received exactly what vLLM sent. Of 24 uncut answers sent straight to vLLM at
-temperature 0.5, one ended its reasoning the same way and lost its call; none had invalid arguments. So the parser is the likely
-cause, but that is not proven, and the sweep counts them as failures.
+In both flagged answers, the model's reasoning ends at `within the `, and the arguments have an extra brace. The client received
+exactly what vLLM sent. The cause is the model writing `<tool_call>` while it reasons. vLLM's `qwen3` parser ends the reasoning at
+that tag, and its `hermes` parser then takes the prose and the real call for one call. That is never valid JSON, so the parser streams
+the call's closing brace as part of the arguments. Two checks without spotmesh and without a cut show this:
+
+- Given `<tool_call> tags.\n</think>\n\n` and a valid call, token by token, the `hermes` parser returns `{"path": "src/app.py"}}`.
+  Given the call alone, it returns valid arguments.
+- `experiments/http_engine/call_tag_in_reasoning.py` sends 48 requests straight to vLLM at temperature 0.5, and reads the token IDs.
+  Six reached `max_tokens`. Of 37 without the tag in their reasoning, 36 had one valid call and one had none. All 5 with the tag were
+  damaged: two lost their call, two had it twice, and one had the extra brace, followed by prose. A first run, which joined all calls'
+  arguments, had 6 of 6 damaged.
+
+The two answers' own token IDs were not kept, so for them the tag is inferred from the text. The sweep still counts them as failures.
+The agent does not repair or refuse such arguments: an uncut answer has them too.
 
 The first judge required the uncut answer's fields. It flagged 4 of 227 llama.cpp answers in which the model, several tokens
 after the cut, chose other words and then a valid call. It was replaced by an exact check: the client's message must be the prefix

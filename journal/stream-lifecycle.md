@@ -43,6 +43,37 @@ The independent check broke the first version twice:
 What remains: a bystander that is as new as the crashing request, and follows it, fails with it. A request that crashes engines
 at a given context length reaches three, and one that takes machines down in mid-answer reaches four.
 
+## Where a resumed stream's pause goes
+
+At full fleet and `--stream-scale 0.05`, the assistant scenario's streams paused for 1.00 to 1.17 s at p99 after a kill and 1.8 to 3.1 s
+after a hang, though they reached the next engine within 0.24 s and 1.42 s. The first guess was a resume onto a replica that fails next.
+That happens, but the tail is prefill. `--stream-scale` divides the prefill rate and the prompts by 20, and leaves the answers whole. A
+resume must read the answer so far, at 8,000 tokens/s instead of 160,000, and the streams that are open at a fault are biased toward
+long ones. Drawn from the scenario's lengths, prefill and the first token alone take 0.99 s at p99 for a kill at 200 s, and 1.2 s for a hang at 300 or
+380 s. At the unscaled rate they take 0.26 s. The report's `resume_gap_s` has the pauses, and `python -m experiments.resume_trace D` splits them.
+
+These runs have about 34 replicas in five regions, on 4 cores. The fleet is nearly full, and refuses requests during faults. One run each:
+
+| Answers | Prefill rate | Pause after a hang: p50, p99 | A resume's wait behind other prefills, p99 |
+| --- | --- | --- | --- |
+| Up to 750 tokens | Scaled | 1.44 s, 1.76 s | |
+| Up to about 6,000 | Scaled | 1.60 s, 2.65 s (invalid: generator lag of 20.5 ms, and 2.4% long gaps) | 0.73 s |
+| The same | Unscaled, with whole prompts | 1.46 s, 1.72 s | 0.10 s |
+
+Their p99 after a kill, 1.3 to 1.8 s, says nothing: faults came every 12 s, and the checker gives a stream's longest gap to its first fault, also
+if a later hang caused it. With kills alone (half of a region in 2 s, short answers, three seeds, alternating):
+
+| Choice of replica | Resumes onto a replica that died within 2.5 s | Pause, p99 |
+| --- | --- | --- |
+| Least cost | 32 of 535, 29 of 405, 27 of 425 | 0.54, 0.50, 0.53 s |
+| **The dead replica's region costs one more `first_token_s`** | 0 of 507, 4 of 434, 0 of 427 | 0.50, 0.51, 0.54 s |
+
+The p99 did not move. The change is kept because each second cut repeats a prefill and uses one of a stream's three failures.
+
+Not built: moving streams sooner after a hang, which would buy about 0.3 s here and make every short stall of a real replica cost its prompts' prefill;
+and spreading the resumes of different workers, which choose the same emptiest replica at the same moment and queue there.
+A worker's estimate of the answer's length, 8 transcript bytes per token, is by calculation up to 5 times too high for reasoning and token IDs.
+
 ## Comments
 
 The agent could send the comments, but a stream also waits for a replica and for the ledger. Sending one to every stream
