@@ -57,10 +57,12 @@ Request fields are harmless unless listed as constraining, and startup probes re
 | Server | Cuts | Errors | Identical | Other wording | Flagged |
 | --- | --- | --- | --- | --- | --- |
 | llama.cpp | 227 | 0 | 158 | 69 | 0 |
+| llama.cpp, repeated at 59231b6 | 227 | 0 | 173 | 54 | 0 |
 | vLLM | 229 | 0 | 179 | 48 | 2 |
 
 Other wording comes from arithmetic that varies with the batch. vLLM's schema answers are withheld and start again from the
-unchanged request, and 29 of those 30 differ too.
+unchanged request, and 29 of those 30 differ too. In the repeated run, 31 of llama.cpp's 34 schema answers differ, though 10 uncut ones
+were identical. The model opens a code fence that llama.cpp removes from the content, so the continued prompt lacks it. All 34 match the schema.
 
 In both flagged answers, the model's reasoning ends at `within the `, and the arguments have an extra brace. The client received
 exactly what vLLM sent. The cause is the model writing `<tool_call>` while it reasons. vLLM's `qwen3` parser ends the reasoning at
