@@ -36,6 +36,12 @@ In the first run a short request shared the replica with the long prompt, which 
 was working, so nothing moved. A prompt without a token loses nothing by moving, so the agent now reports it as a stall that
 may move but never fails. Streams that already have tokens stay, and wait for the prefill.
 
+On three shared cores the check later failed with a 429 for the short request. A replica read as slow at 27% of its peer's speed, and the conversation
+moved off it at the price of 16 s of prefill, which blocked the other replica. The slow one then refused a 12-token answer, since the delay counted a
+margin of 1 s as generation. Now a stream leaves a slow replica only once the delay equals a new prefill, and a cached turn stays by the same comparison.
+The next run passed, with 155 short answers within 0.57 s. Its long prompt still moved three times, at 75 s each: the engine's steps took over a second,
+which cannot be told from a hang.
+
 ## A frozen reading
 
 The first version dropped every sample that a long prefill excused. In the first full-scale run of conversations such prompts were nearly

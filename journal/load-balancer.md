@@ -35,6 +35,8 @@ The two parts of the change were not measured separately, and these runs used a 
 
 At this light load, short stops leave the router with room, so it keeps its share. Gaps at full load were not measured again.
 
+The test once timed out in its own client. About 170 requests are open while a router is stopped, and the client's pool allowed 100.
+
 ## Not used
 
 `on-marked-down shutdown-sessions` would end a stopped router's streams at once, but a draining router fails the same check,

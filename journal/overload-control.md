@@ -181,6 +181,24 @@ over 60% long gaps, 2,914 and 3,883 timeouts (mostly the paused worker's streams
 Seed 23 then ran f72d17d unpinned on 14 cores, without link TLS. It was valid and broke `fast_refusal` and `smooth_streams`,
 with 179 bad per million before 380 s and 16.15% long gaps. Its bad requests in all: 33,268 `refused`, 2,719 `timeout`, 411 `late_first_token`.
 
+Seed 23 then ran on seven 4-core machines, with each router on its own. **Its records were lost before the check**, so no promise was verified. By the clients'
+running counts, no request was bad in the first 420 s. The router at 0.12 then had 32,678 bad requests, and the stopped worker 2,588.
+
+## A crowded host
+
+A worker that merges sends holds tokens for 133 ms, so a stall of 100 ms anywhere on their path makes a long gap. These runs had a full fleet at
+`--stream-scale 0.05`, which keeps 18 to 20 cores busy, while other work filled the machine's remaining cores. All were valid.
+
+| Scenario | Cores | Router niceness | Long gaps | Late refusals |
+| --- | --- | --- | --- | --- |
+| Overload | 24 | 0 | **3.58%**: 7 to 16% at the three busiest routers, and 0.2% at the lightest | 0 |
+| Assistant | 24 | -15 | 0.57% | 0 |
+| Stream faults | 24 | -15 | **2.23%**, at all routers alike | **2**, of up to 219 ms |
+
+Without priority, workers waited for a CPU half as long as they ran. With it, the gaps were spread evenly, which points to the replicas or the hypervisor:
+the machine lost 2,500 CPU seconds to steal time in those 80 minutes. Merging from 60% of a core again would widen the margin of lightly loaded workers,
+and add about 4 cores of load to such a host. That was not tried here.
+
 ## Garbage collection
 
 Under a steady load, allocations equal deallocations, so the young generation grew to hold every stream, and a collection took 20 to 42 ms.

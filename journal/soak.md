@@ -206,4 +206,15 @@ medians of 20 faults, from the second on.
 H's worker rose by 1.8 MB at its 5 s pause and stayed there, while its allocated bytes fell. It is the same worker and fault as
 in runs A and B. To see whether such steps add up, all six routers were paused for 5 s every 25 s, 15 times. Workers went from
 51 or 52 MB resident to between 56 and 59 after six pauses, and ended at 57 to 60. So the steps shrink, as a high-water mark's
-would, but this run is too short to show a bound. CPython has no call that releases a partly used arena.
+would. CPython has no call that releases a partly used arena.
+
+**The growth is bounded.** A run of 317b69d paused all six routers for 5 of every 15 s, 120 times, at 60 requests/s with TLS links. It had two
+shared cores and was invalid as a scenario, with both timing promises broken. Anonymous memory of the six workers, in MB:
+
+| Pauses | 0 | 16 | 32 | 64 | 96 | 120 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Least | 19.3 | 22.9 | 23.2 | 22.4 | 22.5 | 22.4 |
+| Most | 19.6 | 24.1 | 24.9 | 23.9 | 24.3 | 24.3 |
+
+The check is unchanged, so it still fails when a worker's first pause falls into the measured interval. In that run the fleet stayed at 8 replicas
+and 60% of the requests were bad, probably because the demand estimate ignores the seconds around a pause.

@@ -140,7 +140,15 @@ and refused nothing with room. Flex arrived at 35% of the standard rate. Seeds 1
 | 1003 | default | 0.391, 0.385 | 6,416 | 10,187 | **1.6** | 0.398 |
 | 1002 | 35% of headroom, and flex | 0.411, 0.402 | 0 | 0 | | 0.342 |
 
-Seeds 1001 and 1003 were not run with flex.
+Two more flex runs had less than the whole machine. Both were valid, and **both broke the timing promises**, in episodes:
+
+| seed | commit | cores | bad per million | cost | served cost (target 0.37) | long gaps | late refusals |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1001 | 317b69d | 27, of which other work shared 5 | 10.9 | 0.426 | 0.362 | 8.4%; about 0.2% in most minutes before 1,200 s | 878, all after 1,200 s |
+| 1003 | eaafafb | 22 | 0 | 0.467 | **0.398** | 1.27%; about 0.2% in most minutes | 32, in two bursts of under a second |
+
+In 1001 the episode coincided with tests and real engines on the shared cores. In 1003 one burst came with the first wave's launches, and the other was not traced.
+Its served cost misses although 43% of flex requests were refused, so more flex would gain little: the bill includes 277 machines' load times.
 
 - **Shallow shortages miss the ratio.** In 1002 the fleet was 1.2% short for 140 s, and routers refused 2.9%. No answer was late then, so shedding could
   probably start later. 867 refused requests were admitted as retries after their TTFT target, and took capacity from others.
