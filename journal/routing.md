@@ -6,7 +6,7 @@ In a public trace of coding conversations, 97% of prompt tokens repeat an earlie
 turns, so engines prefill most of them again. Prefill was also charged by estimate and never refunded: two prompts that the
 engine rejected blocked an idle fleet, and 10 of 12 turns with one cached system prompt were refused.
 [The manual](../docs/routing.md) has today's rules. The first design hashed conversations; it is in commit 95ebf00, with the variants named below.
-[A table of reported placements](#a-table-of-placements-replaces-hashing) replaced it. All other sections measure hashing.
+[A table of reported placements](#a-table-of-placements-replaces-hashing) replaced it. The sections before that one measure hashing.
 
 ## Method
 
@@ -121,7 +121,7 @@ Virtual time, seed 22, 68 replicas of which 14 are reclaimed. Hashing lost 14 at
 | A cached turn stays up to 1.25 times the rated streams | 25 instead of 22 |
 | 18 of 68 reclaimed | 7,489 of 150,000 |
 
-**Large fleets still miss.** With 204 replicas, 20 workers and cells scaled to match a fleet of 680, 3,300 of 450,000 requests were bad in that minute.
+**Large fleets missed.** With 204 replicas, 20 workers and cells scaled to match a fleet of 680, 3,300 of 450,000 requests were bad in that minute.
 At 450 s a replica in the east had 424 streams and one in Asia 337: a cell that lends replicas keeps using them, since they are its nearest shared ones,
 and the borrower cannot reach the rest. Three or five times as many shared replicas made it worse (3,900 and 5,200).
 
@@ -129,7 +129,65 @@ One run with real processes (fleet scale 0.1, 14 reclaimed, 11 saturated cores) 
 after the notice, and then recovered by itself: 17 in the 30 s up to 570 s. A valid run of 620 s on 32 cores had 138 bad requests per million and 82.6% cached.
 It broke `fast_refusal`: 6 admitted requests waited past the target.
 
-`examples/real_engine/check_long_prompts.py` passed with hashing, and failed twice with the table: a short request of the other user got a 429. The cause is not traced.
+`examples/real_engine/check_long_prompts.py` passed with hashing, and failed twice with the table: a short request of the other user got a 429. [The cause](engine-progress.md) was found later.
+
+## Bounded waits and even cells
+
+All figures are from virtual time. Most come from forks of one process at 412 s, so variants share a warm state. The same variant differs by a
+factor of 2 to 3 between draws of the reclaim.
+
+**Why admitted requests waited past the target.** With 18 of 68 reclaimed, 42 did so by 470 s. Each change is on top of those above it.
+
+| Cause | Change | Waited past the target |
+| --- | --- | --- |
+| All workers prefer the same light replica, and a far worker's report is 0.3 s old: it saw a queue of 0.3 s, which was 1.2 s. The second attempt went far again, and its agent ignored the 0.46 s already spent. | A Start carries the wait that is left. A conversation that is too old to refuse goes to the nearest slack. | 8, and 0 in another draw |
+| A rejection after 0.14 s still led to a second long trip. Three near rejections and a far one ended in a late refusal. | Nearest slack after any far rejection. Three more attempts once a refusal would be late. | 0, 0 and 15 |
+| A prompt of 0.57 s was predicted as a hit and missed, so the agent admitted 15 requests behind it. Its age counted only prefilled tokens, but hits on older prompts also push it out of an LRU cache. | Age is the reuse distance, in logarithmic buckets. | 0 in six runs; the longest wait was 1.44 s |
+
+**Why cells were uneven.** Conversations move over minutes, so the balance before the wave decides. The round trip in the cost kept the east off its
+borrowed replicas until its own were nearly full, and Asia kept filling those that it had lent.
+
+| Change | 68 replicas in small cells: bad by 485 s | 204 replicas: bad by 470 s |
+| --- | --- | --- |
+| Before | Not run | 3,300 (by 480 s) |
+| Replicas outside the share cost 0.15 s more | 242 | |
+| And a round trip within the share counts a quarter | 173 | |
+| **Failed:** and lend in a chain (Asia to west, west to east), to avoid the longest trips | 615 | |
+| A tenth instead of a quarter, and borrow from 40% load, since a new division no longer moves conversations | 214 | 46 |
+| And conversations leave a busier replica outside the share while prefill is spare | 218, and 79 by 455 s. Asia's own replicas had 375 streams instead of 332. | |
+
+In a fleet of 68 with every link, that last rule moved 1.2% of all turns, since a sample of 8 often had no replica of the share. Sampling 8 from
+the share and 2 from the rest made it 0.2%.
+
+Reuse distances with the old margin of 20% overstated queues by a fifth, and the wave then cost about 290 requests instead of 50.
+
+| 68 replicas, two seeds | Bad by 460 s |
+| --- | --- |
+| Margin of 10% | 90, 59 |
+| And misses join queues of up to 0.78 s instead of 0.70 s | 28, 30 |
+| And instead, successors are warmed up to 0.29 s instead of 0.19 s | 61, 9 |
+| **Both** (one seed) | **4 refusals, 5 late first tokens** |
+| **No gain:** move conversations only after 10 s of spare prefill (at a margin of 20%) | 240 instead of 317, by about 465 s |
+
+**The final rules (717371f).**
+
+| Run | Result |
+| --- | --- |
+| 68 replicas, 14 reclaimed, 960 s, seeds 22 to 24 | 3, 10 and 12 bad per million, 85% cached, longest wait 1.30 s |
+| 68 replicas, 18 reclaimed, 540 s, seeds 23 and 24 | 20,800 and 23,400 per million. No late refusal, and no wait past the target. |
+| 204 replicas (`--fleet-scale 0.3 --workers 5 --variant medium_cells`), 41 reclaimed | 27 bad of 450,000 from 420 to 480 s, and 11 before. Stopped there. |
+| 680 replicas | Stopped at 240 s, before the wave, for lack of time |
+| Real processes, old and new alternately | No result: all six runs exceeded the time limit that was set for them |
+
+| 20 replicas, as in [the first table](#each-idea-by-itself) | Highest load with at most 100 | Lowest load above 100 |
+| --- | --- | --- |
+| **Product** | **725 (10)** | 750 (115), 775 (183), 800 (5,147 when stopped) |
+| Least loaded | 125 (39) | 150 (207) |
+| No warming | 650 (37) | 675 (134) |
+| No early handover | none tried | 750 (3,313) |
+
+That is 5.8 times least-loaded placement, or at least 4.8 within the grid's steps. It is 1.16 times hashing without warming (625), which misses the goal of 1.2.
+In one geography the table gains no load over hashing. Its gains are between geographies and when cold replicas join.
 
 ## Not built
 
@@ -140,5 +198,7 @@ It broke `fast_refusal`: 6 admitted requests waited past the target.
 
 ## Real engine
 
-Three llama.cpp replicas of SmolLM2-135M served three conversations. One replica got 30 s of notice while its two conversations were
-idle, and was then killed. Their next turns reported 505 and 504 of 532 prompt tokens cached, and the third conversation 514.
+With hashing, two idle conversations whose llama.cpp replica got 30 s of notice then had 505 and 504 of 532 prompt tokens cached.
+
+`examples/real_engine/check_warming.py` repeats that on the final rules, with SmolLM2-135M, three replicas and five conversations. Two replicas were
+reclaimed while all conversations were idle. Their next turns had 94 to 96% cached (498 to 514 tokens), as did the turns before the notice (96%).
