@@ -5,7 +5,7 @@ promises, wrote a second client and checker (`tests/audit/`, which imports nothi
 router, agent, ledger, controller and store supervisor for ways to break them.
 
 ```sh
-python -m tests.audit    # Nine cases, two clusters at a time, about 10 minutes.
+python -m tests.audit    # Ten cases, two clusters at a time, about 10 minutes.
 ```
 
 ## Promises, and how each is checked
@@ -536,3 +536,38 @@ clusters shared five cores, at a machine load of 3.9 per core. The [longer flush
 | The soak's cluster, with all routers paused 15 times for 5 s, four cores | `b0fa568` | Valid. **`fast_refusal` violated:** 13 of 25,035 refusals took up to 1.6 s, and 11 admitted requests waited too long. The ten printed examples were sent within a second after a pause. Open, and documented. |
 
 `floor`, `controller-faults`, `stream-faults` and `ramp` were not run, for lack of cores.
+
+## The check of `59231b6`
+
+A model that wrote none of the product read every change to `src/` and `tests/` since `eaafafb`, and found no wrong answer and no race.
+`tests/audit` ran once, on eight cores, and passed all ten cases in 75,275 attempts. It listed no timing violation either, although the
+machine's load of 4.3 to 5.2 per core would have excused one.
+
+These runs had the full fleet and `--stream-scale 0.05`, once each, while other work shared that machine. `overload` had 28 cores, and the
+others 24 and `harness.router_niceness=-15`. All were valid. **Three of four broke `smooth_streams`, and one `fast_refusal`.**
+The counts are recomputed from `clients/*.bin` by separate code, which exempts only routers' faults. The report's, in parentheses, also exempt replicas'.
+
+| Scenario | Attempts | Long gaps | Late refusals | Violated |
+| --- | --- | --- | --- | --- |
+| `overload` | 1,389,573 | 3.59% (3.58%) | 0 (0) of 509,929 | **`smooth_streams`** |
+| `assistant`, seed 21 | 752,341 | 0.63% (0.57%) | No refusal | None |
+| `stream-faults` | 792,641 | 2.39% (2.23%) | 2 (2), up to 219 ms, at the kill of the ledger's store | **`smooth_streams`, `fast_refusal`** |
+| `controller-faults` | 1,125,977 | 1.04% (1.04%) | No refusal | **`smooth_streams`** |
+
+No run had a double completion, a flag for wrong text, usage or labels, a clean truncation, a refusal without `Retry-After`, or a broken stream or
+a wait past the TTFT target outside its router's fault. The outcome counts equal the reports'. The recomputation takes the generators' flags and times as recorded.
+
+Long gaps came in bursts, also before the first process fault. The cause was not established. On idle machines the [main job](main-job-timing.md#the-final-commit)
+has almost none, but its longest gap p99 is about 200 ms, so a stall of 50 ms is enough. `170c4df` had none in `stream-faults` and `overload`, on 32 cores.
+
+| Finding | Evidence | Resolution |
+| --- | --- | --- |
+| A conversation's turn that is rejected after 60 to 150 ms is sent on even if every queue is full. It was refused in time before, and can now be refused late. | The balancer alone, at both commits | Open. `docs/guarantees.md` allows it after several rejections. |
+| Such a turn may be a flex request, and then goes to a replica without room for flex. That needed 150 ms before. | Likewise | Open |
+| While two keys are active, an overdue attempt of the heavier key is refused at any pressure, even if its tenant has no stream: 1 of 1,000 was admitted at pressure 0.01, and all before. | Admission alone, at both commits | Open. A client with a slow clock is then refused almost entirely. |
+
+| Changed test | Verdict |
+| --- | --- |
+| `80e884b`: the HAProxy test's pool has no limit | As strict. Assertions and timeouts are unchanged, and the pool can no longer delay the checked requests until after the failover. It passed once. |
+| `59231b6`: the lost region's test has `first_token_s` 0.4, not 0.2 | As strict for the mechanism: it fails with no penalty and with half of it. **It no longer shows the example's 0.2 s:** with prefix reuse, overflow replicas over 50 ms away cost more than that, so the stream resumes in the lost region. |
+| `6f7df6c`: a tenant with no stream replaces the light tenant | **Not as strict, by design:** an overdue attempt of a tenant with one stream was admitted, and is now refused. The new cases fail if the rule is removed, refuses every overdue attempt or ignores the age. The idle tenant's case covers only a single active key. |

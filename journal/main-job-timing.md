@@ -1,8 +1,9 @@
 # Timing the main job across releases
 
 The question is whether a release got slower or more expensive at the job that it already did: plain text streams
-through reclaim waves. Commit 56c400a serves it without a bad request, as 8852ef3 and the baseline 3694d5a do. **It uses
-more CPU time than both**, mostly in replica processes, and its median first token comes 11 ms later than 8852ef3's.
+through reclaim waves. [Commit 1a8b9d8](#the-final-commit) serves it without a bad request and at the same cost, as 8852ef3 and the
+baseline 3694d5a do. Its routers use 0.84 of 8852ef3's CPU time and 0.74 of the baseline's. **Its replica processes use about a fifth
+more than either, its median first token comes 10 to 14 ms later, and its token gaps are longer.** The sections are in the order of measurement.
 
 ## Method
 
@@ -139,3 +140,39 @@ of 0.43. 3694d5a was not timed against this commit.
 | All cores | 15.7, 15.8, 16.8 | 16.5, 16.3, 16.3 | 1.03 |
 
 Routers now use less CPU time than 8852ef3's, but the longer gaps leave only 50 ms below the limit of `smooth_streams`.
+
+## The final commit
+
+1a8b9d8 has the `src/` of 59231b6. The method is the same. All twelve runs were valid and had no bad request among 73,463, at a relative
+cost of 0.43. **The first run of 8852ef3 broke `smooth_streams`**, with long gaps in 6.9% of its streams. The others held every promise.
+Four runs of 1a8b9d8 had one or two streams with a gap over 250 ms.
+
+The first machine's host was busy: its vCPUs waited 178 to 466 s per run in all, most in that failed run. The second's waited 53 s in the
+first run and at most 5 s afterwards.
+
+| | 8852ef3 | 1a8b9d8 | Ratio of medians |
+| --- | --- | --- | --- |
+| TTFT p50, ms | 216, 216, 215 | 230, 230, 230 | 1.07 |
+| TTFT p99, ms | 416, 390, 390 | 407, 411, 407 | 1.04 |
+| Longest gap p99, ms | 390, 177, 166 | 207, 206, 204 | 1.16 |
+| Gap after a kill p99, ms | 481, 518, 516 | 445, 510, 541 | 0.99 |
+| Router µs per request | 5,280, 5,436, 5,743 | 4,535, 4,656, 4,681 | 0.86 |
+| Router cores | 5.13, 5.26, 5.71 | 4.38, 4.43, 4.44 | 0.84 |
+| Replica cores | 7.50, 7.43, 7.78 | 9.17, 9.21, 9.24 | 1.23 |
+| Generator cores | 3.14, 3.24, 3.57 | 3.18, 3.23, 3.18 | 0.98 |
+| All cores | 16.5, 16.8, 17.9 | 17.6, 17.7, 17.7 | 1.06 |
+
+| | 3694d5a | 1a8b9d8 | Ratio of medians |
+| --- | --- | --- | --- |
+| TTFT p50, ms | 218, 218, 217 | 228, 227, 227 | 1.04 |
+| TTFT p99, ms | 436, 436, 439 | 402, 403, 407 | 0.92 |
+| Longest gap p99, ms | 175, 146, 147 | 175, 197, 199 | 1.34 |
+| Gap after a kill p99, ms | 425, 504, 455 | 516, 468, 454 | 1.03 |
+| Router µs per request | 5,957, 5,534, 5,537 | 4,349, 4,310, 4,233 | 0.78 |
+| Router cores | 5.91, 5.60, 5.62 | 4.15, 4.13, 4.08 | 0.74 |
+| Replica cores | 7.82, 7.16, 7.24 | 8.73, 8.56, 8.41 | 1.18 |
+| Generator cores | 3.56, 3.19, 3.26 | 2.95, 2.92, 2.88 | 0.90 |
+| All cores | 18.0, 16.6, 16.8 | 16.6, 16.3, 16.0 | 0.97 |
+
+Both ratios of all cores lie within or near the older commit's range, so the work has moved from routers to replicas and has not shrunk.
+The single worker at peak load was not timed again.
