@@ -220,4 +220,5 @@ The rule replaces `OVERDUE_LIMIT_FACTOR`. **At +1% the target is still missed**,
 
 - Requests that never complete, even late, rose by 4% to 14% at +1%, and changed by under 4% in deeper shortages.
 - On a fleet above its rated streams, a client whose clock is slow by over half the TTFT target keeps only one stream per worker and tenant.
+  While keys compete, such attempts of a key above its equal share are nearly all refused, at any pressure.
   Before, it kept a quarter of the cap. A key below its equal share is not affected.

@@ -562,8 +562,8 @@ has almost none, but its longest gap p99 is about 200 ms, so a stall of 50 ms is
 
 | Finding | Evidence | Resolution |
 | --- | --- | --- |
-| A conversation's turn that is rejected after 60 to 150 ms is sent on even if every queue is full. It was refused in time before, and can now be refused late. | The balancer alone, at both commits | Open. `docs/guarantees.md` allows it after several rejections. |
-| Such a turn may be a flex request, and then goes to a replica without room for flex. That needed 150 ms before. | Likewise | Open |
+| A conversation's turn that is rejected after 60 to 150 ms is sent on even if every queue is full. It was refused in time before, and can now be refused late. | The balancer alone, at both commits | Fixed afterwards, with a unit test. No scenario was repeated. |
+| Such a turn may be a flex request, and then goes to a replica without room for flex. That needed 150 ms before. | Likewise | Fixed afterwards, with a unit test. No scenario was repeated. |
 | While two keys are active, an overdue attempt of the heavier key is refused at any pressure, even if its tenant has no stream: 1 of 1,000 was admitted at pressure 0.01, and all before. | Admission alone, at both commits | Open. A client with a slow clock is then refused almost entirely. |
 
 | Changed test | Verdict |

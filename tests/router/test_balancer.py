@@ -158,6 +158,25 @@ def test_turn_that_a_far_replica_rejected_uses_near_slack_instead_of_a_stale_far
 
 
 @pytest.mark.parametrize(
+    ("load", "fields", "is_sent"),
+    [
+        ({"wait_s": 0.8}, {}, True),
+        ({"wait_s": 5}, {}, False),
+        ({"streams": 110}, {"service_tier": "flex"}, False),
+    ],
+)
+def test_rejected_turn_is_refused_in_time_if_no_replica_would_take_it(
+    fleet, monkeypatch, load, fields, is_sent
+):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    failed_link, _ = fleet.add_links(2, **load)
+    request = create_turn("topic", 2, **fields)
+    fleet.balancer.assign_key(request)
+    link = fleet.balancer.choose_after_rejection(create_stream(request, 0.1, failed_link))
+    assert (link is not None) == is_sent
+
+
+@pytest.mark.parametrize(
     ("elapsed_s", "is_resume", "is_admitted"), [(0.0, False, True), (0.23, False, False), (9.0, True, True)]
 )
 def test_agent_counts_earlier_attempts_toward_the_wait_of_a_committed_request(

@@ -101,14 +101,16 @@ class Balancer:
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
-        elapsed_s = time.monotonic() - stream.admitted_at
-        if stream.request.affinity_key and elapsed_s > FAR_DELAY_S:
+        request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
+        if request.affinity_key and not request.is_flex and elapsed_s > FAR_DELAY_S:
             # Without credit, another far replica could reject it too, and no time would be left to queue.
-            return self._choose_with_slack(stream)
-        link = self._choose_for_admission(stream.request, elapsed_s, stream.failed_link)
-        if link is None and elapsed_s > REFUSAL_DEADLINE_S:
-            return self._choose_with_slack(stream)
-        return link
+            link = self._choose_with_slack(stream)
+            remaining_s = self._bounds.max_total_wait_s - elapsed_s
+            if link and link.round_trip_s + link.load.prefill_wait_s <= remaining_s:
+                return link
+        elif link := self._choose_for_admission(request, elapsed_s, stream.failed_link):
+            return link
+        return self._choose_with_slack(stream) if elapsed_s > REFUSAL_DEADLINE_S else None
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the targets, and so go before new requests. Evictable ones do not."""
