@@ -189,6 +189,15 @@ Reuse distances with the old margin of 20% overstated queues by a fifth, and the
 That is 5.8 times least-loaded placement, or at least 4.8 within the grid's steps. It is 1.16 times hashing without warming (625), which misses the goal of 1.2.
 In one geography the table gains no load over hashing. Its gains are between geographies and when cold replicas join.
 
+**A second attempt while a refusal is still possible.** 0a69419 checked only the best-ranked replica, and against a looser bound than its agent's.
+So a turn could be rejected again too late to refuse, or be refused while a far, slow or reclaimed replica had room. The candidates are now
+those that could prefill it within the TTFT target. Unit tests show both cases; the wave does not, and its cost is unchanged:
+
+| 18 of 68 reclaimed, 510 s, seeds 22 to 24 | Bad per million | Late refusals |
+| --- | --- | --- |
+| 0a69419 | 15,182, 15,187, 15,851 | 0 |
+| Filtered candidates | 15,099, 14,300, 15,931 | 0 |
+
 ## Not built
 
 - Each replica could publish a price that steers keys. Prices that follow load move keys all the time, and the hit rate can afford

@@ -218,3 +218,14 @@ shared cores and was invalid as a scenario, with both timing promises broken. An
 
 The check is unchanged, so it still fails when a worker's first pause falls into the measured interval. In that run the fleet stayed at 8 replicas
 and 60% of the requests were bad, probably because the demand estimate ignores the seconds around a pause.
+
+### Rejected: a pause during warm-up
+
+The idea was to pause the routers once just after each start, so that the high-water mark falls into the unmeasured first quarter, with every limit
+unchanged. An independent reading found it less strict, and it was never run:
+
+- Memory that is retained once, at a first pause, would pass at any size.
+- Events are sorted by time before their index seeds their targets. The added pause changed four of the five router targets, including that of the failing pause.
+- The added pauses exempt attempts from the timing promises, and overlap a drawn fault with 309 of 500 seeds.
+
+That reading also limits the table above: it rules out a leak per pause at 60 requests/s, and gives no bound for the soak's 200 requests/s or its longer pauses.

@@ -176,6 +176,33 @@ def test_rejected_turn_is_refused_in_time_if_no_replica_would_take_it(
     assert (link is not None) == is_sent
 
 
+@pytest.mark.parametrize("round_trip_s", [0.002, 0.08, 0.23])
+@pytest.mark.parametrize("wait_s", [0.0, 0.5, 0.9, 1.05, 1.15, 1.24, 1.3])
+def test_agent_accepts_a_turn_that_is_sent_again_instead_of_refused(fleet, monkeypatch, round_trip_s, wait_s):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    failed_link, _ = fleet.add_link(0.08, wait_s=5), fleet.add_link(round_trip_s, wait_s=wait_s)
+    stream, capacity = create_stream(create_turn("topic", 2), 0.085, failed_link), Capacity(fleet.config)
+    fleet.balancer.assign_key(stream.request)
+    account = capacity.open_account()
+    capacity.admit_stream("queued", Workload(int(wait_s * 1000)), b"", account, 0.0)
+    if link := fleet.balancer.choose_after_rejection(stream):
+        assert capacity.admit_stream("turn", link.load.record_start(stream, False), b"", account, 0.0)
+    else:
+        assert wait_s > 0.5
+
+
+@pytest.mark.parametrize(
+    "load", [{"round_trip_s": 0.23, "wait_s": 0.3}, {"speed": 0.5}, {"remaining_s": 100}]
+)
+def test_rejected_turn_uses_a_worse_replica_if_the_preferred_ones_are_full(fleet, monkeypatch, load):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    failed_link, *_ = fleet.add_links(3, wait_s=1.4)
+    expected_link = fleet.add_link(**load)
+    stream = create_stream(create_turn("topic", 2), 0.1, failed_link)
+    fleet.balancer.assign_key(stream.request)
+    assert fleet.balancer.choose_after_rejection(stream) is expected_link
+
+
 @pytest.mark.parametrize(
     ("elapsed_s", "is_resume", "is_admitted"), [(0.0, False, True), (0.23, False, False), (9.0, True, True)]
 )

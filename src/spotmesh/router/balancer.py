@@ -102,19 +102,18 @@ class Balancer:
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
         request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
+        can_refuse = elapsed_s <= REFUSAL_DEADLINE_S
         if request.affinity_key and not request.is_flex and elapsed_s > FAR_DELAY_S:
             # Without credit, another far replica could reject it too, and no time would be left to queue.
-            link = self._choose_with_slack(stream)
-            remaining_s = self._bounds.max_total_wait_s - elapsed_s
-            if link and link.round_trip_s + link.load.prefill_wait_s <= remaining_s:
-                return link
-        elif link := self._choose_for_admission(request, elapsed_s, stream.failed_link):
-            return link
-        return self._choose_with_slack(stream) if elapsed_s > REFUSAL_DEADLINE_S else None
+            return self._choose_with_slack(
+                stream, self._list_timely_links(request, elapsed_s) if can_refuse else self.links
+            )
+        link = self._choose_for_admission(request, elapsed_s, stream.failed_link)
+        return link if link or can_refuse else self._choose_with_slack(stream, self.links)
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the targets, and so go before new requests. Evictable ones do not."""
-        link = self._choose_with_slack(stream)
+        link = self._choose_with_slack(stream, self.links)
         if link is not None and stream.is_evictable and not link.load.has_flex_room(1):
             return None
         return link
@@ -193,7 +192,16 @@ class Balancer:
             candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
         return min(candidates, key=get_cost, default=None)
 
-    def _choose_with_slack(self, stream: Stream) -> ReplicaLink | None:
+    def _list_timely_links(self, request: CompletionRequest, elapsed_s: float) -> list[ReplicaLink]:
+        """Return the links that are idle or could prefill the whole prompt within the TTFT target."""
+        delay_s = self._bounds.max_delay_s - elapsed_s
+        return [
+            link
+            for link in self.links
+            if link.load.has_prefill_room(request.prompt_token_count, delay_s - link.round_trip_s)
+        ]
+
+    def _choose_with_slack(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
         request, bounds = stream.request, self._bounds
         duration_s = self._estimate_duration_s(request, stream.token_count)
         max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else math.inf
@@ -226,7 +234,7 @@ class Balancer:
             cost = link.load.cost + self._first_token_s * (link.entry.region == stream.lost_region)
             return stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
 
-        return min(filter(is_candidate, self.links), key=get_rank, default=None)
+        return min(filter(is_candidate, links), key=get_rank, default=None)
 
     def _list_links_without_credit(
         self, links: list[ReplicaLink], token_count: int, elapsed_s: float
