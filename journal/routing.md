@@ -198,6 +198,28 @@ those that could prefill it within the TTFT target. Unit tests show both cases; 
 | 0a69419 | 15,182, 15,187, 15,851 | 0 |
 | Filtered candidates | 15,099, 14,300, 15,931 | 0 |
 
+In 10,000 random fleets with accurate reports, second rejections fell from 2,373 to 0. The price: refusals of turns that an agent would have taken, if only
+to serve them late, rose from 782 to 3,580.
+
+## Real processes
+
+The unchanged scenario at fleet scale 0.1 keeps 16 cores busy. Its first run (6d48ab9, seed 22) was valid, and **broke `fast_refusal`**: 74 requests
+waited up to 2.25 s, all at one replica and within 1.5 s, after six minutes of shortage. The runs in virtual time had ended after two.
+
+My first guess was a cold replacement that every worker preferred, but none was ready for another 10 s. Replaying that engine's arrivals through the agent's
+accounting showed the cause. A prompt of 94 tokens matched one block at an age of 18.7 MB, and the engine reported 48 cached tokens, less than
+that block. This counted as a hit, and doubled the learned retention of a 9 MB cache. For the next second, evicted prompts were admitted as free.
+
+Ignoring short prompts would fix only that case: the 50 survivors saw 31 hits at ages over 11 MB, also on prompts of nine blocks. So once the cache has missed,
+one hit now raises the retention by at most its margin and the prompt's size. Replays of all survivors, from 460 s:
+
+| | Before | After |
+| --- | --- | --- |
+| Most prefill within 1.2 s that was wrongly predicted as cached | 0.66 s | 0.13 s |
+| Replicas where that exceeded 0.2 s | 8 | 0 |
+| Tokens wrongly predicted as cached | 62,946 | 4,074 |
+| Tokens wrongly predicted as uncached, relative to all prefill | 6.7% | 7.6% |
+
 ## Not built
 
 - Each replica could publish a price that steers keys. Prices that follow load move keys all the time, and the hit rate can afford

@@ -160,6 +160,18 @@ def test_hits_and_misses_teach_how_much_new_text_evicts_a_prefix(driver):
     assert serve_after_others(create_prompt(4), 4, 2000)
 
 
+@pytest.mark.parametrize(("hit_count", "is_predicted"), [(1, False), (12, True)])
+def test_one_hit_far_beyond_a_miss_does_not_make_evicted_prompts_look_cached(driver, hit_count, is_predicted):
+    prompts = [create_prompt(seed) for seed in range(30)]
+    for prompt in prompts:
+        driver.serve(prompt, 0)
+    driver.serve(prompts[-5], 2000)
+    driver.serve(prompts[-8], 0)
+    for prompt in prompts[:hit_count]:
+        driver.serve(prompt, 2000)
+    assert (driver.predict_prefill_s(prompts[-10]) < 0.3) == is_predicted
+
+
 def test_hit_on_an_older_prompt_ages_a_prefix_once(driver):
     def get_age():
         return driver.capacity.index.match_prompt(prompt, len(prompt)).age

@@ -91,9 +91,7 @@ class PrefixIndex:
         if match.matched_share - match.younger_share < MIN_EVIDENCE_SHARE:
             return
         if cached_share is None or cached_share > (match.matched_share + match.younger_share) / 2:
-            # Until a miss shows that the cache is full, the conversations in it may also grow by one prompt.
-            age = RETENTION_MARGIN * match.age if self._has_missed else match.age + sum(match.block_sizes)
-            self._retention = max(self._retention, age)
+            self._retention = max(self._retention, self._infer_retention_from_hit(match))
             if match.age >= self._shortest_miss_age:
                 self._shortest_miss_age = math.inf
         else:
@@ -105,3 +103,12 @@ class PrefixIndex:
     def clear(self) -> None:
         """Call when the engine restarts."""
         self._used_at, self._previous_used_at = {}, {}
+
+    def _infer_retention_from_hit(self, match: PrefixMatch) -> float:
+        byte_count = sum(match.block_sizes)
+        if not self._has_missed:
+            # Until a miss shows that the cache is full, the conversations in it may also grow by one prompt.
+            return match.age + byte_count
+        # The hit may be younger than match.age: a prefix that is shorter than a block, or one that a queued
+        # or cancelled request restored. So one hit uses up no more than the margin.
+        return min(RETENTION_MARGIN * match.age, self._retention / RETENTION_MARGIN + byte_count)
