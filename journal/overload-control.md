@@ -199,6 +199,8 @@ Without priority, workers waited for a CPU half as long as they ran. With it, th
 the machine lost 2,500 CPU seconds to steal time in those 80 minutes. Merging from 60% of a core again would widen the margin of lightly loaded workers,
 and add about 4 cores of load to such a host. That was not tried here.
 
+With all 32 cores and nothing beside them, overload and stream faults (0a69419) had long gaps in under 0.01% of their streams, and refusals within 72 ms.
+
 ## Garbage collection
 
 Under a steady load, allocations equal deallocations, so the young generation grew to hold every stream, and a collection took 20 to 42 ms.
