@@ -172,6 +172,12 @@ def test_one_hit_far_beyond_a_miss_does_not_make_evicted_prompts_look_cached(dri
     assert (driver.predict_prefill_s(prompts[-10]) < 0.3) == is_predicted
 
 
+def test_hits_are_predicted_although_the_first_evidence_was_a_miss(driver):
+    for cached_token_count in (0, 0, 2000):
+        driver.serve(create_prompt(1), cached_token_count)
+    assert driver.predict_prefill_s(create_prompt(1)) < 0.3
+
+
 def test_hit_on_an_older_prompt_ages_a_prefix_once(driver):
     def get_age():
         return driver.capacity.index.match_prompt(prompt, len(prompt)).age

@@ -111,4 +111,4 @@ class PrefixIndex:
             return match.age + byte_count
         # The hit may be younger than match.age: a prefix that is shorter than a block, or one that a queued
         # or cancelled request restored. So one hit uses up no more than the margin.
-        return min(RETENTION_MARGIN * match.age, self._retention / RETENTION_MARGIN + byte_count)
+        return min(RETENTION_MARGIN * match.age, max(self._retention, 0) / RETENTION_MARGIN + byte_count)
