@@ -220,6 +220,18 @@ one hit now raises the retention by at most its margin and the prompt's size. Re
 | Tokens wrongly predicted as cached | 62,946 | 4,074 |
 | Tokens wrongly predicted as uncached, relative to all prefill | 6.7% | 7.6% |
 
+| Seed 22, 18 of 68 reclaimed, one run each | Bad per million | Cached | Longest wait in an engine's queue | Promises |
+| --- | --- | --- | --- | --- |
+| 6d48ab9 | 48,652 | 80.2% | 2.05 s | **`fast_refusal` violated** |
+| 4994078 | 49,058 | 80.2% | 1.34 s | All held |
+
+Both **miss the target of 100**. No request ended bad before the wave. About 11% were bad from then until the replacements were ready, a third of them long answers
+that ended late. The exact loss of 20%, which is 14 replicas, has run at this size only in virtual time. With 20 replicas and 4 reclaimed, on cores shared with tests,
+one of 232,005 requests was bad, and 1.15% of the streams had a long gap, which breaks `smooth_streams`.
+
+4994078 never predicted a hit if its first evidence was a miss, which a review found. 8d38adc fixes that. `check_long_prompts.py` and `check_warming.py` passed on
+llama.cpp with both. With the first, two of the conversation's 11 later turns missed the cache, and with the second none; whether that fault was the cause is not established.
+
 ## Not built
 
 - Each replica could publish a price that steers keys. Prices that follow load move keys all the time, and the hit rate can afford
