@@ -571,3 +571,40 @@ has almost none, but its longest gap p99 is about 200 ms, so a stall of 50 ms is
 | `80e884b`: the HAProxy test's pool has no limit | As strict. Assertions and timeouts are unchanged, and the pool can no longer delay the checked requests until after the failover. It passed once. |
 | `59231b6`: the lost region's test has `first_token_s` 0.4, not 0.2 | As strict for the mechanism: it fails with no penalty and with half of it. **It no longer shows the example's 0.2 s:** with prefix reuse, overflow replicas over 50 ms away cost more than that, so the stream resumes in the lost region. |
 | `6f7df6c`: a tenant with no stream replaces the light tenant | **Not as strict, by design:** an overdue attempt of a tenant with one stream was admitted, and is now refused. The new cases fail if the rule is removed, refuses every overdue attempt or ignores the age. The idle tenant's case covers only a single active key. |
+
+## The check of `8d38adc`
+
+A model that wrote none of the product read `4994078` and `8d38adc`, and found no wrong answer and no race. Each new test fails without its fix, and the
+learned retention kept its bounds in 200,000 random hits and misses. **`tests/audit` was not repeated, and none of these runs used `8d38adc`.**
+
+All runs used etcd and `harness.router_niceness=-15` on 32 cores, and were valid. `conversations` had `--fleet-scale 0.1`, and the others the full fleet and
+`--stream-scale 0.05`. **Two of eight broke `fast_refusal`, and one of those also `smooth_streams`.** The counts are recomputed as above, with the report's in parentheses.
+A long wait is one past the TTFT target, after subtracting the round trip, the request's own prefill and `first_token_s`.
+
+| Scenario | Commit | Other load | Attempts | Long gaps | Late refusals | Long waits | Violated |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `stream-faults` | `0a69419` | None | 791,728 | 0.15% (0.00%) | 3 (0); see below | 0 (0) | None |
+| `overload` | `0a69419` | None | 1,392,883 | 0.01% (0.00%) | 0 (0) of 514,260 | 0 (0) | None |
+| `floor`, 16 cores | `0a69419` | `floor-health`, and mostly six simulations | 238,743 | 0.11% (0.07%) | 0 (0) of 132,113 | 0 (0) | None |
+| `floor-health`, 16 cores | `0a69419` | `floor`, and the same simulations | 137,605 | 0.31% (0.08%) | No refusal | 0 (0) | None |
+| `controller-faults` | `0a69419` | Six simulations until about 114 s, then lint and tests until 400 s | 1,125,977 | 5.06% (5.06%) | No refusal | 825 (824) | **`fast_refusal`, `smooth_streams`** |
+| `controller-faults`, same seed | `6d48ab9` | At most three cores | 1,125,975 | 0.01% (0.01%) | No refusal | 0 (0) | None |
+| `conversations` | `6d48ab9` | Unknown | 2,239,525 | 0.05% (0.00%) | 0 (0) of 191,909 | 74 (74) | **`fast_refusal`** |
+| `conversations`, same seed, 24 cores | `4994078` | Real engines on the other eight cores | 2,240,558 | 0.05% (0.00%) | 0 (0) of 192,845 | 0 (0) | None |
+
+No run had a double completion, a flag for wrong text, usage or labels, a clean truncation, a refusal without `Retry-After`, a broken stream outside its router's
+fault, or a double launch. The outcome counts equal the reports'. `replica_floor` and `no_untracked` were not recomputed. The reports pass both, but `floor`
+has 382 excused seconds below the floor, and `floor-health` ends too early to test the second clause of `no_untracked`.
+
+In the failed `controller-faults`, an earlier check found bursts at 48 to 113 s and 141 to 153 s at all routers, lagging generators, and no cause in the product's logs.
+That suggests CPU contention. The second run does not prove it, since both the load and the commit differ.
+In `stream-faults`, 129 connections failed within 1.3 s of their router's restart, which no promise covers.
+
+| Finding | Evidence | Resolution |
+| --- | --- | --- |
+| `0a69419` was only a partial fix: its bound was looser than the agent's, and it checked only the best-ranked link. | An earlier review | Addressed by `6d48ab9`, whose review found no wrong answer and no race. |
+| With queues 0.3 s longer than reported, `6d48ab9` still allows a second rejection after 200 ms. | That review: 86 of 10,000 random cases, and 1,003 before | Open. |
+| One cache hit could double the learned retention, so evicted prompts were admitted as cached. | The first `conversations` run; [the cause](routing.md#real-processes) | Fixed by `4994078`. The margin is small: the longest wait was then 1.47 s at the client and 1.34 s in an engine's queue, of 1.5 s. Both runs miss the target, with about 49,000 bad requests per million. |
+| `4994078` never predicted a hit if its first evidence was a miss. | An earlier review; reproduced | Fixed by `8d38adc`, with a unit test. |
+| Misleading hits still compound: three with no miss between them raise the retention by 37%. After a miss at age 0, it needs 45 hits of 8 kB to return to 8 MB, and needed one before. | The prefix index alone, at `6d48ab9` and `8d38adc` | Open. It affects admission and timing, not text. |
+| In `stream-faults`, three refusals took 1.04 to 1.05 s. They were sent 15 to 21 ms after their router's pause ended. | The clients' records. The report exempts them through its clock tolerance of 100 ms. | Open, and documented, as at `b4eb56e`. Without that tolerance they violate `fast_refusal`. |
