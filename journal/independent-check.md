@@ -589,7 +589,7 @@ A long wait is one past the TTFT target, after subtracting the round trip, the r
 | `floor-health`, 16 cores | `0a69419` | `floor`, and the same simulations | 137,605 | 0.31% (0.08%) | No refusal | 0 (0) | None |
 | `controller-faults` | `0a69419` | Six simulations until about 114 s, then lint and tests until 400 s | 1,125,977 | 5.06% (5.06%) | No refusal | 825 (824) | **`fast_refusal`, `smooth_streams`** |
 | `controller-faults`, same seed | `6d48ab9` | At most three cores | 1,125,975 | 0.01% (0.01%) | No refusal | 0 (0) | None |
-| `conversations` | `6d48ab9` | Unknown | 2,239,525 | 0.05% (0.00%) | 0 (0) of 191,909 | 74 (74) | **`fast_refusal`** |
+| `conversations` | `6d48ab9` | A soak on five other cores, for 630 s | 2,239,525 | 0.05% (0.00%) | 0 (0) of 191,909 | 74 (74) | **`fast_refusal`** |
 | `conversations`, same seed, 24 cores | `4994078` | Real engines on the other eight cores | 2,240,558 | 0.05% (0.00%) | 0 (0) of 192,845 | 0 (0) | None |
 
 No run had a double completion, a flag for wrong text, usage or labels, a clean truncation, a refusal without `Retry-After`, a broken stream outside its router's
