@@ -184,6 +184,9 @@ with 179 bad per million before 380 s and 16.15% long gaps. Its bad requests in 
 Seed 23 then ran on seven 4-core machines, with each router on its own. **Its records were lost before the check**, so no promise was verified. By the clients'
 running counts, no request was bad in the first 420 s. The router at 0.12 then had 32,678 bad requests, and the stopped worker 2,588.
 
+The whole scenario (8d38adc, seed 23) then ran once at a tenth of the fleet, on one idle 32-core machine. It was valid and held every promise. No request due before 420 s
+was bad. Afterwards 33,169 were refused and 132 were late. 2,737 timed out, all due between 460 and 510 s; a worker was stopped at 500 s.
+
 ## A crowded host
 
 A worker that merges sends holds tokens for 133 ms, so a stall of 100 ms anywhere on their path makes a long gap. These runs had a full fleet at
