@@ -198,8 +198,8 @@ those that could prefill it within the TTFT target. Unit tests show both cases; 
 | 0a69419 | 15,182, 15,187, 15,851 | 0 |
 | Filtered candidates | 15,099, 14,300, 15,931 | 0 |
 
-In 10,000 random fleets with accurate reports, second rejections fell from 2,373 to 0. The price: refusals of turns that an agent would have taken, if only
-to serve them late, rose from 782 to 3,580.
+In 10,000 random fleets with accurate reports, second rejections fell from 2,373 to 0. The price: refusals of turns that an agent would have taken
+rose from 782 to 3,580.
 
 ## Real processes
 

@@ -208,7 +208,7 @@ in runs A and B. To see whether such steps add up, all six routers were paused f
 51 or 52 MB resident to between 56 and 59 after six pauses, and ended at 57 to 60. So the steps shrink, as a high-water mark's
 would. CPython has no call that releases a partly used arena.
 
-**The growth is bounded.** A run of 317b69d paused all six routers for 5 of every 15 s, 120 times, at 60 requests/s with TLS links. It had two
+**At a light load, the growth ends.** A run of 317b69d paused all six routers for 5 of every 15 s, 120 times, at 60 requests/s with TLS links. It had two
 shared cores and was invalid as a scenario, with both timing promises broken. Anonymous memory of the six workers, in MB:
 
 | Pauses | 0 | 16 | 32 | 64 | 96 | 120 |
