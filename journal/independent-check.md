@@ -608,3 +608,5 @@ In `stream-faults`, 129 connections failed within 1.3 s of their router's restar
 | `4994078` never predicted a hit if its first evidence was a miss. | An earlier review; reproduced | Fixed by `8d38adc`, with a unit test. |
 | Misleading hits still compound: three with no miss between them raise the retention by 37%. After a miss at age 0, it needs 45 hits of 8 kB to return to 8 MB, and needed one before. | The prefix index alone, at `6d48ab9` and `8d38adc` | Open. It affects admission and timing, not text. |
 | In `stream-faults`, three refusals took 1.04 to 1.05 s. They were sent 15 to 21 ms after their router's pause ended. | The clients' records. The report exempts them through its clock tolerance of 100 ms. | Open, and documented, as at `b4eb56e`. Without that tolerance they violate `fast_refusal`. |
+
+The authors then ran the unchanged `tests/audit` once on `8d38adc`, with its default seed and five clusters at a time. All ten cases passed.
