@@ -1,8 +1,10 @@
+import asyncio
 import time
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from spotmesh.config.base import split_address
 from spotmesh.config.security import SecurityConfig
 from spotmesh.runtime.admin import call_admin, serve_admin
 from spotmesh.runtime.certificates import create_authority
@@ -28,3 +30,16 @@ async def test_metrics_give_the_expiry_of_each_loaded_certificate(tmp_path):
     assert days == pytest.approx(
         {str(tmp_path / name): count for name, count in expected_days.items()}, abs=1
     )
+
+
+@pytest.mark.parametrize("header", [b"Authorization: Bearer %b\r", b"Authorization Bearer %b"])
+async def test_malformed_request_leaves_no_token_in_the_log(tmp_path, caplog, header):
+    token, address = "admin-token-for-tests", reserve_address()
+    (tmp_path / "token").write_text(token)
+    security = SecurityConfig("", str(tmp_path / "token"), "")
+    async with serve_admin(address, security, get_unready_reason=lambda: None, collect_metrics=list):
+        reader, writer = await asyncio.open_connection(*split_address(address))
+        writer.write(b"GET /metrics HTTP/1.1\r\nHost: a\r\n%b\r\n\r\n" % (header % token.encode()))
+        assert b" 400 " in await reader.read()
+        writer.close()
+    assert caplog.text and token not in caplog.text

@@ -3,12 +3,14 @@
 import base64
 import contextlib
 import hmac
+import logging
 from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 from typing import Any
 
 import aiohttp
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
@@ -41,6 +43,18 @@ class _FunctionCollector:
 
     def collect(self) -> Iterable[Metric]:
         return self._collect_metrics()
+
+
+def _omit_request_text(record: logging.LogRecord) -> bool:
+    """The parser's errors quote the invalid line, which may hold the admin token."""
+    if record.exc_info and isinstance(error := record.exc_info[1], HttpProcessingError):
+        record.msg, record.args = f"{record.getMessage()}: {type(error).__name__}", ()
+        record.exc_info = None
+    return True
+
+
+_server_logger = logging.getLogger(__name__)
+_server_logger.addFilter(_omit_request_text)
 
 
 def _extract_token(request: web.Request) -> bytes:
@@ -123,7 +137,7 @@ async def serve_admin(
         certificate_files += [security.tls.certificate_file, security.tls.ca_file]
     if certificate_files:
         _register_certificate_expiry(registry, certificate_files)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
+    runner = web.AppRunner(application, access_log=None, logger=_server_logger, shutdown_timeout=1)
     await runner.setup()
     try:
         site = web.TCPSite(runner, *split_address(address), ssl_context=context, reuse_port=reuse_port)
