@@ -3,16 +3,16 @@
 import asyncio
 import hashlib
 import itertools
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from spotmesh.config.base import ConfigError
 from spotmesh.protocol.openai import ApiKey
-from spotmesh.runtime.credentials import MIN_SECRET_LENGTH
+from spotmesh.runtime.credentials import MIN_SECRET_LENGTH, is_heading
 
 FLEX_OPTION = "flex"
-RELOAD_INTERVAL_S = 0.5
-SETTLE_INTERVAL_S = 0.25
+RELOAD_INTERVAL_S = 0.3
 
 
 @dataclass
@@ -44,6 +44,8 @@ def read_keys_file(path: str) -> KeysFile:
         if not (words := split_line(line)):
             continue
         secret, *options = words
+        if is_heading(secret) and options in ([], [FLEX_OPTION]):
+            continue
         if len(secret) >= MIN_SECRET_LENGTH and secret.isascii() and options in ([], [FLEX_OPTION]):
             result.keys[secret.encode()] = describe_key(secret.encode(), is_flex=bool(options))
         else:
@@ -64,11 +66,20 @@ def load_api_keys(path: str) -> dict[bytes, ApiKey]:
     return keys_file.keys
 
 
-async def wait_for_change(path: str, current: KeysFile) -> KeysFile:
-    """Return the file once it differs from current in two reads, so that a rewrite in place is not seen."""
+async def watch_keys_file(path: str, current: KeysFile) -> AsyncIterator[KeysFile]:
+    """Yield each change. A key is granted or revoked once two consecutive reads agree about that key.
+
+    So a rewrite in place is not seen, and changes of other lines delay nothing.
+    """
+    latest = current
     while True:
         await asyncio.sleep(RELOAD_INTERVAL_S)
-        if (changed := read_keys_file(path)) != current:
-            await asyncio.sleep(SETTLE_INTERVAL_S)
-            if read_keys_file(path) == changed:
-                return changed
+        previous, latest = latest, read_keys_file(path)
+        keys = {
+            secret: key
+            for secret, key in (previous.keys | latest.keys).items()
+            if secret in current.keys or (secret in previous.keys and secret in latest.keys)
+        }
+        confirmed = KeysFile(keys, latest.errors if latest.errors == previous.errors else current.errors)
+        if confirmed != current:
+            yield (current := confirmed)

@@ -14,7 +14,7 @@ from prometheus_client import Metric
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.service import ServiceConfig
-from spotmesh.router.api_keys import KeysFile, load_api_keys, wait_for_change
+from spotmesh.router.api_keys import KeysFile, load_api_keys, watch_keys_file
 from spotmesh.router.counters import Counters
 from spotmesh.router.directory import Directory
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
@@ -160,8 +160,8 @@ class Supervisor:
         return ApiKeys(frozenset(keys), frozenset(secret for secret, key in keys.items() if key.is_flex))
 
     async def _reload_api_keys(self) -> None:
-        while True:
-            self._keys_file = await wait_for_change(self._config.security.api_keys_file, self._keys_file)
+        async for keys_file in watch_keys_file(self._config.security.api_keys_file, self._keys_file):
+            self._keys_file = keys_file
             self._pool.broadcast(self._build_keys_message())
             for error in self._keys_file.errors:
                 logger.error("%s", error)

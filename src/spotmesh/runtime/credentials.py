@@ -1,5 +1,6 @@
 """Secrets and TLS contexts for links between spotmesh processes."""
 
+import re
 import ssl
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,6 +12,16 @@ INTERNAL_SERVER_NAME = "spotmesh.internal"
 """Every internal certificate carries this name, because replicas' addresses are not known in advance."""
 
 MIN_SECRET_LENGTH = 16
+_HEADING = re.compile(
+    r"""
+    [\W_]+                                  # ----------------
+    | [\[<({]+ [\w./:&'"-]+ [\]>)}]+ :?     # [production]
+    | ([-=*_~+]) \1 [\w./:&=*~+-]* \1 \1    # ==production==
+    | [\w./-]+ :                            # production:
+    | (?: ; | // | -- | == ) [A-Za-z_;/=-]+ # //production
+    """,
+    re.VERBOSE,
+)
 
 
 @dataclass(frozen=True)
@@ -18,6 +29,11 @@ class Credentials:
     cluster_token: bytes = field(repr=False)
     server_context: ssl.SSLContext | None = None
     client_context: ssl.SSLContext | None = None
+
+
+def is_heading(word: str) -> bool:
+    """Return whether word is a separator or a heading, which anyone could guess if it were a secret."""
+    return _HEADING.fullmatch(word) is not None
 
 
 def read_secrets(path: str) -> list[str]:
@@ -28,7 +44,7 @@ def read_secrets(path: str) -> list[str]:
         raise ConfigError(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise ConfigError(f"{path}: the file is not UTF-8") from None
-    secrets = []
+    secrets: list[str] = []
     for line_number, line in enumerate(lines, start=1):
         if not line or line.startswith("#"):
             continue
@@ -37,6 +53,8 @@ def read_secrets(path: str) -> list[str]:
                 f"{path}, line {line_number}: a secret is {MIN_SECRET_LENGTH} or more ASCII characters "
                 "without spaces"
             )
+        if is_heading(line) and not secrets:
+            raise ConfigError(f"{path}, line {line_number}: a separator or heading must start with '#'")
         secrets.append(line)
     if not secrets:
         raise ConfigError(f"{path}: the file contains no secret")
