@@ -361,3 +361,35 @@ async def test_after_a_pause_new_requests_go_before_those_that_waited():
         router.connect(b"/new")
         await router.wait_for_requests(b"/waited", 400)
         assert application.paths.index(b"/new") < 50
+
+
+async def test_handed_off_connection_of_a_tls_port_is_never_read_as_plaintext(tls_contexts):
+    with start_router(2, tls_contexts[0]) as router:
+        router.set_loads(0.9, 0.5)
+        router.group.siblings[1].stop_listening()
+        plaintext_client = router.connect(b"/plaintext")
+        with tls_contexts[1].wrap_socket(
+            router.connect(), server_hostname="127.0.0.1", do_handshake_on_connect=False
+        ) as client:
+            client.setblocking(False)
+            with pytest.raises(ssl.SSLWantReadError):
+                client.do_handshake()  # The ClientHello arrives before the handoff.
+            client.settimeout(30)
+            await asyncio.to_thread(client.sendall, format_get(b"/tls"))
+            assert await router.wait_for_requests(b"/tls", 1) == [0, 1]
+        with contextlib.suppress(ConnectionResetError):
+            assert b"HTTP" not in await asyncio.to_thread(plaintext_client.recv, 4096)
+        assert router.count_requests(b"/plaintext") == [0, 0]
+
+
+async def test_socket_that_stopped_listening_twice_accepts_usable_connections_again():
+    with start_router() as router:
+        router.stop_worker(0)
+        (sibling,) = router.group.siblings
+        sibling.stop_listening()
+        sibling.stop_listening()
+        sibling.listening_socket.listen()
+        sibling.listening_socket.settimeout(30)
+        router.connect()
+        with sibling.listening_socket.accept()[0] as accepted, pytest.raises(BlockingIOError):
+            accepted.recv(1, socket.MSG_DONTWAIT)

@@ -15,7 +15,7 @@ from spotmesh.router.supervisor import REPORT_INTERVAL_S, serve_router
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
-from tests.support.data_plane import API_KEY, MODEL, OTHER_API_KEY, create_config, wait_until
+from tests.support.data_plane import API_KEY, MODEL, OTHER_API_KEY, create_config, format_request, wait_until
 from tests.support.etcd import reserve_address
 
 
@@ -156,3 +156,27 @@ async def test_metrics_stay_open_during_a_drain_until_a_successor_listens(tmp_pa
         assert not router.done()
         writer.close()
         await asyncio.wait([router])
+
+
+async def test_worker_that_gets_sigterm_is_replaced_while_it_drains(tmp_path):
+    config = create_config(tmp_path)
+    address = split_address(config.routers["router"].address)
+    async with run_router(config):
+        old_pid = await wait_for_worker_pid(config)
+        old_reader, old_writer = await asyncio.open_connection(*address)
+        old_writer.write(b"GET /healthz HTTP/1.1\r\n\r\n")
+        await old_reader.readuntil(b"}")
+        # The received bytes extend the upload's deadline by a minute.
+        old_writer.write(format_request({"prompt": "a" * 2_000_000})[:-1])
+        with contextlib.closing(old_writer):
+            await old_writer.drain()
+            os.kill(old_pid, signal.SIGTERM)
+            await poll_until(lambda: get_status_code(config), None)
+            await asyncio.wait_for(poll_until(lambda: get_status_code(config), 503), 30)
+            new_reader, new_writer = await asyncio.open_connection(*address)
+            await asyncio.sleep(0.1)
+            new_writer.write(b"GET /healthz HTTP/1.0\r\n\r\n")
+            assert b" 200 " in await new_reader.read()
+            new_writer.close()
+            old_writer.write(b"}")
+            assert b"no_replicas" in await old_reader.read()

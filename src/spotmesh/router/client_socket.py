@@ -55,7 +55,7 @@ class ClientSocket:
         """handle_readable must call receive() or close()."""
         self._poller = poller
         self._handle_readable = handle_readable
-        poller.add_reader(self.descriptor, self._start_handshake if self._tls else handle_readable)
+        poller.add_reader(self.descriptor, handle_readable)
 
     def handle_data(self, data: bytes) -> None:
         raise NotImplementedError
@@ -135,7 +135,9 @@ class ClientSocket:
         if not self.is_closed:
             self.is_closed = self.is_closing = True
             self._poller.remove_reader(self.descriptor)
-            del self._handle_readable  # It refers to this object, which is a reference cycle.
+            # The callback, and the closure of send_early(), refer to this object, which is a reference cycle.
+            del self._handle_readable
+            self.send = self._socket.send
             if self.unsent:
                 self._loop.remove_writer(self.descriptor)
             if self._is_handshaking:
@@ -147,6 +149,9 @@ class ClientSocket:
 
     def receive(self) -> None:
         if self.is_closed or self._is_handshaking:
+            return
+        if self._tls and not isinstance(self._socket, ssl.SSLSocket):
+            self._start_handshake(self._tls)
             return
         try:
             size = self._socket.recv_into(RECEIVE_BUFFER.view)
@@ -160,13 +165,12 @@ class ClientSocket:
         elif not self.is_closing:
             self.handle_data(RECEIVE_BUFFER.view[:size].tobytes())
 
-    def _start_handshake(self) -> None:
-        assert self._tls is not None
+    def _start_handshake(self, tls: ClientTls) -> None:
         self.pause_reading()
         try:
-            self._socket = tls_socket = self._tls.wrap_socket(self._socket)
+            self._socket = tls_socket = tls.wrap_socket(self._socket)
         except BlockingIOError:
-            self.start_reading(self._poller, self._handle_readable)
+            self.resume_reading()
         except OSError:
             self.close()
         else:

@@ -66,7 +66,9 @@ class Sibling:
     def stop_listening(self) -> None:
         """Leave the port until the next listen(). A close would not, while another process has the socket."""
         with contextlib.suppress(OSError):
-            self.listening_socket.shutdown(socket.SHUT_RD)
+            # On a socket that does not listen, the shutdown would persist, and accepted sockets inherit it.
+            if self.listening_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                self.listening_socket.shutdown(socket.SHUT_RD)
 
 
 class SiblingGroup:

@@ -14,6 +14,7 @@ import msgspec
 from spotmesh.config.service import ServiceConfig
 from spotmesh.router.messages import SupervisorMessage, WorkerReport
 from spotmesh.router.siblings import SiblingGroup
+from spotmesh.router.summary import DRAINING_REASON
 from spotmesh.router.worker import run_worker
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import Link, attach_link
@@ -32,17 +33,28 @@ class _WorkerLink(Link[WorkerReport]):
         super().__init__()
         self._pool = pool
         self._index = index
+        self.retired = asyncio.Event()
+        """The worker drains or has ended, so its index and sockets are free for a replacement."""
 
     def handle_open(self) -> None:
         for message in self._pool.get_initial_messages():
             self.send(message)
 
     def handle_message(self, message: WorkerReport) -> None:
-        self._pool.reports[self._index] = message
         self._pool.on_report(message)
+        if message.unready_reason == DRAINING_REASON and not self._pool.is_stopping:
+            self._retire()
+        elif not self.retired.is_set():
+            self._pool.reports[self._index] = message
 
-    def handle_close(self) -> None:
-        self._pool.reports.pop(self._index, None)
+    def close(self) -> None:
+        super().close()
+        self._retire()
+
+    def _retire(self) -> None:
+        if not self.retired.is_set():
+            self.retired.set()
+            self._pool.reports.pop(self._index, None)
 
 
 class WorkerPool:
@@ -63,19 +75,19 @@ class WorkerPool:
         self._name = name
         self._credentials = credentials
         self._loop_factory = loop_factory
-        self._workers: dict[int, tuple[BaseProcess, _WorkerLink]] = {}
+        self._workers: dict[_WorkerLink, BaseProcess] = {}
         self._group: SiblingGroup | None = None
-        self._is_stopping = False
+        self.is_stopping = False
 
     def get_weight(self) -> float:
         """Return this router's weight for a load balancer: 1 while every worker has room, down to 0."""
         return self._group.get_weight() if self._group else 0.0
 
     def get_pids(self) -> list[int | None]:
-        return [process.pid for process, _ in self._workers.values()]
+        return [process.pid for link, process in self._workers.items() if not link.retired.is_set()]
 
     def broadcast(self, message: SupervisorMessage) -> None:
-        for _, link in self._workers.values():
+        for link in self._workers:
             link.send(message)
 
     async def run(self) -> None:
@@ -83,17 +95,18 @@ class WorkerPool:
         router = self._config.routers[self._name]
         with contextlib.closing(SiblingGroup(router.address, router.worker_count)) as group:
             self._group = group
-            await asyncio.gather(
-                *(self._supervise_worker(group, each) for each in range(router.worker_count))
-            )
+            async with asyncio.TaskGroup() as tasks:
+                for index in range(router.worker_count):
+                    tasks.create_task(self._supervise_worker(tasks, group, index))
 
     def stop(self) -> None:
-        self._is_stopping = True
-        for process, _ in self._workers.values():
+        self.is_stopping = True
+        for process in self._workers.values():
             process.terminate()
 
-    async def _supervise_worker(self, group: SiblingGroup, index: int) -> None:
-        while not self._is_stopping:
+    async def _supervise_worker(self, tasks: asyncio.TaskGroup, group: SiblingGroup, index: int) -> None:
+        """A worker that got its own SIGTERM is replaced at once, since its drain may take minutes."""
+        while not self.is_stopping:
             own_socket, worker_socket = socket.socketpair()
             process = multiprocessing.get_context("spawn").Process(
                 target=run_worker,
@@ -103,19 +116,29 @@ class WorkerPool:
             with worker_socket:
                 process.start()
             link = _WorkerLink(self, index)
-            self._workers[index] = (process, link)
-            try:
-                if cpus := self._config.routers[self._name].worker_cpus:
-                    assert process.pid is not None
-                    os.sched_setaffinity(process.pid, {cpus[index]})
-                await attach_link(own_socket, self._credentials, link, is_dialer=False)
-                await link.closed.wait()
-            finally:
-                process.kill()
-                process.join()
-                group.clear_state(index)
-                group.siblings[index].stop_listening()
-                del self._workers[index]
-            if not self._is_stopping:
-                logger.error("worker %d ended with exit code %s; restarting it", index, process.exitcode)
-                await asyncio.sleep(RESTART_DELAY_S)
+            self._workers[link] = process
+            watcher = tasks.create_task(self._watch_worker(link, own_socket, index))
+            await link.retired.wait()
+            if link.closed.is_set():
+                await watcher
+            group.clear_state(index)
+            group.siblings[index].stop_listening()
+            if not self.is_stopping:
+                if link.closed.is_set():
+                    logger.error("worker %d ended with exit code %s; restarting it", index, process.exitcode)
+                    await asyncio.sleep(RESTART_DELAY_S)
+                else:
+                    logger.warning("worker %d drains after a signal; replacing it", index)
+
+    async def _watch_worker(self, link: _WorkerLink, own_socket: socket.socket, index: int) -> None:
+        process = self._workers[link]
+        try:
+            if cpus := self._config.routers[self._name].worker_cpus:
+                assert process.pid is not None
+                os.sched_setaffinity(process.pid, {cpus[index]})
+            await attach_link(own_socket, self._credentials, link, is_dialer=False)
+            await link.closed.wait()
+        finally:
+            process.kill()
+            process.join()
+            del self._workers[link]
