@@ -34,7 +34,9 @@ def parse_with_templates(reader, data):
         templates[key] = reader._queue[-1]
         return
     headers = template.headers | {b"idempotency-key": parts[1]}
-    request = HttpRequest(template.method, template.target, headers, "1.1", True, data[body_offset:])
+    request = HttpRequest(
+        template.method, template.target, headers, "1.1", True, template.budget, data[body_offset:]
+    )
     reader.check_head(request)
     reader._queue.append(request)
 

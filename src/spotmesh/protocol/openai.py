@@ -1,17 +1,13 @@
 """A request as the router sees it, and its errors, for OpenAI's APIs and Anthropic's Messages API."""
 
-import codecs
-import re
-
 import msgspec
 
 from spotmesh.protocol.frames import Endpoint
+from spotmesh.protocol.json_scanner import JsonLimitError, JsonScanner, JsonSizeError
 from spotmesh.protocol.request_bodies import BYTES_PER_TOKEN as BYTES_PER_TOKEN
-from spotmesh.protocol.request_bodies import MAX_ITEMS, Body, ChatBody, MessagesBody, ResponsesBody, TextBody
+from spotmesh.protocol.request_bodies import Body, ChatBody, MessagesBody, ResponsesBody, TextBody
 
 MAX_CHOICES = 16
-MAX_COMMAS = 500_000
-"""Bounds the values in a body before it is decoded. Millions would block the worker for a second."""
 
 _DECODERS: dict[str, msgspec.json.Decoder[Body]] = {
     "chat": msgspec.json.Decoder(ChatBody),
@@ -28,10 +24,6 @@ _ANTHROPIC_ERROR_TYPES = {
     503: "overloaded_error",
     504: "timeout_error",
 }
-_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
-_LONE_SURROGATE = re.compile(
-    rb"\\u[dD](?:[89abAB][0-9a-fA-F]{2}(?!\\u[dD][c-fC-F])|(?<!\\u[dD][89abAB]..\\u[dD])[c-fC-F][0-9a-fA-F]{2})"
-)
 
 
 class ApiError(Exception):
@@ -117,19 +109,23 @@ class CompletionRequest(msgspec.Struct, gc=False):
 
 
 def parse_request(
-    endpoint: Endpoint, body: bytes, model: str, max_tokens_limit: int, api_key: ApiKey = DEFAULT_API_KEY
+    endpoint: Endpoint,
+    body: bytes,
+    model: str,
+    max_tokens_limit: int,
+    api_key: ApiKey = DEFAULT_API_KEY,
+    scanner: JsonScanner | None = None,
 ) -> CompletionRequest:
-    """Raise ApiError unless the body is a valid request for model."""
-    if len(body) > 2 * MAX_COMMAS and body.count(b",") > MAX_COMMAS:
-        raise ApiError(413, "body_too_large", f"The request body has over {MAX_COMMAS} commas.")
+    """Raise ApiError unless the body is a valid request for model. scanner has scanned a prefix of body."""
     try:
+        body = (scanner or JsonScanner()).finish_body(body)
         fields = _DECODERS[endpoint].decode(body)
-    except _DECODE_ERRORS:
-        body = _normalize_json(body)
-        try:
-            fields = _DECODERS[endpoint].decode(body)
-        except _DECODE_ERRORS as error:
-            raise ApiError(400, "invalid_body", f"The request body is invalid: {error}") from None
+    except JsonSizeError as error:
+        raise ApiError(413, "body_too_large", str(error)) from None
+    except JsonLimitError as error:
+        raise ApiError(400, "invalid_body", str(error)) from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ApiError(400, "invalid_body", f"The request body is invalid: {error}") from None
     if fields.model != model:
         message = f"The model {fields.model[:100]!r} does not exist; this service has {model!r}."
         raise ApiError(404, "model_not_found", message, "model")
@@ -153,7 +149,7 @@ def parse_request(
         raise ApiError(400, "invalid_value", message, "n")
     try:
         segments, opening_count = fields.get_segments()
-    except (ValueError, TypeError, RecursionError) as error:
+    except (ValueError, TypeError) as error:
         raise ApiError(400, "invalid_value", f"{name} is invalid: {error}.", name) from None
     return CompletionRequest(
         endpoint=endpoint,
@@ -175,12 +171,3 @@ def parse_request(
 def parse_segments(endpoint: Endpoint, body: bytes) -> list[bytes]:
     """Return CompletionRequest.segments, given CompletionRequest.body."""
     return _DECODERS[endpoint].decode(body).get_segments()[0]
-
-
-def _normalize_json(body: bytes) -> bytes:
-    """Remove a byte order mark, and replace the lone surrogates that JavaScript's slice() leaves of emoji."""
-    # NUL cannot occur in JSON. It stands in for an escaped backslash, after which "u" starts no escape.
-    if b"\0" in body:
-        return body
-    masked = body.removeprefix(codecs.BOM_UTF8).replace(b"\\\\", b"\0")
-    return _LONE_SURROGATE.sub(rb"\\ufffd", masked, count=MAX_ITEMS).replace(b"\0", b"\\\\")

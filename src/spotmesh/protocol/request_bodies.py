@@ -45,34 +45,46 @@ _Parts = Annotated[list[_Part], _Bounded]
 class _ContentEncoder:
     """Counts the parts of one request, since each costs time and a media part expands."""
 
-    __slots__ = ("_media_count", "_part_count")
+    __slots__ = ("_media_count", "_part_count", "_pieces")
 
     def __init__(self) -> None:
         self._part_count = self._media_count = 0
+        self._pieces: list[bytes | Raw] = []
+        """Joined once per segment. A join at each level of nesting would copy the text that many times."""
 
-    def encode_content(self, content: str | list[_Part] | _Part | None) -> bytes:
+    def encode_message(self, message: _Part) -> bytes:
+        self._add_part(message)
+        segment = b"".join(self._pieces)
+        self._pieces.clear()
+        return segment
+
+    def _add_content(self, content: str | list[_Part] | _Part) -> None:
         if isinstance(content, str):
-            return content.encode()
-        if isinstance(content, list):
-            return b"".join([self._encode_part(part) for part in content])
-        return b"" if content is None else self._encode_part(content)
+            self._pieces.append(content.encode())
+            return
+        parts = content if isinstance(content, list) else [content]
+        self._part_count += len(parts)
+        if self._part_count > MAX_ITEMS:
+            raise ValueError(f"it has over {MAX_ITEMS} content parts")
+        for part in parts:
+            self._add_part(part)
 
-    def _encode_part(self, part: _Part) -> bytes:
-        self._part_count += 1
-        if self._part_count > MAX_ITEMS or self._media_count > MAX_MEDIA_PARTS:
-            raise ValueError(
-                f"it has over {MAX_ITEMS} content parts, or over {MAX_MEDIA_PARTS} that are not text"
-            )
+    def _add_part(self, part: _Part) -> None:
         if part.text is not None:
-            return b"" if part.text.startswith(_BILLING_PREFIX) else part.text.encode()
-        text = self.encode_content(part.content or part.thinking or part.output or part.summary)
+            if not part.text.startswith(_BILLING_PREFIX):
+                self._pieces.append(part.text.encode())
+            return
+        if content := part.content or part.thinking or part.output or part.summary:
+            self._add_content(content)
         call = part.tool_calls or part.arguments or part.input
         if len(call) > _NULL_SIZE:
-            return text + bytes(call)
-        if text or call or (part.role, part.content, part.output, part.summary) != (None,) * 4:
-            return text
+            self._pieces.append(call)
+        if content or call or (part.role, part.content, part.output, part.summary) != (None,) * 4:
+            return
         self._media_count += 1
-        return _MEDIA_PLACEHOLDER
+        if self._media_count > MAX_MEDIA_PARTS:
+            raise ValueError(f"it has over {MAX_MEDIA_PARTS} content parts that are not text")
+        self._pieces.append(_MEDIA_PLACEHOLDER)
 
 
 class Body(msgspec.Struct, gc=False):
@@ -116,14 +128,14 @@ class Body(msgspec.Struct, gc=False):
             segments.append(bytes(self.tools))
         encoder = _ContentEncoder()
         if system:
-            segments.append(encoder.encode_content(system))
+            segments.append(encoder.encode_message(_Part(content=system)))
         opening_count = 0
         for message in messages:
             content = message.content
             if isinstance(content, str) and not message.tool_calls:
                 segments.append(content.encode())
             else:
-                segments.append(encoder.encode_content(message))
+                segments.append(encoder.encode_message(message))
             if not opening_count and message.role == "user":
                 opening_count = len(segments)
         return segments, opening_count or len(segments)

@@ -99,12 +99,13 @@ class Api:
         secret = self._secrets_by_header.get(headers.get(b"authorization", b"")) or next(
             filter(self._keys.__contains__, routes.get_secrets(headers)), None
         )
+        request.budget = self.memory.keyless_requests
         if secret is not None:
             request.secret, request.api_key = secret, self._keys[secret]
+            request.budget = self.memory.uploads_by_key_id[request.api_key.id]
             self._keyless_connections.pop(connection, None)
         elif method != b"OPTIONS" and path not in routes.PROBE_PATHS:
-            message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
-            raise ApiError(401, "invalid_api_key", message)
+            raise _create_key_error()
         elif headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
             raise ApiError(400, "invalid_http", "A request without an API key may not have a body.")
         if not (endpoint and method == b"POST") and method not in (
@@ -118,6 +119,14 @@ class Api:
     def handle_request(self, connection: HttpConnection, request: HttpRequest) -> None:
         headers, serial_number = request.headers, next(self._serial_numbers)
         error, client_id = request.error, None
+        # The keys may have changed while the body arrived, or while the request was pipelined.
+        if api_key := self._keys.get(request.secret):
+            request.api_key = api_key
+        elif request.secret and request.path not in routes.PROBE_PATHS:
+            error = _create_key_error()
+        elif connection.unsent and connection in self._keyless_connections:
+            # Its responses would otherwise fill the memory that is meant for slow readers with a key.
+            connection.close_after_response()
         try:
             client_id = routes.get_idempotency_key(headers, self._id_headers)
         except ApiError as id_error:
@@ -160,7 +169,7 @@ class Api:
             return
         endpoint = cast(Endpoint, request.endpoint)
         completion = parse_request(
-            endpoint, request.body, self._model, self.limits.max_tokens, request.api_key
+            endpoint, request.body, self._model, self.limits.max_tokens, request.api_key, request.scanner
         )
         if completion.is_streaming and request.version != "1.1":
             message = (
@@ -237,6 +246,11 @@ class Api:
             message = f"This service has only the model {self._model!r}."
             raise ApiError(404, "model_not_found", message, "model")
         return msgspec.json.encode(model)
+
+
+def _create_key_error() -> ApiError:
+    message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
+    return ApiError(401, "invalid_api_key", message)
 
 
 def _format_id_header(request: HttpRequest) -> bytes:

@@ -10,9 +10,10 @@ from collections.abc import Callable
 from typing import Protocol
 
 from spotmesh.config.router import LimitsConfig
+from spotmesh.protocol.frames import format_chunk
 from spotmesh.protocol.openai import ApiError
 from spotmesh.router.client_socket import ClientSocket
-from spotmesh.router.errors import OUT_OF_MEMORY
+from spotmesh.router.errors import INTERNAL_ERROR, OUT_OF_MEMORY, log_internal_error
 from spotmesh.router.memory_budget import WorkerMemory
 from spotmesh.router.request_reader import HttpRequest, RequestReader
 from spotmesh.router.responses import (
@@ -102,6 +103,9 @@ class HttpConnection(RequestReader):
         """Announce a close in the current response, and leave it to the client."""
         self._asks_to_reconnect = True
 
+    def close_after_response(self) -> None:
+        self._keeps_alive = False
+
     def announce_last_stream(self) -> bytes:
         """Return the connection's headers for a stream's head, which the caller must write at once.
 
@@ -150,14 +154,32 @@ class HttpConnection(RequestReader):
         self.close_after_writes()
         self._reset_deadline()
 
+    def handle_internal_error(self) -> None:
+        """End the connection after an unexpected exception, with a response if a request is open."""
+        request, on_hang_up = self._request, self.on_hang_up
+        if request is None:
+            self.close()
+        elif self._has_stream_head:
+            self.abort_response(format_chunk(INTERNAL_ERROR.format_event(request.endpoint)))
+            self._application.count_error(INTERNAL_ERROR)
+        else:
+            self.close_after_response()
+            self.respond_error(INTERNAL_ERROR)
+        if on_hang_up is not None:
+            try:
+                on_hang_up()
+            except Exception as error:
+                log_internal_error(error)
+
     def buffer_unsent(self, data: bytes) -> None:
         ClientSocket.buffer_unsent(self, data)
         self._start_polling()
 
     def check_head(self, request: HttpRequest) -> None:
         self._application.check_head(self, request)
-        if self._request is not None:
-            self._reserve_upload(request, self._read_size)
+
+    def is_busy(self) -> bool:
+        return self._request is not None or len(self.unsent) > self._limits.max_unread_bytes
 
     def handle_partial_request(self, request: HttpRequest | None, is_first_read: bool) -> None:
         if self._request is not None or self._queue:
@@ -235,24 +257,25 @@ class HttpConnection(RequestReader):
         return self._application.is_draining or self._asks_to_reconnect
 
     def _dispatch_request(self) -> None:
-        if self._request is not None or not self._queue or len(self.unsent) > self._limits.max_unread_bytes:
+        if not self._queue or self.is_busy():
             return
         self._request = request = self._queue.pop(0)
-        self._uploads.used_bytes -= request.reserved_size
-        if self._application.memory.open_requests.reserve(size := len(request.body)):
-            request.reserved_size = size
-        else:
-            request.reserved_size, request.error = 0, OUT_OF_MEMORY
+        if not request.reserve_memory(self._application.memory.open_requests, len(request.body)):
+            request.error = OUT_OF_MEMORY
         self._keeps_alive = request.keeps_alive and request.version == "1.1"
         self._has_stream_head, self._is_fetch_client = False, b"sec-fetch-mode" in request.headers
         if not self._progress:
             self.deadline = NO_DEADLINE
-        self._application.handle_request(self, request)
+        try:
+            self._application.handle_request(self, request)
+        except Exception as error:
+            log_internal_error(error)
+            self.handle_internal_error()
         request.headers.clear()
 
     def _release_request(self) -> None:
         if (request := self._request) is not None:
-            self._application.memory.open_requests.used_bytes -= request.reserved_size
+            request.release_memory()
             self.last_request_id = request.request_id
         self._request = self.on_hang_up = self.on_stalled = None
 

@@ -1,5 +1,8 @@
 """The errors with which a valid request can end. docs/api.md lists them."""
 
+import logging
+import traceback
+
 import msgspec
 
 from spotmesh.protocol.ledger import Verdict
@@ -26,6 +29,7 @@ STREAM_STALLED = ApiError(503, "replica_failed", "The replica stopped producing 
 FLEX_EVICTED = ApiError(429, "flex_evicted", "Standard requests needed the capacity of this flex request.")
 CLIENT_TOO_SLOW = ApiError(400, "client_too_slow", "The client stopped reading the response.")
 ROUTER_STOPPED = ApiError(503, "router_stopped", "The router stopped before the answer was complete.")
+INTERNAL_ERROR = ApiError(500, "internal_error", "The router failed on this request. Its log has the cause.")
 
 VERDICT_ERRORS = {
     Verdict.COMPLETED: ApiError(409, "request_completed", "A request with this ID has already completed."),
@@ -44,6 +48,8 @@ CLIENT_CAUSES = frozenset(
     {"client_too_slow", "engine_rejected", "request_completed", "request_in_progress", "request_id_expired"}
 )
 """An admitted request that ends with one of these shows no fault of the service."""
+
+logger = logging.getLogger(__name__)
 
 
 class _ErrorObject(msgspec.Struct):
@@ -68,3 +74,9 @@ def create_engine_failure(engine_message: str) -> ApiError:
 def create_engine_refusal(engine_message: str) -> ApiError:
     message = "No engine accepted this request" + (f": {engine_message}" if engine_message else ".")
     return ApiError(503, "replica_failed", message)
+
+
+def log_internal_error(error: BaseException) -> None:
+    """The exception's message is omitted, because it may quote a prompt or a key."""
+    stack = "".join(traceback.format_tb(error.__traceback__))
+    logger.error("a request failed with %s", type(error).__name__, extra={"exception": stack})

@@ -139,7 +139,8 @@ class ReplicaLink(Link[AgentFrame]):
             self._accept_outputs(message)
         for stream_message in message.messages:
             if stream := self.streams.get(stream_message.stream_id):
-                self._apply_stream_message(stream, stream_message)
+                with stream.isolate_errors():
+                    self._apply_stream_message(stream, stream_message)
 
     def send_chunks(self) -> None:
         outputs, self._queued_outputs, self._is_queued = self._queued_outputs, {}, False

@@ -7,13 +7,18 @@ import httptools
 import msgspec
 
 from spotmesh.config.router import LimitsConfig
+from spotmesh.protocol.json_scanner import JsonScanner
 from spotmesh.protocol.openai import DEFAULT_API_KEY, ApiError, ApiKey
 from spotmesh.router.client_socket import ClientSocket
-from spotmesh.router.errors import OUT_OF_MEMORY
+from spotmesh.router.errors import INTERNAL_ERROR, OUT_OF_MEMORY, log_internal_error
 from spotmesh.router.memory_budget import MemoryBudget
 from spotmesh.router.tls_handshake import ClientTls
 
 MAX_PIPELINED_REQUESTS = 16
+MAX_HEADER_FIELDS = 256
+REQUEST_OVERHEAD_BYTES = 512
+FIELD_OVERHEAD_BYTES = 128
+"""The memory of a parsed header field, beyond its name and value."""
 MAX_FRAMING_RATIO = 8
 """A chunk of one byte takes six on the wire."""
 
@@ -25,11 +30,15 @@ class HttpRequest(msgspec.Struct, gc=False):
     """Names are in lower case."""
     version: str
     keeps_alive: bool
+    budget: MemoryBudget
+    """check_head() may replace it."""
     body: bytes = b""
+    scanner: JsonScanner | None = None
+    """Has scanned the parts of the body before the last."""
     error: ApiError | None = None
     """Reading stopped here, so this is the connection's last request."""
     reserved_size: int = 0
-    """Its part of a MemoryBudget."""
+    """Its part of `budget`."""
     path: bytes = b""
     """This field and the following ones are the application's."""
     endpoint: str = ""
@@ -37,6 +46,22 @@ class HttpRequest(msgspec.Struct, gc=False):
     secret: bytes = b""
     request_id: bytes = b""
     response_headers: bytes = b""
+
+    def get_head_size(self, field_overhead_bytes: int) -> int:
+        fields = self.headers
+        field_size = sum(map(len, fields)) + sum(map(len, fields.values()))
+        return len(self.target) + field_size + field_overhead_bytes * len(fields)
+
+    def reserve_memory(self, budget: MemoryBudget, size: int) -> bool:
+        """Replace the request's reservation. After a result of False, it has none."""
+        self.release_memory()
+        if is_reserved := budget.reserve(size):
+            self.budget, self.reserved_size = budget, size
+        return is_reserved
+
+    def release_memory(self) -> None:
+        self.budget.release(self.reserved_size)
+        self.reserved_size = 0
 
 
 class RequestReader(ClientSocket):
@@ -95,39 +120,40 @@ class RequestReader(ClientSocket):
         """A read ended inside a request. request is None until its head is complete."""
         raise NotImplementedError
 
+    def is_busy(self) -> bool:
+        """Return whether the next request must wait for an earlier response."""
+        raise NotImplementedError
+
     def parse_data(self, data: bytes) -> None:
-        if self._parser is None:
-            return
-        self._read_size = len(data)
-        try:
-            self._parser.feed_data(data)
-            if self._target_parts:
-                self._check_partial_request()
-        except httptools.HttpParserUpgrade as upgrade:
-            self._decline_upgrade(data[upgrade.args[0] :])
-        except httptools.HttpParserCallbackError as error:
-            if not isinstance(error.__context__, ApiError):
-                self.close()
-                raise
-            self.reject_request(error.__context__)
-        except httptools.HttpParserError as error:
-            self.reject_request(ApiError(400, "invalid_http", f"The request is not valid HTTP: {error}"))
-        except ApiError as error:
-            self.reject_request(error)
+        """Treat data as reads of at most max_header_bytes, since limits are checked only between reads."""
+        remainder, size = memoryview(data), self._limits.max_header_bytes
+        while remainder and self._parser is not None:
+            try:
+                self._parse_read(self._parser, remainder[:size])
+                remainder = remainder[size:]
+            except httptools.HttpParserUpgrade as upgrade:
+                remainder = memoryview(self._decline_upgrade() + remainder[upgrade.args[0] :])
+            except httptools.HttpParserCallbackError as error:
+                self._reject_for_exception(error.__context__ or error)
+            except httptools.HttpParserError as error:
+                self.reject_request(ApiError(400, "invalid_http", f"The request is not valid HTTP: {error}"))
+            except Exception as error:
+                self._reject_for_exception(error)
 
     def on_headers_complete(self) -> None:
         parser, fields = self._parser, self._headers
         assert parser is not None
+        self._check_field_count()
         self._partial = request = HttpRequest(
             parser.get_method(),
             b"".join(self._target_parts),
             dict(zip(map(bytes.lower, fields), fields.values())),  # noqa: B905
             parser.get_http_version(),
             parser.should_keep_alive(),
+            self._uploads,
         )
-        if self._received_size >= 0 or self._read_size > self._limits.max_header_bytes:
-            field_size = sum(map(len, fields)) + sum(map(len, fields.values())) + len(b": \r\n") * len(fields)
-            self._check_header_size(len(request.target) + field_size)
+        if self._received_size >= 0:
+            self._check_header_size(request.get_head_size(len(b": \r\n")))
         self.check_head(request)
 
     def on_message_complete(self) -> None:
@@ -137,22 +163,22 @@ class RequestReader(ClientSocket):
             return
         body = b"".join(self._body_parts)
         self._check_body_size(len(body))
-        if self._queue:
-            if len(self._queue) >= MAX_PIPELINED_REQUESTS:
-                message = f"At most {MAX_PIPELINED_REQUESTS} requests may be pipelined."
-                raise ApiError(400, "too_many_pipelined_requests", message)
-            self._reserve_upload(request, self._limits.max_header_bytes + len(body))
+        if len(self._queue) >= MAX_PIPELINED_REQUESTS:
+            message = f"At most {MAX_PIPELINED_REQUESTS} requests may be pipelined."
+            raise ApiError(400, "too_many_pipelined_requests", message)
+        if self._queue or self.is_busy():
+            head_size = REQUEST_OVERHEAD_BYTES + request.get_head_size(FIELD_OVERHEAD_BYTES)
+            self._reserve_upload(request, head_size + len(body))
         request.body = body
         self._queue.append(request)
         self._reset_request()
 
     def reject_request(self, error: ApiError) -> None:
         """Stop parsing. The error is the last response, after those of the earlier requests."""
-        request = self._partial or HttpRequest(b"", b"", {}, "1.1", keeps_alive=False)
+        request = self._partial or HttpRequest(b"", b"", {}, "1.1", keeps_alive=False, budget=self._uploads)
         error.__context__ = None
         request.error, request.keeps_alive = error.with_traceback(None), False
-        self._uploads.used_bytes -= request.reserved_size
-        request.reserved_size = 0
+        request.release_memory()
         self._parser = None
         self._reset_request()
         self._queue.append(request)
@@ -160,10 +186,23 @@ class RequestReader(ClientSocket):
     def discard_requests(self) -> None:
         for request in (*self._queue, self._partial):
             if request is not None:
-                self._uploads.used_bytes -= request.reserved_size
+                request.release_memory()
         self._parser = None
         self._queue.clear()
         self._reset_request()
+
+    def _parse_read(self, parser: httptools.HttpRequestParser, data: memoryview) -> None:
+        self._read_size = len(data)
+        parser.feed_data(data)
+        if self._target_parts:
+            self._check_partial_request()
+
+    def _reject_for_exception(self, error: BaseException) -> None:
+        if isinstance(error, ApiError):
+            self.reject_request(error)
+        else:
+            log_internal_error(error)
+            self.reject_request(INTERNAL_ERROR)
 
     def _reset_request(self) -> None:
         self._partial = None
@@ -181,6 +220,7 @@ class RequestReader(ClientSocket):
         request = self._partial
         if request is None:
             self._check_header_size(self._received_size)
+            self._check_field_count()
         else:
             part = b"".join(self._body_parts[self._counted_part_count :])
             self._body_parts[self._counted_part_count :] = [part]
@@ -191,27 +231,30 @@ class RequestReader(ClientSocket):
             self._check_body_size(max(declared_size, self._body_size))
             self._check_header_size(self._received_size - MAX_FRAMING_RATIO * self._body_size)
             self._reserve_upload(request, declared_size or max(self._body_size, self._received_size))
+            request.scanner = request.scanner or JsonScanner()
+            request.scanner.scan_part(part)
         self.handle_partial_request(request, is_first_read)
 
     def _reserve_upload(self, request: HttpRequest, size: int) -> None:
-        if size > request.reserved_size:
-            self._uploads.used_bytes -= request.reserved_size
-            request.reserved_size = 0
-            if not self._uploads.reserve(size):
-                raise ApiError(OUT_OF_MEMORY.status, OUT_OF_MEMORY.code, str(OUT_OF_MEMORY))
-            request.reserved_size = size
+        if size > request.reserved_size and not request.reserve_memory(request.budget, size):
+            raise ApiError(OUT_OF_MEMORY.status, OUT_OF_MEMORY.code, str(OUT_OF_MEMORY))
 
-    def _decline_upgrade(self, remainder: bytes) -> None:
-        """Parse the request again as plain HTTP/1.1. Java's client and curl offer h2c by default."""
+    def _decline_upgrade(self) -> bytes:
+        """Return the head to parse again, without its upgrade. Java's client and curl offer h2c."""
         request = self._partial
         if request is None or request.headers.pop(b"upgrade", None) is None:
             self.reject_request(ApiError(400, "invalid_http", "CONNECT is not supported."))
-            return
-        head = b"%b %b HTTP/1.1\r\n" % (request.method, request.target)
+            return b""
+        head = b"%b %b HTTP/%b\r\n" % (request.method, request.target, request.version.encode())
         head += b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
+        request.release_memory()
         self._reset_request()
         self._parser = httptools.HttpRequestParser(self)
-        self.parse_data(head + b"\r\n" + remainder)
+        return head + b"\r\n"
+
+    def _check_field_count(self) -> None:
+        if len(self._headers) > MAX_HEADER_FIELDS:
+            raise ApiError(431, "headers_too_large", f"The request has over {MAX_HEADER_FIELDS} headers.")
 
     def _check_header_size(self, size: int) -> None:
         limit = self._limits.max_header_bytes

@@ -50,8 +50,9 @@ class Resumer:
         self._retry_queued_resumes(interval_s)
         for stream in self._balancer.list_early_handovers(interval_s):
             if isinstance(link := stream.link, ReplicaLink):
-                link.cancel_stream(stream)
-                self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
+                with stream.isolate_errors():
+                    link.cancel_stream(stream)
+                    self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
         failures = stream.record_cut(link, was_accepted=cut.cause != "rejected")
@@ -81,14 +82,8 @@ class Resumer:
         if not link.is_retiring or link.streams:
             self._record_outage(link)
         for stream in list(link.streams.values()):
-            link.cancel_stream(stream)
-            stream.record_replica_loss(link.entry.region)
-            was_accepted = not stream.is_resume or stream.stream_id <= link.last_received_id
-            stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
-            if was_accepted and self._is_cause_of_outage(stream, link):
-                stream.fail(errors.create_engine_failure(""))
-            else:
-                self._resume_stream(stream, "link_closed", is_charged=was_accepted)
+            with stream.isolate_errors():
+                self._resume_lost_stream(stream, link)
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
         cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
@@ -102,11 +97,22 @@ class Resumer:
             self._record_outage(link)
         has_target = bool(link.streams) and any(map(self._has_spare_speed, self._balancer.links))
         for stream in list(link.streams.values()):
-            # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
-            if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
-                self.handle_stall(stream, link, health.stalled_s)
-            elif health.requires_evacuation and has_target and self._is_worth_prefill(stream, link):
-                self._move_stream(stream, link, "slow")
+            with stream.isolate_errors():
+                # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
+                if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
+                    self.handle_stall(stream, link, health.stalled_s)
+                elif health.requires_evacuation and has_target and self._is_worth_prefill(stream, link):
+                    self._move_stream(stream, link, "slow")
+
+    def _resume_lost_stream(self, stream: Stream, link: ReplicaLink) -> None:
+        link.cancel_stream(stream)
+        stream.record_replica_loss(link.entry.region)
+        was_accepted = not stream.is_resume or stream.stream_id <= link.last_received_id
+        stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
+        if was_accepted and self._is_cause_of_outage(stream, link):
+            stream.fail(errors.create_engine_failure(""))
+        else:
+            self._resume_stream(stream, "link_closed", is_charged=was_accepted)
 
     def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
         """Leave a replica that may yet recover, but only if a better one can take the stream now."""
@@ -196,8 +202,10 @@ class Resumer:
         expired_before = time.monotonic() - self._config.ttft_target_s
         has_room = True
         for stream, (is_charged, waited_s) in list(self._queue.items()):
-            if has_room and self._start_resume(stream, is_charged=is_charged):
-                del self._queue[stream]
+            with stream.isolate_errors():
+                if has_room and self._start_resume(stream, is_charged=is_charged):
+                    del self._queue[stream]
+            if stream not in self._queue:
                 continue
             if has_room:
                 max_count = self._bounds.max_streams

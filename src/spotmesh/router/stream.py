@@ -6,9 +6,10 @@ close without the last chunk. Only the ledger's grant leads to a completion mark
 """
 
 import asyncio
+import contextlib
 import enum
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from spotmesh.ledger.client import LedgerClient
@@ -268,6 +269,18 @@ class Stream:
         else:
             self._connection.respond_error(error, self._format_id_header())
 
+    @contextlib.contextmanager
+    def isolate_errors(self) -> Iterator[None]:
+        """End only this stream on an unexpected exception, instead of the caller's link or worker."""
+        try:
+            yield
+        except Exception as error:
+            errors.log_internal_error(error)
+            if self._connection.on_hang_up == self._handle_hang_up:
+                self.log_event("failed", errors.INTERNAL_ERROR.code)
+                self._connection.on_hang_up = None if self.state is State.ENDED else self._end_as_failed
+                self._connection.handle_internal_error()
+
     def evict(self) -> None:
         """End a flex request. Held output goes first, since a refusal would be too late by now."""
         self._stop_holding()
@@ -343,6 +356,9 @@ class Stream:
 
     def _end_with_error(self, error: ApiError) -> None:
         self.log_event("refused" if error is errors.OVER_CAPACITY else "failed", error.code)
+        self._end_as_failed()
+
+    def _end_as_failed(self) -> None:
         self._end("failed")
 
     def _end(self, outcome: str) -> None:

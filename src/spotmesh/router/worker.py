@@ -103,6 +103,7 @@ class Worker:
             except asyncio.CancelledError:
                 pass
             listener.close()
+            self._listener = None  # This worker's replacement publishes its state under the same index.
             await self._drain_connections()
         finally:
             for stream in list(self.dispatcher.streams):
@@ -147,7 +148,11 @@ class Worker:
                 self._send_report()
             if tick_count % TICKS_PER_SWEEP == 0:
                 for connection in [each for each in self._api.connections if each.deadline < now]:
-                    connection.handle_deadline()
+                    try:
+                        connection.handle_deadline()
+                    except Exception as error:
+                        errors.log_internal_error(error)
+                        connection.handle_internal_error()
 
     def _handle_pause(self, listener: Listener) -> None:
         """The links are about to be closed, so siblings should take the requests until new ones are open."""
