@@ -129,9 +129,9 @@ def test_invalid_change_names_its_cause(change, message):
         apply_change(build_config(min_regions=2), OperatorSettings(cordoned_regions=("r0",)), change)
 
 
-def test_repeated_change_keeps_the_version():
+def test_repeated_change_keeps_the_values_and_raises_the_version():
     change = SettingsChange(cordon_region="r0")
     settings = apply_change(build_config(), OperatorSettings(), change)
-    assert apply_change(build_config(), settings, change) == OperatorSettings(
-        cordoned_regions=("r0",), version=1
-    )
+    repeated = apply_change(build_config(), settings, change)
+    assert (repeated.mode, repeated.cordoned_regions, repeated.revision) == ("running", ("r0",), None)
+    assert repeated.version > settings.version

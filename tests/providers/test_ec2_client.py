@@ -2,7 +2,7 @@ import base64
 import uuid
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from spotmesh.config.base import ConfigError
 from spotmesh.protocol.slots import Offering
@@ -48,6 +48,7 @@ async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_sett
     ("status", "code", "error_type"),
     [
         (500, "InsufficientInstanceCapacity", InsufficientCapacityError),
+        (500, "InsufficientVolumeCapacity", InsufficientCapacityError),
         (400, "UnfulfillableCapacity", InsufficientCapacityError),
         (400, "MaxSpotInstanceCountExceeded", QuotaExceededError),
         (400, "VcpuLimitExceeded", QuotaExceededError),
@@ -66,6 +67,19 @@ async def test_error_is_typed_and_the_sdk_sends_exactly_one_request(ec2, status,
         await ec2.create_provider().launch_machine("slot-1", SPOT, "1")
     assert caught.type is error_type
     assert len(ec2.requests) == 1
+
+
+async def test_regions_that_share_an_aws_region_list_only_their_own_instances(ec2, tmp_path):
+    (tmp_path / "shared").mkdir()
+    config = load_ec2_config(
+        tmp_path / "shared", {"name": f"chat-{ec2.service_suffix}"}, **asdict(ec2.options)
+    )
+    shared_config = replace(config, regions=dict.fromkeys(("east", "other"), config.regions["east"]))
+    ec2.providers += [create_cloud_provider(shared_config, region) for region in ("east", "other")]
+    ec2.providers.append(create_cloud_provider(config, "east"))
+    east, other, east_without_sibling = ec2.providers
+    await other.launch_machine(uuid.uuid4().hex, replace(SPOT, region="other"), "1")
+    assert [len(await item.list_machines()) for item in (east, other, east_without_sibling)] == [0, 1, 1]
 
 
 async def test_replay_for_a_terminated_instance_returns_that_instance(ec2):

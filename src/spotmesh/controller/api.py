@@ -1,15 +1,24 @@
-"""The operator endpoints: GET /status, GET /history and POST /settings. Every controller serves them."""
+"""The operator endpoints: /status, /history and /settings. Every controller serves them."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
 
 from spotmesh.controller.history import StatusHistory
 from spotmesh.controller.observer import Observer
-from spotmesh.controller.settings import InvalidChangeError, store_change
-from spotmesh.protocol.status import ServiceStatus, SettingsChange
+from spotmesh.controller.settings import (
+    InvalidChangeError,
+    SupersededChangeError,
+    restore_settings,
+    store_change,
+)
+from spotmesh.protocol.status import OperatorSettings, ServiceStatus, SettingsChange
 from spotmesh.store.base import Store, StoreUnavailableError
+
+
+class _SettingsQuery(msgspec.Struct, frozen=True):
+    base_version: int | None = None
 
 
 def create_routes(
@@ -20,12 +29,33 @@ def create_routes(
             raise web.HTTPServiceUnavailable(text="the controller is starting\n")
         return _create_json_response(get_status())
 
+    async def serve_settings(_: web.Request) -> web.Response:
+        return await respond_with_settings(restore_settings(store, observer.mirror.settings))
+
     async def change_settings(request: web.Request) -> web.Response:
         try:
             change = msgspec.json.decode(await request.read(), type=SettingsChange)
-            settings = await store_change(store, observer.config, observer.mirror.settings, change)
-        except (msgspec.DecodeError, UnicodeDecodeError, InvalidChangeError) as error:
+            query = msgspec.convert(dict(request.query), _SettingsQuery, strict=False)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
+        return await respond_with_settings(
+            store_change(
+                store,
+                observer.config,
+                observer.mirror.settings,
+                change,
+                base_version=query.base_version,
+                is_cancelled=lambda: request.transport is None or request.transport.is_closing(),
+            )
+        )
+
+    async def respond_with_settings(operation: Awaitable[OperatorSettings]) -> web.Response:
+        try:
+            settings = await operation
+        except InvalidChangeError as error:
+            raise web.HTTPBadRequest(text=f"{error}\n") from None
+        except SupersededChangeError as error:
+            raise web.HTTPConflict(text=f"{error}\n") from None
         except StoreUnavailableError as error:
             raise web.HTTPServiceUnavailable(text=f"the control store is unavailable: {error}\n") from None
         observer.mirror.apply_settings(settings)
@@ -34,6 +64,7 @@ def create_routes(
     return [
         web.get("/status", serve_status),
         create_history_route(history),
+        web.get("/settings", serve_settings),
         web.post("/settings", change_settings),
     ]
 

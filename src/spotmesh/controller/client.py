@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Callable
+from http import HTTPStatus
 
 import msgspec
 
@@ -126,29 +127,62 @@ async def fetch_controller_statuses(config: ServiceConfig, names: list[str]) -> 
 
 
 async def change_settings(config: ServiceConfig, change: SettingsChange) -> OperatorSettings:
-    """Apply the change through any controller that reaches the store, or raise AdminError."""
+    """Apply the change through any controller that reaches the store, or raise AdminError.
+
+    Every copy that may still take effect names the same base_version, so the change applies at most once,
+    and never after a later command for the same field.
+    """
     failures = []
+    base_version = None
     for name, controller in config.controllers.items():
+        address = controller.admin_address
         try:
-            # The probe keeps the change out of a paused controller's socket, which would apply it much later.
-            await call_admin(controller.admin_address, config.security, "/healthz")
-            body = await call_admin(
-                controller.admin_address,
-                config.security,
-                "/settings",
-                method="POST",
-                json=msgspec.to_builtins(change),
-                timeout_s=SETTINGS_TIMEOUT_S,
-            )
+            # The probe skips a paused controller sooner than SETTINGS_TIMEOUT_S.
+            await call_admin(address, config.security, "/healthz")
+            if base_version is not None:
+                return await _post_change(config, address, change, base_version)
+            while True:
+                base_version = await _fetch_settings_version(config, address)
+                try:
+                    return await _post_change(config, address, change, base_version)
+                except AdminError as error:
+                    # After a 409, the only copy has had no effect, so it can follow the concurrent command.
+                    if error.status != HTTPStatus.CONFLICT:
+                        raise
         except AdminError as error:
             if error.status == 401:
                 raise _create_token_error(config, f"controller {name}") from None
             if error.status is not None and error.status < 500:
                 raise
             failures.append(f"{name}: {error}")
-        else:
-            return msgspec.json.decode(body, type=OperatorSettings)
-    raise AdminError(f"no controller could store the change ({'; '.join(failures)})")
+    outcome = "" if base_version is None else "; it may still take effect, so repeat or revert the command"
+    raise AdminError(f"no controller could store the change ({'; '.join(failures)}){outcome}")
+
+
+async def _fetch_settings_version(config: ServiceConfig, address: str) -> int:
+    try:
+        body = await call_admin(address, config.security, "/settings", timeout_s=SETTINGS_TIMEOUT_S)
+    except AdminError as error:
+        if error.status != HTTPStatus.METHOD_NOT_ALLOWED:
+            raise
+        # During an upgrade, a controller of 0.2.0 serves its settings only in the status.
+        body = await _get_status_body(config, address)
+        return msgspec.json.decode(body, type=ServiceStatus).settings.version
+    return msgspec.json.decode(body, type=OperatorSettings).version
+
+
+async def _post_change(
+    config: ServiceConfig, address: str, change: SettingsChange, base_version: int
+) -> OperatorSettings:
+    body = await call_admin(
+        address,
+        config.security,
+        f"/settings?base_version={base_version}",
+        method="POST",
+        json=msgspec.to_builtins(change),
+        timeout_s=SETTINGS_TIMEOUT_S,
+    )
+    return msgspec.json.decode(body, type=OperatorSettings)
 
 
 async def _fetch_controller_status(config: ServiceConfig, name: str) -> ServiceStatus:

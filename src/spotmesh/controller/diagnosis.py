@@ -13,6 +13,10 @@ MAX_CAUSE_COUNT = 3
 
 
 def list_reasons(status: ServiceStatus) -> list[str]:
+    return list_floor_reasons(status) + list_traffic_reasons(status)
+
+
+def list_floor_reasons(status: ServiceStatus) -> list[str]:
     reasons = []
     if status.ready_replicas < status.min_ready_replicas:
         floor = status.min_ready_replicas
@@ -23,6 +27,11 @@ def list_reasons(status: ServiceStatus) -> list[str]:
         reasons.append(
             f"{status.ready_regions} regions have ready replicas, and min_regions is {status.min_regions}"
         )
+    return reasons
+
+
+def list_traffic_reasons(status: ServiceStatus) -> list[str]:
+    reasons = []
     if not _has_ready_router(status):
         reasons.append("; ".join(["no router can serve", *_describe_unready_routers(status.routers)]))
     ledger_errors = {name: router.ledger_error for name, router in status.routers.items()}

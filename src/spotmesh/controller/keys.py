@@ -1,5 +1,8 @@
 """The controllers' keys in the control store, other than slot records, and their values."""
 
+import logging
+from typing import TypeVar
+
 import msgspec
 
 from spotmesh.protocol.slots import Offering
@@ -12,6 +15,19 @@ SUMMARY_KEY = WATCHED_PREFIX + "summary"
 
 SEQUENCE_KEY = "leader/sequence"
 POLICY_KEY_PREFIX = "leader/policy/"
+
+Value = TypeVar("Value")
+
+logger = logging.getLogger(__name__)
+
+
+def decode_value(value: bytes | None, default: Value) -> Value:
+    """Decode JSON as the type of `default`. A damaged value counts as lost, and is rebuilt like one."""
+    try:
+        return default if value is None else msgspec.json.decode(value, type=type(default))
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        logger.error("ignoring the stored %s: %s", type(default).__name__, error)
+        return default
 
 
 class FailureStreak(msgspec.Struct, frozen=True):

@@ -1,4 +1,8 @@
-"""Turns `launching` records into machines: record, then call, and replay until the outcome is known."""
+"""Turns `launching` records into machines: record, then call, until a reply or a listing shows the outcome.
+
+A slot is called only while its launch is still useful. Afterwards it is closed: at once if no call can have
+created a machine, and otherwise once a late enough listing shows none.
+"""
 
 import asyncio
 import contextlib
@@ -17,7 +21,7 @@ from spotmesh.controller.pacer import CallPacer
 from spotmesh.controller.table import SlotTable
 from spotmesh.policy.backoff import OfferingBackoff
 from spotmesh.policy.base import Launch, MarketEvent
-from spotmesh.protocol.slots import Offering, SlotRecord
+from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 from spotmesh.providers.base import (
     InsufficientCapacityError,
     LaunchRefusedError,
@@ -25,6 +29,7 @@ from spotmesh.providers.base import (
     QuotaExceededError,
     RequestDeniedError,
     ThrottledError,
+    UnknownOutcomeError,
 )
 
 MAX_CALLS_PER_OFFERING = 4
@@ -32,8 +37,10 @@ MAX_CALLS_PER_OFFERING = 4
 MIN_REPLAY_INTERVAL_S = 0.25
 MAX_REPLAY_INTERVAL_S = 8.0
 WARNING_DURATION_S = 1800.0
-UNRESOLVED_TIMEOUT_S = 30.0
-"""An offering gets no new launch while replays have failed to resolve one for this long."""
+UNRESOLVED_TIMEOUT_S = 20.0
+"""Calls that have only been throttled, or had an unknown outcome, for this long count as a refusal."""
+MAX_QUEUE_DURATION_S = 45.0
+"""Throttling that has delayed a launch for this long counts as a refusal, even if some calls succeed."""
 
 logger = logging.getLogger(__name__)
 
@@ -47,8 +54,20 @@ class _PendingLaunch:
     probe_reason: str | None = None
     """Set if the launch is a decision only once it succeeds, because its offering has been refusing."""
     failing_since: float = math.inf
-    error: str = ""
+    error: ProviderError | None = None
+    """Of the last call with an unknown outcome."""
+    is_overdue: bool = False
+    """The outcome has been unknown for UNRESOLVED_TIMEOUT_S."""
     task: asyncio.Task[None] | None = None
+
+
+@dataclass(slots=True)
+class _Failure:
+    """An offering's consecutive refusals for another cause than a stockout, which needs an operator."""
+
+    started_at: float
+    failed_at: float
+    error: ProviderError
 
 
 class Launcher:
@@ -66,8 +85,8 @@ class Launcher:
         self.backoff = OfferingBackoff()
         self.refusal_times: dict[Offering, float] = {}
         """The offerings whose last launch was refused."""
-        self._refusal_messages: dict[Offering, str] = {}
-        """For the offerings whose last refusal was not a stockout, and so needs an operator."""
+        self._failures: dict[Offering, _Failure] = {}
+        self._success_times: dict[Offering, float] = {}
         self._observer = observer
         self._table = table
         self._decisions = decisions
@@ -108,7 +127,7 @@ class Launcher:
     def get_unresolved_offerings(self, now: float) -> dict[Offering, str]:
         """Return the offerings whose launches keep ending with an unknown outcome, each with the error."""
         return {
-            pending.record.offering: pending.error
+            pending.record.offering: str(pending.error)
             for pending in self._pending.values()
             if now - pending.failing_since >= UNRESOLVED_TIMEOUT_S
         }
@@ -116,9 +135,9 @@ class Launcher:
     def list_warnings(self, now: float) -> list[str]:
         """Return one warning per region whose launches fail for another cause than a stockout."""
         errors = {
-            offering: message
-            for offering, message in self._refusal_messages.items()
-            if now - self.refusal_times[offering] < WARNING_DURATION_S
+            offering: _describe_error(failure.error)
+            for offering, failure in self._failures.items()
+            if now - failure.failed_at < WARNING_DURATION_S
         } | self.get_unresolved_offerings(now)
         errors_by_region = {offering.region: error for offering, error in sorted(errors.items())}
         return [f"launches fail in {region}: {error}" for region, error in errors_by_region.items()]
@@ -131,7 +150,8 @@ class Launcher:
             pending.task.cancel()
         if not self._was_refused_since(record.offering, min(pending.queued_at, record.created_at)):
             self.refusal_times.pop(record.offering, None)
-            self._refusal_messages.pop(record.offering, None)
+            self._failures.pop(record.offering, None)
+            self._success_times[record.offering] = self._observer.get_time()
             self.backoff.record_success(record.offering)
         if pending.probe_reason is not None:
             self._decisions.record("launch", pending.probe_reason, record.offering, slot_id=slot_id)
@@ -153,8 +173,27 @@ class Launcher:
                     await self._call_until_accepted(pending)
             if slot_id not in self._pending:
                 return
-            await asyncio.sleep(replay_interval_s * self._rng.uniform(0.5, 1.0))
+            delay_s = replay_interval_s * self._rng.uniform(0.5, 1.0)
+            if not self._is_call_needed(pending):
+                delay_s = MIN_REPLAY_INTERVAL_S
+            elif (
+                remaining_s := pending.failing_since + UNRESOLVED_TIMEOUT_S - self._observer.get_time()
+            ) > 0:
+                delay_s = min(delay_s, remaining_s)
+            await asyncio.sleep(delay_s)
+            self._check_deadline(pending)
             replay_interval_s = min(2 * replay_interval_s, MAX_REPLAY_INTERVAL_S)
+
+    def _check_deadline(self, pending: _PendingLaunch) -> None:
+        """Count an overdue outcome as a refusal, unless the API is down, which closes the region anyway."""
+        now, record = self._observer.get_time(), pending.record
+        if pending.is_overdue or pending.error is None:
+            return
+        if not self._observer.markets[record.offering.region].is_reachable:
+            pending.failing_since = math.inf
+        elif now >= pending.failing_since + UNRESOLVED_TIMEOUT_S:
+            pending.is_overdue = True
+            self._record_refusal(record, pending.error, pending.failing_since)
 
     async def _call_until_accepted(self, pending: _PendingLaunch) -> None:
         """Send the call, again while it is throttled. The slot stays pending if the outcome is unknown."""
@@ -166,8 +205,13 @@ class Launcher:
                 machine = await market.provider.launch_machine(
                     record.slot_id, record.offering, record.revision
                 )
-            except ThrottledError:
+            except ThrottledError as error:
                 pacer.record_throttled(sent_at)
+                if (
+                    sent_at - pacer.throttled_since >= UNRESOLVED_TIMEOUT_S
+                    or sent_at - pending.queued_at >= MAX_QUEUE_DURATION_S
+                ):
+                    self._record_refusal(record, error, sent_at)
                 continue
             except LaunchRefusedError as error:
                 pacer.record_accepted()
@@ -175,11 +219,10 @@ class Launcher:
                 self._close_slot(record.slot_id)
             except RequestDeniedError as error:
                 self._record_refusal(record, error, sent_at)
-                if self._is_machine_excluded(pending):
-                    self._close_slot(record.slot_id)
+                self._close_if_excluded(pending)
             except ProviderError as error:
                 logger.warning("launch outcome unknown: %s", error, extra={"slot_id": record.slot_id})
-                pending.uncertain_at, pending.error = self._observer.get_time(), str(error)
+                pending.uncertain_at, pending.error = self._observer.get_time(), error
                 pending.failing_since = min(pending.failing_since, sent_at)
                 market.request_listing()
             else:
@@ -189,6 +232,23 @@ class Launcher:
                     self._boot_failures.record_end(record, machine.failure)
                     self._close_slot(record.slot_id)
             return
+        self._close_if_excluded(pending)
+
+    def _close_if_excluded(self, pending: _PendingLaunch) -> None:
+        now, record = self._observer.get_time(), pending.record
+        if not self._is_machine_excluded(pending):
+            if now > (pending.uncertain_at or now) + MAX_LISTING_DELAY_S:
+                self._observer.markets[record.offering.region].request_listing()
+            return
+        if pending.is_overdue:
+            # At max_replicas, the freed slot must not go to another offering that would hold it as long.
+            for offering, failure in self._failures.items():
+                if (
+                    isinstance(failure.error, UnknownOutcomeError)
+                    and now - failure.failed_at < WARNING_DURATION_S
+                ):
+                    for affected_offering in self._list_affected_offerings(offering, failure):
+                        self._start_backoff(affected_offering, now)
         self._close_slot(record.slot_id)
 
     def _is_machine_excluded(self, pending: _PendingLaunch) -> bool:
@@ -206,33 +266,51 @@ class Launcher:
 
     def _is_call_needed(self, pending: _PendingLaunch) -> bool:
         offering, settings = pending.record.offering, self._observer.mirror.settings
-        return pending.uncertain_at is not None or (
-            settings.mode == "running"
-            and offering.region not in settings.cordoned_regions
-            and self._observer.markets[offering.region].is_reachable
-            and not self._was_refused_since(offering, pending.queued_at)
-        )
+        if settings.mode != "running" or offering.region in settings.cordoned_regions:
+            return False
+        market = self._observer.markets[offering.region]
+        is_refused = self._was_refused_since(offering, pending.queued_at)
+        if pending.uncertain_at is None:
+            return market.is_reachable and not is_refused
+        # A stockout answers a replay at once. Without complete listings, only a replay can resolve the slot.
+        is_region_failing = is_refused and any(item.region == offering.region for item in self._failures)
+        return not (pending.is_overdue or is_region_failing) or not market.has_complete_listing
 
     def _was_refused_since(self, offering: Offering, time: float) -> bool:
         return self.refusal_times.get(offering, -math.inf) >= time
 
     def _record_refusal(self, record: SlotRecord, error: ProviderError, sent_at: float) -> None:
         now, offering = self._observer.get_time(), record.offering
-        zones = [offering.zone]
-        if isinstance(error, QuotaExceededError | RequestDeniedError):
-            zones = self._observer.config.regions[offering.region].zones
-        for zone in zones:
-            refused_offering = Offering(offering.region, zone, offering.capacity_type)
+        affected_offerings = [offering]
+        previous = self._failures.pop(offering, None)
+        if not isinstance(error, InsufficientCapacityError):
+            failure = self._failures[offering] = _Failure(
+                previous.started_at if previous else sent_at, now, error
+            )
+            affected_offerings = self._list_affected_offerings(offering, failure)
+        for affected_offering in affected_offerings:
             # Concurrent calls that meet one stockout lengthen the backoff once.
-            if not self._was_refused_since(refused_offering, sent_at):
-                self._start_backoff(refused_offering, now)
+            if not self._was_refused_since(affected_offering, sent_at):
+                self._start_backoff(affected_offering, now)
         self._events.append(MarketEvent(now, offering, "refused"))
-        message = str(error) or type(error).__name__
-        self._decisions.record("refused", message, offering, slot_id=record.slot_id)
-        if isinstance(error, InsufficientCapacityError):
-            self._refusal_messages.pop(offering, None)
-        else:
-            self._refusal_messages[offering] = message
+        self._decisions.record("refused", _describe_error(error), offering, slot_id=record.slot_id)
+        self._observer.changed.set()
+
+    def _list_affected_offerings(self, offering: Offering, failure: _Failure) -> list[Offering]:
+        """Return `offering`, which may be unconfigured, and those that probably share its failure."""
+        region, zones = offering.region, self._observer.config.regions[offering.region].zones
+        if isinstance(failure.error, ThrottledError):
+            return [offering, *(Offering(region, zone, item) for zone in zones for item in CAPACITY_TYPES)]
+        if not isinstance(failure.error, QuotaExceededError | RequestDeniedError | UnknownOutcomeError):
+            return [offering]
+        # A zone's own answer, received since the failure began or still pending, overrides the inference.
+        pending_offerings = {pending.record.offering for pending in self._pending.values()}
+        return [offering] + [
+            sibling
+            for sibling in (Offering(region, zone, offering.capacity_type) for zone in zones)
+            if sibling not in pending_offerings
+            and self._success_times.get(sibling, -math.inf) < failure.started_at
+        ]
 
     def _start_backoff(self, offering: Offering, refused_at: float) -> None:
         self.refusal_times[offering] = refused_at
@@ -242,3 +320,7 @@ class Launcher:
         self._pending.pop(slot_id, None)
         self._table.close(slot_id)
         self._observer.changed.set()
+
+
+def _describe_error(error: ProviderError) -> str:
+    return str(error) or type(error).__name__

@@ -47,6 +47,7 @@ class Candidate:
 
     async def run(self) -> None:
         election = Election(self._store, LEADER_KEY, self.name)
+        await self._merge_peer_settings()
         while True:
             leadership = await election.campaign()
             try:
@@ -57,10 +58,22 @@ class Candidate:
             if has_stepped_down:
                 await asyncio.sleep(ABSTENTION_S)
 
+    async def _merge_peer_settings(self) -> None:
+        for status in await self._fetch_peer_statuses():
+            self._observer.mirror.apply_settings(status.settings)
+
     async def _lead(self, leadership: Leadership) -> bool:
         """Return when the term ends: True if this controller chose to end it."""
         policy = create_policy(self._observer.config, self._rng.getrandbits(32))
-        self._term = Term(self._observer, self._store, leadership.fence, policy, self._rng, self.counters)
+        self._term = Term(
+            self._observer,
+            self._store,
+            leadership.fence,
+            policy,
+            self._rng,
+            self.counters,
+            self._merge_peer_settings,
+        )
         has_stepped_down = False
         try:
             async with asyncio.TaskGroup() as tasks:

@@ -13,10 +13,12 @@ from spotmesh.providers.base import (
     ProviderError,
     ThrottledError,
 )
+from spotmesh.providers.guard import GuardedProvider
 
 LISTING_INTERVAL_S = 10.0
 MIN_LISTING_INTERVAL_S = 2.0
 MAX_LISTING_FAILURES = 2
+MAX_LISTING_AGE_S = 20.0
 MAX_LISTING_DELAY_S = 20.0
 """A listing may omit a machine for this long after its launch."""
 
@@ -26,6 +28,7 @@ logger = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class Listing:
     requested_at: float
+    received_at: float
     machines: list[Machine]
     is_complete: bool = True
 
@@ -40,7 +43,7 @@ class Market:
         get_time: Callable[[], float],
         on_change: Callable[[], None],
     ) -> None:
-        self.provider = provider
+        self.provider: CloudProvider = GuardedProvider(provider)
         self.listing: Listing | None = None
         self.failing_since: float | None = None
         self.listing_error: str | None = None
@@ -49,12 +52,22 @@ class Market:
         self._get_time = get_time
         self._on_change = on_change
         self._failure_count = 0
+        self._started_at = get_time()
         self._listing_requested = asyncio.Event()
 
     @property
     def is_reachable(self) -> bool:
         """Judged by listings alone, because some launch replies are lost even when the API is healthy."""
         return self._failure_count < MAX_LISTING_FAILURES
+
+    @property
+    def is_listing_overdue(self) -> bool:
+        listed_at = self.listing.received_at if self.listing else self._started_at
+        return self.listing_error is not None and self._get_time() - listed_at > MAX_LISTING_AGE_S
+
+    @property
+    def has_complete_listing(self) -> bool:
+        return self.listing is not None and self.listing.is_complete and not self.is_listing_overdue
 
     def request_listing(self) -> None:
         """Start the next listing as soon as MIN_LISTING_INTERVAL_S allows."""
@@ -72,12 +85,12 @@ class Market:
 
     async def _update_listing(self, requested_at: float) -> None:
         try:
-            self.listing = Listing(requested_at, await self.provider.list_machines())
+            machines = await self.provider.list_machines()
         except IncompleteListingError as error:
-            self.listing = Listing(requested_at, error.machines, is_complete=False)
+            self.listing = Listing(requested_at, self._get_time(), error.machines, is_complete=False)
             self._failure_count, self.failing_since, self.listing_error = 0, None, str(error)
-        except ThrottledError:
-            self._failure_count, self.failing_since = 0, None
+        except ThrottledError as error:
+            self._failure_count, self.failing_since, self.listing_error = 0, None, str(error)
             self.request_listing()
         except ProviderError as error:
             self._failure_count += 1
@@ -86,5 +99,6 @@ class Market:
                 logger.warning("the API of %s is unreachable: %s", self._region, error)
             self.request_listing()
         else:
+            self.listing = Listing(requested_at, self._get_time(), machines)
             self._failure_count, self.failing_since, self.listing_error = 0, None, None
         self._on_change()

@@ -15,6 +15,8 @@ RESET_AFTER_S = 10.0
 
 class CallPacer:
     def __init__(self, get_time: Callable[[], float]) -> None:
+        self.throttled_since = math.inf
+        """When the first throttled call after the last accepted one was sent."""
         self._get_time = get_time
         self._lock = asyncio.Lock()
         self._interval_s = 0.0
@@ -35,10 +37,12 @@ class CallPacer:
             return True
 
     def record_accepted(self) -> None:
+        self.throttled_since = math.inf
         self._interval_s *= DECREASE_FACTOR
 
     def record_throttled(self, sent_at: float) -> None:
         """Calls that were already in flight at the last increase say nothing about the new interval."""
+        self.throttled_since = min(self.throttled_since, sent_at)
         if sent_at >= self._increased_at:
             self._increased_at = self._get_time()
             self._interval_s = min(

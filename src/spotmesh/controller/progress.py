@@ -1,7 +1,9 @@
 """How far a cordon, a rollout or a teardown has come, judged from the leader's status."""
 
+import math
 from typing import NamedTuple
 
+from spotmesh.controller.diagnosis import list_floor_reasons
 from spotmesh.controller.markets import MAX_LISTING_DELAY_S
 from spotmesh.protocol.status import ServiceStatus
 
@@ -12,15 +14,27 @@ class Progress(NamedTuple):
 
 
 def get_cordon_progress(status: ServiceStatus, region: str) -> Progress:
-    slot_count = sum(status.regions[region].replicas.values())
+    if region_status := status.regions.get(region):
+        # After a loss of the store, replicas serve without records.
+        slot_count = max(sum(region_status.replicas.values()), region_status.ready_replicas)
+    else:
+        slot_count = status.replicas_by_region.get(region, 0)
     return Progress(slot_count == 0, f"{slot_count} replicas remain in {region}.")
 
 
 def get_rollout_progress(status: ServiceStatus, revision: str) -> Progress:
-    slot_count = sum(status.replicas_by_revision.values())
+    """Complete once no other revision remains, and the new one serves."""
+    slot_count = max(sum(status.replicas_by_revision.values()), status.ready_replicas)
     current_count = status.replicas_by_revision.get(revision, 0)
+    # Demand that no launched machine will cover, as at max_replicas, is not the rollout's concern.
+    launched_count = status.ready_replicas + status.replicas.get("loading", 0)
+    needed_count = min(math.ceil(status.needed_replicas or 0), launched_count)
+    reasons = list_floor_reasons(status)
+    if not reasons and status.ready_replicas < needed_count:
+        reasons = [f"{status.ready_replicas} replicas are ready, and the demand needs {needed_count}"]
     text = f"{current_count} of {slot_count} replicas have revision {revision}."
-    return Progress(current_count == slot_count, " ".join([text, *(f"[{item}]" for item in status.warnings)]))
+    notes = (f"[{item}]" for item in reasons + status.warnings)
+    return Progress(current_count == slot_count and not reasons, " ".join([text, *notes]))
 
 
 class TeardownVerifier:

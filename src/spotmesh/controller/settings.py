@@ -1,9 +1,13 @@
 """Operator settings: validation of a change, and its compare-and-set in the control store."""
 
+import time
+from collections.abc import Callable
+
 import msgspec
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.controller.keys import SETTINGS_KEY
+from spotmesh.controller.keys import SETTINGS_KEY, decode_value
+from spotmesh.protocol.settings import get_cordon_field, get_field_version, merge_settings, set_field_versions
 from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from spotmesh.store.base import Compare, Put, Store, read_value
 
@@ -12,12 +16,40 @@ class InvalidChangeError(Exception):
     """The message tells the operator what is wrong with the change."""
 
 
+class SupersededChangeError(Exception):
+    """The change could undo a later command, and had no effect."""
+
+
 def apply_change(
+    config: ServiceConfig, settings: OperatorSettings, change: SettingsChange, base_version: int | None = None
+) -> OperatorSettings:
+    """Return the changed settings. A field that was set after base_version is not set again.
+
+    A change that repeats the current values gets a new version too, which supersedes delayed commands.
+    """
+    regions = filter(None, (change.cordon_region, change.uncordon_region))
+    fields = [
+        *(name for name in ("mode", "revision") if getattr(change, name)),
+        *map(get_cordon_field, regions),
+    ]
+    if not fields:
+        return settings
+    changed = _set_values(config, settings, change)
+    if base_version is None or all(get_field_version(settings, field) <= base_version for field in fields):
+        return set_field_versions(changed, fields, max(settings.version + 1, time.time_ns() // 1000))
+    if changed != settings:
+        raise SupersededChangeError(f"another command set {', '.join(fields)} after version {base_version}")
+    return settings
+
+
+def _set_values(
     config: ServiceConfig, settings: OperatorSettings, change: SettingsChange
 ) -> OperatorSettings:
-    """Return the changed settings, or the same ones if the change has no effect."""
-    for region in (change.cordon_region, change.uncordon_region):
-        if region is not None and region not in config.regions and region not in settings.cordoned_regions:
+    for region in filter(None, (change.cordon_region, change.uncordon_region)):
+        was_cordoned = (
+            region in settings.cordoned_regions or get_cordon_field(region) in settings.field_versions
+        )
+        if region not in config.regions and not was_cordoned:
             raise InvalidChangeError(f"unknown region {region!r}; choose from {', '.join(config.regions)}")
     cordoned_regions = set(settings.cordoned_regions)
     if change.uncordon_region is not None:
@@ -30,25 +62,45 @@ def apply_change(
                 f"cordoning {change.cordon_region} would leave {remaining_count} regions, "
                 f"and min_regions is {config.min_regions}"
             )
-    changed = OperatorSettings(
+    return msgspec.structs.replace(
+        settings,
         mode=change.mode or settings.mode,
         cordoned_regions=tuple(sorted(cordoned_regions)),
         revision=change.revision or settings.revision,
-        version=settings.version,
     )
-    return settings if changed == settings else msgspec.structs.replace(changed, version=settings.version + 1)
 
 
 async def store_change(
-    store: Store, config: ServiceConfig, known_settings: OperatorSettings, change: SettingsChange
+    store: Store,
+    config: ServiceConfig,
+    known_settings: OperatorSettings,
+    change: SettingsChange,
+    *,
+    base_version: int | None = None,
+    is_cancelled: Callable[[], bool] = lambda: False,
 ) -> OperatorSettings:
-    """Apply the change to the stored settings, or to known_settings if the store has an older version."""
+    """is_cancelled() tells whether the sender has stopped waiting, and so may have sent later commands."""
+
+    def update(settings: OperatorSettings) -> OperatorSettings:
+        if is_cancelled():
+            raise SupersededChangeError("the sender of the change has closed its connection")
+        return apply_change(config, settings, change, base_version)
+
+    return await _update_settings(store, known_settings, update)
+
+
+async def restore_settings(store: Store, known_settings: OperatorSettings) -> OperatorSettings:
+    """Return the stored settings, after writing the fields of known_settings that the store has lost."""
+    return await _update_settings(store, known_settings, lambda settings: settings)
+
+
+async def _update_settings(
+    store: Store, known_settings: OperatorSettings, update: Callable[[OperatorSettings], OperatorSettings]
+) -> OperatorSettings:
     while True:
         value = await read_value(store, SETTINGS_KEY)
-        stored = OperatorSettings() if value is None else msgspec.json.decode(value, type=OperatorSettings)
-        settings = apply_change(
-            config, known_settings if known_settings.version > stored.version else stored, change
-        )
+        stored = decode_value(value, OperatorSettings())
+        settings = update(merge_settings(stored, known_settings))
         if settings == stored:
             return settings
         write = Put(SETTINGS_KEY, msgspec.json.encode(settings))

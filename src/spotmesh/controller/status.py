@@ -62,6 +62,7 @@ def build_status(
         settings=mirror.settings,
         revision=observer.revision,
         replicas_by_revision=dict(Counter(record.revision for record in mirror.records.values())),
+        replicas_by_region={name: len(records) for name, records in records_by_region.items()},
         controller_urls={
             name: get_admin_url(item.admin_address, config.security)
             for name, item in config.controllers.items()
@@ -134,13 +135,14 @@ def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
         error = observer.markets[unreachable_regions[0]].listing_error
         warnings.append(f"the API is unreachable in {', '.join(unreachable_regions)}: {error}")
     for name, market in observer.markets.items():
-        if market.is_reachable and market.listing and not market.listing.is_complete:
+        if market.is_reachable and market.is_listing_overdue:
+            warnings.append(f"the listing of {name} is overdue: {market.listing_error}")
+        elif market.is_reachable and market.listing and not market.listing.is_complete:
             warnings.append(f"the listing of {name} is incomplete: {market.listing_error}")
-    if (
-        unknown_regions := {record.offering.region for record in mirror.records.values()}
-        - config.regions.keys()
-    ):
+    if unknown_regions := status.replicas_by_region.keys() - config.regions.keys():
         warnings.append(f"machines may run in unconfigured regions: {', '.join(sorted(unknown_regions))}")
+    if mirror.damaged_slot_ids:
+        warnings.append(f"slot records cannot be decoded: {', '.join(sorted(mirror.damaged_slot_ids))}")
     for condition, counts in (
         ("hung", {name: region.hung_replicas for name, region in status.regions.items()}),
         ("silent", {name: region.silent_replicas for name, region in status.regions.items()}),

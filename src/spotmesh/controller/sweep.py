@@ -8,7 +8,7 @@ from spotmesh.controller.agents import Agent
 from spotmesh.controller.boot_failures import BootFailures
 from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.launcher import Launcher
-from spotmesh.controller.markets import Listing
+from spotmesh.controller.markets import MAX_LISTING_AGE_S, Listing
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
@@ -16,8 +16,6 @@ from spotmesh.policy.base import MarketEvent
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import SlotRecord, SlotState
 from spotmesh.providers.base import Machine
-
-MAX_LISTING_AGE_S = 20.0
 
 
 class Sweeper:
@@ -62,8 +60,13 @@ class Sweeper:
                 # A machine stays gone, but an old listing is no evidence that one still runs.
                 if machine.is_terminated:
                     self._apply_terminated_machine(machine)
-                elif now - listing.requested_at <= MAX_LISTING_AGE_S:
+                elif self._is_recent(listing, now):
                     self._apply_running_machine(machine, now)
+
+    def _is_recent(self, listing: Listing, now: float) -> bool:
+        """A slow API has no newer listing, but a stall of this process may have delayed the reply."""
+        has_stalled = listing.requested_at < self._observer.get_observation_start()
+        return now - (listing.requested_at if has_stalled else listing.received_at) <= MAX_LISTING_AGE_S
 
     def _apply_report(self, agent: Agent) -> None:
         report = agent.report
@@ -121,8 +124,12 @@ class Sweeper:
             return record
         if identity.offering.region not in self._observer.markets:
             return None
-        if record is not None and record.state == "launching" and record.offering == identity.offering:
-            return self._launcher.confirm_launch(slot_id, machine_id)
+        if record is not None and record.state == "launching":
+            if record.offering == identity.offering:
+                return self._launcher.confirm_launch(slot_id, machine_id)
+            if record.offering.region in self._observer.markets.keys() - {identity.offering.region}:
+                # Regions that share an API may list each other's machines. The launch's outcome decides.
+                return None
         reason = "a running machine had no record"
         if record is not None:
             # A cloned machine, or a provider that ignored the idempotency token.

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 from collections import Counter
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -11,17 +12,17 @@ import msgspec
 from spotmesh.controller.boot_failures import BootFailures
 from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.geography_demand import GeographyDemandPublisher
-from spotmesh.controller.keys import POLICY_KEY_PREFIX, SUMMARY_KEY, LeaderSummary
+from spotmesh.controller.keys import POLICY_KEY_PREFIX, SUMMARY_KEY, LeaderSummary, decode_value
 from spotmesh.controller.launcher import Launcher
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.reconciler import Reconciler
-from spotmesh.controller.settings import store_change
+from spotmesh.controller.settings import restore_settings
 from spotmesh.controller.sweep import Sweeper
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
 from spotmesh.policy.base import MarketEvent, Policy
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY
-from spotmesh.protocol.status import DecisionAction, OperatorSettings, SettingsChange
+from spotmesh.protocol.status import DecisionAction
 from spotmesh.store.base import Compare, Store, StoreUnavailableError, read_value
 
 MIN_PASS_INTERVAL_S = 0.05
@@ -51,6 +52,7 @@ class Term:
         policy: Policy,
         rng: random.Random,
         counters: LeaderCounters,
+        merge_peer_settings: Callable[[], Awaitable[None]],
     ) -> None:
         self.summary: LeaderSummary | None = None
         """None until the first pass."""
@@ -61,6 +63,7 @@ class Term:
         self._demand_publisher = GeographyDemandPublisher(observer.config.replica)
         self._rng = rng
         self._counters = counters
+        self._merge_peer_settings = merge_peer_settings
         self._table = SlotTable(store, fence, f"{rng.getrandbits(64):016x}", observer.get_time)
 
     async def run(self, controller_name: str) -> None:
@@ -90,13 +93,13 @@ class Term:
                     terminator.resume_termination(record)
             tasks.create_task(table.run())
             tasks.create_task(self._store_state_periodically())
-            settings = observer.mirror.settings
+            settings_text = _describe_settings(observer)
             while True:
                 observer.changed.clear()
                 started_at = observer.get_time()
-                if observer.mirror.settings != settings:
-                    settings = observer.mirror.settings
-                    decisions.record("operator", _describe_settings(settings, observer.revision))
+                if _describe_settings(observer) != settings_text:
+                    settings_text = _describe_settings(observer)
+                    decisions.record("operator", settings_text)
                 reconciler.run_pass()
                 self.summary = summary = self._build_summary(
                     summary, reconciler, launcher, boot_failures, decisions
@@ -116,10 +119,7 @@ class Term:
                     tasks.create_task(self._table.load())
                     policy_state = tasks.create_task(read_value(self._store, self._policy_key))
                     summary = tasks.create_task(read_value(self._store, SUMMARY_KEY))
-                    # An empty change reads the settings, and restores them if the store has lost them.
-                    settings = tasks.create_task(
-                        store_change(self._store, self._observer.config, mirror.settings, SettingsChange())
-                    )
+                    settings = tasks.create_task(restore_settings(self._store, mirror.settings))
             except* StoreUnavailableError as errors:
                 logger.warning("cannot load the leader's state: %s", errors.exceptions[0])
             else:
@@ -128,8 +128,10 @@ class Term:
         mirror.apply_settings(settings.result())
         if (state := policy_state.result()) is not None:
             self._policy.restore_state(state)
-        value = summary.result()
-        return mirror.summary if value is None else msgspec.json.decode(value, type=LeaderSummary)
+        if summary.result() is None:
+            # The store is empty, so a peer may have the only copy of a confirmed command.
+            await self._merge_peer_settings()
+        return decode_value(summary.result(), mirror.summary)
 
     def _build_summary(
         self,
@@ -173,6 +175,7 @@ class Term:
                 self._table.put_value(self._policy_key, self._policy.export_state())
 
 
-def _describe_settings(settings: OperatorSettings, revision: str) -> str:
+def _describe_settings(observer: Observer) -> str:
+    settings, revision = observer.mirror.settings, observer.revision
     cordons = ", ".join(settings.cordoned_regions) or "none"
     return f"mode {settings.mode}, revision {revision}, cordoned regions: {cordons}"

@@ -24,7 +24,9 @@ class OperatorSettings(msgspec.Struct, frozen=True):
     revision: str | None = None
     """The model revision of the last rollout. None selects the revision in the service configuration."""
     version: int = 0
-    """Rises with each change, so that controllers can restore the settings after the store rolls back."""
+    """Rises with each command, to at least its Unix time in microseconds, so it outlasts a lost store."""
+    field_versions: dict[str, int] = {}
+    """The version at which each field was last set. See protocol/settings.py."""
 
 
 class SettingsChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -150,5 +152,7 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The model revision of new replicas."""
     replicas_by_revision: dict[str, int] = {}
     """Open slot records by model revision."""
+    replicas_by_region: dict[str, int] = {}
+    """Open slot records by region, including regions that the configuration no longer has."""
     controller_urls: dict[str, str] = {}
     """Where each controller serves the dashboard."""

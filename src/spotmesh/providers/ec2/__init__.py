@@ -15,4 +15,9 @@ def create_cloud_provider(config: ServiceConfig, region: str) -> CloudProvider:
         from spotmesh.providers.ec2.client import Ec2Provider
     except ModuleNotFoundError as error:
         raise ConfigError(f"provider 'ec2' needs the module {error.name}: install spotmesh[ec2]") from None
-    return Ec2Provider(config.name, region, options)
+    sibling_regions = {
+        name
+        for name, item in config.regions.items()
+        if name != region and item.provider_options.get("aws_region") == options.aws_region
+    }
+    return Ec2Provider(config.name, region, options, sibling_regions=sibling_regions)

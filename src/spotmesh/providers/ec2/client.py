@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -28,6 +28,8 @@ from spotmesh.providers.ec2.options import Ec2Options
 from spotmesh.providers.ec2.user_data import create_user_data
 from spotmesh.providers.tags import SERVICE_TAG, create_identity, create_tags
 
+REGION_TAG = "spotmesh-region"
+"""The configured region, which tells apart the instances of regions that share an aws_region."""
 THREAD_COUNT = 32
 PAGE_SIZE = 500
 CONSISTENCY_TIMEOUT_S = 300.0
@@ -60,7 +62,10 @@ class Ec2Provider:
         region: str,
         options: Ec2Options,
         get_time: Callable[[], float] = time.monotonic,
+        sibling_regions: Collection[str] = (),
     ) -> None:
+        """sibling_regions are the other configured regions with the same aws_region."""
+        self._sibling_regions = sibling_regions
         self._service_name = service_name
         self._region = region
         self._options = options
@@ -73,7 +78,7 @@ class Ec2Provider:
     async def launch_machine(self, slot_id: str, offering: Offering, revision: str) -> Machine:
         if offering.zone not in self._options.subnet_ids:
             raise LaunchRefusedError(f"subnet_ids has no subnet for zone {offering.zone}")
-        tags = create_tags(self._service_name, slot_id, revision)
+        tags = create_tags(self._service_name, slot_id, revision) | {REGION_TAG: self._region}
         try:
             response = await self._call("run_instances", self._create_launch_request(slot_id, offering, tags))
         except UnknownOutcomeError as error:
@@ -183,7 +188,7 @@ class Ec2Provider:
         return is_confirmed
 
     async def _describe_machines(self, filters: Mapping[str, str]) -> list[Machine]:
-        machines = []
+        machines: list[Machine] = []
         request = {
             "Filters": [{"Name": name, "Values": [value]} for name, value in filters.items()],
             "MaxResults": PAGE_SIZE,
@@ -194,15 +199,18 @@ class Ec2Provider:
             except LaunchRefusedError as error:
                 raise UnknownOutcomeError(str(error)) from None
             for reservation in response["Reservations"]:
-                machines += [self._convert_instance(instance) for instance in reservation["Instances"]]
+                machines += filter(None, map(self._convert_instance, reservation["Instances"]))
             if not response.get("NextToken"):
                 return machines
             request["NextToken"] = response["NextToken"]
 
-    def _convert_instance(self, instance: Mapping[str, Any]) -> Machine:
+    def _convert_instance(self, instance: Mapping[str, Any]) -> Machine | None:
+        """Return None for an instance that a sibling region lists."""
         capacity_type: CapacityType = "spot" if instance.get("InstanceLifecycle") == "spot" else "on-demand"
         offering = Offering(self._region, instance["Placement"]["AvailabilityZone"], capacity_type)
         tags = {tag["Key"]: tag["Value"] for tag in instance.get("Tags", [])}
+        if tags.get(REGION_TAG) in self._sibling_regions:
+            return None
         identity = create_identity(instance["InstanceId"], offering, tags)
         return _create_machine(identity, instance)
 

@@ -12,10 +12,7 @@ from spotmesh.providers.base import (
 
 _CODES_BY_ERROR_TYPE: dict[type[ProviderError], set[str]] = {
     InsufficientCapacityError: {
-        "InsufficientCapacity",
         "InsufficientFreeAddressesInSubnet",
-        "InsufficientHostCapacity",
-        "InsufficientInstanceCapacity",
         "SpotMaxPriceTooLow",
         "UnfulfillableCapacity",
         "Unsupported",
@@ -48,6 +45,8 @@ def get_error_type(code: str, http_status: int) -> type[ProviderError]:
     for error_type, codes in _CODES_BY_ERROR_TYPE.items():
         if code in codes:
             return error_type
+    if code.startswith("Insufficient") and "Capacity" in code:
+        return InsufficientCapacityError
     if code.startswith(_INVALID_REQUEST_PREFIXES):
         return LaunchRefusedError
     if http_status == 429:
