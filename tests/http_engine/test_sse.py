@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from spotmesh.agent.answer.errors import EngineError
+from spotmesh.agent.answer.errors import ReplyTooLargeError
 from spotmesh.agent.http_engine import sse
 from spotmesh.agent.http_engine.sse import EventParser
 
@@ -30,6 +30,6 @@ def test_space_and_colon_are_optional_and_a_name_lasts_for_one_event():
 
 
 def test_unterminated_event_is_bounded(monkeypatch):
-    monkeypatch.setattr(sse, "MAX_EVENT_BYTES", 100)
-    with pytest.raises(EngineError, match="exceeds"):
+    monkeypatch.setattr(sse, "MAX_REPLY_BYTES", 100)
+    with pytest.raises(ReplyTooLargeError):
         EventParser().parse_bytes(b"data: " + b"x" * 100)

@@ -34,6 +34,14 @@ class WorkerLink(Link[RouterMessage]):
     def handle_close(self) -> None:
         self._session.close()
 
+    def pause_writing(self) -> None:
+        if self.is_open:
+            self._session.outbox.set_paused(True)
+
+    def resume_writing(self) -> None:
+        if self.is_open:
+            self._session.outbox.set_paused(False)
+
 
 class ControllerLink(TrackedLink[SlotDirective]):
     decoder = msgspec.msgpack.Decoder(SlotDirective)

@@ -2,11 +2,13 @@
 
 import asyncio
 import itertools
+import logging
 import time
 from collections import Counter
 from collections.abc import Callable
 from typing import Literal, cast
 
+from spotmesh.agent.answer.errors import end_with_error
 from spotmesh.agent.capacity import Capacity
 from spotmesh.agent.engine import Engine
 from spotmesh.agent.generation import ForwardedGeneration, NonStreamingGeneration
@@ -19,6 +21,22 @@ from spotmesh.protocol.load import Status, Warm
 from spotmesh.protocol.openai import parse_segments
 
 WARM_REQUEST_ID = "warm"
+
+logger = logging.getLogger(__name__)
+
+
+def _parse_prompt(request: Start) -> bytes:
+    """Return what the prefix index should hold. Traffic without reuse would only fill it."""
+    if request.workload.kind == "balanced":
+        return b""
+    try:
+        return b"".join(parse_segments(request.endpoint, request.body))
+    except Exception as error:
+        # The prompt only predicts cache hits. If the body is invalid, the engine's adapter rejects it.
+        logger.warning(
+            "cannot index a prompt (%s)", type(error).__name__, extra={"request_id": request.request_id}
+        )
+        return b""
 
 
 class Replica:
@@ -45,6 +63,10 @@ class Replica:
     def stream_count(self) -> int:
         return self.capacity.stream_count
 
+    @property
+    def has_backlog(self) -> bool:
+        return any(session.outbox.backlog.queues for session in self.sessions)
+
     def cut_streams(self, cause: Literal["handover", "engine_failure"]) -> None:
         for session in self.sessions:
             for generation in list(session.generations.values()):
@@ -65,7 +87,7 @@ class WorkerSession:
     """The streams and the credit of one router worker. Implements GenerationOwner."""
 
     def __init__(self, replica: Replica, send: Callable[[AgentFrame], None]) -> None:
-        self.outbox = Outbox(send, self._take_status)
+        self.outbox = Outbox(send, self._take_status, self._fail_stream)
         self.generations: dict[int, ForwardedGeneration] = {}
         self._replica = replica
         self._account = replica.capacity.open_account()
@@ -81,6 +103,7 @@ class WorkerSession:
         replica, account = self._replica, self._account
         self.cancel_stream(request.stream_id)
         self._last_stream_id = request.stream_id
+        self.outbox.accepts_fragments = request.accepts_fragments
         if replica.has_handed_over or not replica.is_engine_ready:
             replica.capacity.charge_account(account, request.workload)
             self.outbox.add_message(Cut(request.stream_id, "handover"), is_urgent=True)
@@ -113,6 +136,7 @@ class WorkerSession:
             replica.start_counts["warmed"] += 1
 
     def cancel_stream(self, stream_id: int) -> None:
+        self.outbox.backlog.discard_stream(stream_id)
         if generation := self.generations.get(stream_id):
             self._replica.engine.cancel(generation)
             self.handle_end(generation)
@@ -120,6 +144,8 @@ class WorkerSession:
     def close(self) -> None:
         for stream_id in list(self.generations):
             self.cancel_stream(stream_id)
+        self.outbox.close()
+        self._warm_outbox.close()
         self._replica.sessions.remove(self)
         self._replica.capacity.close_account(self._account)
 
@@ -148,21 +174,28 @@ class WorkerSession:
         replica, capacity, now = self._replica, self._replica.capacity, time.monotonic()
         generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
         generation = generation_type(request, outbox, replica.meter, self)
-        # Traffic without reuse would only fill the prefix index.
-        has_reuse = request.workload.kind != "balanced"
-        prompt = b"".join(parse_segments(request.endpoint, request.body)) if has_reuse else b""
+        prompt = _parse_prompt(request)
         previous_wait_s = capacity.prefill.get_wait_s(now)
         if not capacity.admit_stream(generation, request.workload, prompt, self._account, now):
             return False
         self.generations[request.stream_id] = generation
         replica.evict_flex_streams()
         generation.record_start(now)
-        replica.engine.start(generation)
+        try:
+            replica.engine.start(generation)
+        except Exception as error:
+            logger.exception("cannot start a stream", extra={"request_id": request.request_id})
+            self._fail_stream(request.stream_id, error)
         if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.prefill.get_wait_s(now):
             # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
             for session in replica.sessions:
                 session.outbox.schedule_status()
         return True
+
+    def _fail_stream(self, stream_id: int, error: Exception) -> None:
+        if generation := self.generations.get(stream_id):
+            self._replica.engine.cancel(generation)
+            end_with_error(generation, error)
 
     def _end_warming(self, generation: ForwardedGeneration) -> None:
         if self._replica.capacity.has_stream(generation):

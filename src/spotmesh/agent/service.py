@@ -162,7 +162,7 @@ class Agent:
         self._replica.is_draining = True
         self._announce_change()
         deadline = time.monotonic() + SHUTDOWN_TIMEOUT_S
-        while self._replica.stream_count and time.monotonic() < deadline:
+        while (self._replica.stream_count or self._replica.has_backlog) and time.monotonic() < deadline:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
         self._hand_over_streams()
         for session in self._replica.sessions:

@@ -35,6 +35,8 @@ class Start(Message, tag=0):
     transcript: bytes = b""
     """The stream's earlier entries, concatenated. The engine continues after them."""
     is_streaming: bool = True
+    accepts_fragments: bool = False
+    """The worker decodes Fragment, which those of 0.2.0 do not."""
 
 
 class Cancel(Message, tag=1):
@@ -88,8 +90,16 @@ class Cut(Message, tag=7):
     """The engine's reason, for the client. It may quote the prompt, so it is never logged."""
 
 
+class Fragment(Message, tag=8):
+    """Part of an encoded AgentFrame about this stream alone, which would delay the others if sent whole."""
+
+    stream_id: int
+    data: bytes
+    is_last: bool
+
+
 RouterMessage = Start | Cancel | SetFlushInterval | Warm
-StreamMessage = Seal | Stall | Finish | Response | Cut
+StreamMessage = Seal | Stall | Finish | Response | Cut | Fragment
 
 
 class AgentFrame(Message):

@@ -184,9 +184,6 @@ class TextBody(_CompletionBody, gc=False):
         is_batch = isinstance(prompt, list) and prompt and not isinstance(prompt[0], int)
         return super().count_choices() * (len(prompt or ()) if is_batch else 1)
 
-    def can_continue(self) -> bool:
-        return isinstance(self.prompt, str) and super().can_continue()
-
     def get_segments(self) -> tuple[list[bytes], int]:
         prompt: Any = self.prompt
         prompts = [prompt] if isinstance(prompt, str) or isinstance(prompt[0], int) else prompt

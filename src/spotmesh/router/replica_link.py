@@ -15,6 +15,7 @@ from spotmesh.protocol.frames import (
     Cancel,
     Cut,
     Finish,
+    Fragment,
     Response,
     Seal,
     Start,
@@ -72,6 +73,7 @@ class ReplicaLink(Link[AgentFrame]):
         self._stream_ids = itertools.count(1)
         self._senders: dict[int, Send] = {}
         self._queued_outputs: dict[int, bytes] = {}
+        self._fragments: dict[int, bytearray] = {}
         self._is_queued = False
         self._transcripts: list[tuple[list[int], bytes]] = []
         self._active_ids: set[int] = set()
@@ -103,6 +105,7 @@ class ReplicaLink(Link[AgentFrame]):
                 stream.is_resume,
                 bytes(stream.transcript),
                 request.is_streaming,
+                accepts_fragments=True,
             )
         )
 
@@ -196,6 +199,10 @@ class ReplicaLink(Link[AgentFrame]):
             stream.reject(message)
         elif isinstance(message, Seal):
             stream.seal()
+        elif isinstance(message, Fragment):
+            self._fragments.setdefault(message.stream_id, bytearray()).extend(message.data)
+            if message.is_last:
+                self.handle_message(self.decoder.decode(self._fragments.pop(message.stream_id)))
         else:
             self._owner.handle_stall(stream, self, message.duration_s)
 
@@ -209,6 +216,7 @@ class ReplicaLink(Link[AgentFrame]):
             if needs_transcript:
                 self.update_transcripts()
         del self.streams[stream_id]
+        self._fragments.pop(stream_id, None)
         self._senders.pop(stream_id, None)
         stream.detach()
 

@@ -6,6 +6,9 @@ from spotmesh.agent.engine import Generation
 from spotmesh.protocol.frames import CutCause
 from spotmesh.protocol.openai import ApiError
 
+MAX_REPLY_BYTES = 128 << 20
+"""Of a whole reply, of one event, and of a stream's events that wait. Copying more would stall a process."""
+
 
 class EngineError(Exception):
     """The engine took the request and failed. Another replica may succeed."""
@@ -40,6 +43,10 @@ class RequestRejectedError(Exception):
         self.body = msgspec.json.encode({"error": error})
 
 
+class ReplyTooLargeError(Exception):
+    """The reply exceeds MAX_REPLY_BYTES, as it would on any other replica."""
+
+
 def end_with_error(generation: Generation, error: Exception) -> None:
     """Pass on only the engine's own words. The agent's may name an internal address."""
     if isinstance(error, RequestRejectedError):
@@ -53,4 +60,13 @@ def end_with_error(generation: Generation, error: Exception) -> None:
         cause: CutCause = "unavailable" if isinstance(error, EngineUnavailableError) else "engine_failure"
         generation.cut(cause, error.engine_message)
     else:
-        generation.cut("engine_failure")
+        api_error = _convert_agent_error(error)
+        generation.respond(api_error.status, api_error.encode(generation.request.endpoint))
+
+
+def _convert_agent_error(error: Exception) -> ApiError:
+    """The engine did not fail, and every agent would raise the same exception, so this is not a cut."""
+    if isinstance(error, ReplyTooLargeError):
+        message = f"The reply exceeds {MAX_REPLY_BYTES >> 20} MiB. Request fewer choices, tokens or logprobs."
+        return ApiError(400, "reply_too_large", message)
+    return ApiError(500, "agent_error", f"The agent raised {type(error).__name__} on this request.")

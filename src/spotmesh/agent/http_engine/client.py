@@ -7,10 +7,16 @@ import aiohttp
 import msgspec
 
 from spotmesh.agent.answer.deltas import JsonObject
-from spotmesh.agent.answer.errors import EngineError, EngineUnreachableError
+from spotmesh.agent.answer.errors import (
+    MAX_REPLY_BYTES,
+    EngineError,
+    EngineUnreachableError,
+    ReplyTooLargeError,
+)
 from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS
+from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.replies import create_reply_error, get_payload, parse_reply
-from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, MAX_EVENT_BYTES, EventParser, ServerEvent
+from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, EventParser, ServerEvent
 
 CHAT_PATH = "/v1/chat/completions"
 COMPLETIONS_PATH = "/v1/completions"
@@ -24,9 +30,9 @@ async def _read_body(response: aiohttp.ClientResponse) -> bytes:
     body = bytearray()
     async for data in response.content.iter_any():
         body += data
-        if len(body) > MAX_EVENT_BYTES:
-            raise EngineError(f"a reply exceeds {MAX_EVENT_BYTES} bytes")
-    return bytes(body)
+        if len(body) > MAX_REPLY_BYTES:
+            raise ReplyTooLargeError
+    return await run_step(lambda: bytes(body))
 
 
 class ServerClient:

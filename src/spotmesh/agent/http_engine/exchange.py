@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+import msgspec
+
 from spotmesh.agent.answer.answer import Answer, Ending
 from spotmesh.agent.answer.continuation import has_token_ids
 from spotmesh.agent.answer.deltas import JsonObject
@@ -9,6 +11,7 @@ from spotmesh.agent.answer.errors import EngineError, NotResumableError, Request
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
+from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
 from spotmesh.config.engine import WithheldOutput
@@ -65,7 +68,9 @@ async def _relay_opaque_answer(
         relay.finish_answer()
     else:
         generation.expect_silence()
-        relay.finish_reply(await client.fetch_body(path, fields))
+        body = await client.fetch_body(path, fields)
+        reply, counts = await run_step(lambda: relay.parse_whole_reply(body))
+        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
 
 
 async def _read_stream(

@@ -1,7 +1,5 @@
 """Passes on an answer that cannot be continued, such as one with several choices. Performs no I/O."""
 
-import msgspec
-
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError, NotResumableError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
@@ -68,8 +66,8 @@ class OpaqueRelay:
         marker = b"".join([*self._opening_events, *self._finish_events, self._usage_event, DONE_EVENT])
         self._generation.finish(marker, _get_token_counts(self._usage))
 
-    def finish_reply(self, body: bytes) -> None:
+    def parse_whole_reply(self, body: bytes) -> tuple[JsonObject, TokenCounts]:
         fields, reply = parse_reply(body)
         if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
             raise EngineError("the reply lacks a finish_reason")
-        self._generation.finish(msgspec.json.encode(fields | self._identity), _get_token_counts(reply.usage))
+        return fields | self._identity, _get_token_counts(reply.usage)

@@ -4,6 +4,7 @@ import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, JsonObject
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
+from spotmesh.agent.http_engine.large_json import decode_object
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, ServerEvent
 
 COMPLETE_FINISH_REASONS = frozenset(
@@ -19,7 +20,6 @@ REQUEST_ERROR_TYPES = frozenset({"invalid_request_error", "BadRequestError", "va
 MAX_ERROR_MESSAGE_LENGTH = 1000
 
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
-_decode_object = msgspec.json.Decoder(JsonObject).decode
 
 
 class PromptDetails(msgspec.Struct):
@@ -83,7 +83,7 @@ class Reply(msgspec.Struct):
 def create_reply_error(status: int | None, body: bytes) -> Exception:
     """Return the exception for an error reply, or for an error event (status None)."""
     try:
-        fields = _decode_object(body)
+        fields = decode_object(body)
     except _DECODE_ERRORS:
         fields = {}
     error = fields.get("error")
@@ -104,10 +104,7 @@ def create_reply_error(status: int | None, body: bytes) -> Exception:
 def parse_reply(payload: bytes) -> tuple[JsonObject, Reply]:
     """Return all fields and a typed view of them. Raise if payload is malformed, an error or an abort."""
     try:
-        try:
-            fields = _decode_object(payload)
-        except UnicodeDecodeError:
-            fields = _decode_object(payload.decode(errors="replace"))
+        fields = decode_object(payload)
         reply = msgspec.convert(fields, Reply)
     except _DECODE_ERRORS as error:
         raise EngineError(f"the server sent a malformed reply ({type(error).__name__})") from None

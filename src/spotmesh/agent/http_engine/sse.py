@@ -3,11 +3,9 @@
 import codecs
 from typing import NamedTuple
 
-from spotmesh.agent.answer.errors import EngineError
+from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, ReplyTooLargeError
 
 DONE_PAYLOAD = b"[DONE]"
-MAX_EVENT_BYTES = 256 << 20
-"""Bounds the memory that a broken server can take. No model's context fills it."""
 
 
 class ServerEvent(NamedTuple):
@@ -54,6 +52,6 @@ class EventParser:
                 if self._data_lines:
                     events.append(ServerEvent(self._name, b"\n".join(self._data_lines)))
                 self._name, self._data_lines, self._data_byte_count = b"", [], 0
-        if self._data_byte_count + len(self._partial_line) > MAX_EVENT_BYTES:
-            raise EngineError(f"an event exceeds {MAX_EVENT_BYTES} bytes")
+        if self._data_byte_count + len(self._partial_line) > MAX_REPLY_BYTES:
+            raise ReplyTooLargeError
         return events

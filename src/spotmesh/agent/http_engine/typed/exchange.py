@@ -10,6 +10,7 @@ from spotmesh.agent.answer.request import GRAMMAR_FIELDS
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.typed.continuation import build_continuation, decode_prefix
 from spotmesh.agent.http_engine.typed.dialect import Dialect
 from spotmesh.agent.http_engine.typed.messages import MessagesDialect
@@ -38,9 +39,10 @@ async def run_typed_exchange(
     fields |= dialect.fixed_fields
     if not start.is_streaming:
         generation.expect_silence()
+        body = await client.fetch_body(dialect.path, fields)
         with convert_malformed_reply():
-            dialect.read_reply(reply := decode_reply(await client.fetch_body(dialect.path, fields)))
-        generation.finish(msgspec.json.encode(reply), dialect.counts)
+            dialect.read_reply(reply := await run_step(lambda: decode_reply(body)))
+        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), dialect.counts)
         return
 
     has_schema = dialect.has_schema(fields)

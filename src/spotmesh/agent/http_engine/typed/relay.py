@@ -13,6 +13,7 @@ from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.engine import Generation
+from spotmesh.agent.http_engine.large_json import decode_object
 from spotmesh.agent.http_engine.replies import create_reply_error
 from spotmesh.agent.http_engine.sse import ServerEvent
 from spotmesh.agent.http_engine.typed.continuation import Entry, Prefix, Splicer
@@ -20,8 +21,6 @@ from spotmesh.agent.http_engine.typed.dialect import Dialect, Kind, Role, Text
 
 Shape = tuple[Kind, ...]
 """The kinds of a prefix's blocks."""
-
-_decode_object = msgspec.json.Decoder(JsonObject).decode
 
 
 @contextlib.contextmanager
@@ -33,7 +32,7 @@ def convert_malformed_reply() -> Iterator[None]:
 
 
 def decode_reply(payload: bytes) -> JsonObject:
-    fields = _decode_object(payload.decode(errors="replace"))
+    fields = decode_object(payload)
     if fields.get("error") or fields.get("type") == "error":
         raise create_reply_error(None, payload)
     return fields
