@@ -20,6 +20,26 @@ def test_isolated_leader_gives_way_to_a_standby(start_world, peers):
     assert len(world.list_machines()) == 6
 
 
+@pytest.mark.parametrize("peer", ["r2", "second"])
+def test_leader_gives_way_to_a_standby_that_reaches_one_more_market_or_router(start_world, peer):
+    world = start_world(build_config())
+    world.routers["second"] = {}
+    world.run_for(3)
+    former_leader = world.leader
+    former_leader.unreachable_peers.add(peer)
+    world.run_until(lambda: world.leader not in (None, former_leader), 35)
+    world.run_for(60)
+    assert count_terms(world) == 2
+
+
+def test_leader_stays_when_each_controller_lacks_another_market(start_world):
+    world = start_world(build_config())
+    for controller, region in zip(world.controllers.values(), world.markets, strict=False):
+        controller.unreachable_peers.add(region)
+    world.run_for(120)
+    assert count_terms(world) == 1
+
+
 def test_leader_stays_when_no_controller_reaches_the_markets(start_world):
     world = start_world(build_config(), controller_count=3)
     for controller in world.controllers.values():

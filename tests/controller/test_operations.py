@@ -107,7 +107,8 @@ def test_teardown_is_not_verified_while_a_region_cannot_be_listed(start_world):
     world = start_world(build_config())
     world.change_settings(mode="teardown")
     world.run_until(lambda: not world.read_records(), 60)
-    world.leader.unreachable_peers.add("r1")
+    for controller in world.controllers.values():
+        controller.unreachable_peers.add("r1")
     verifier = TeardownVerifier()
     verifier.get_progress(world.leader.get_status())
     world.run_for(60)

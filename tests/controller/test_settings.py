@@ -20,6 +20,7 @@ from spotmesh.controller.history import StatusHistory
 from spotmesh.controller.keys import SETTINGS_KEY, SUMMARY_KEY
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.settings import apply_change
+from spotmesh.controller.settings_backup import SettingsSigner
 from spotmesh.protocol.settings import merge_settings
 from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from spotmesh.runtime.admin import AdminError, call_admin, serve_admin
@@ -87,6 +88,27 @@ def test_commands_from_before_and_after_a_store_loss_are_merged(start_world):
     world.leader.crash()
     world.run_for(10)
     assert get_values(world.leader.get_status().settings) == ("running", ("r0",), "3")
+
+
+def test_agents_restore_the_settings_after_the_loss_of_the_store_and_all_controllers(start_world):
+    world = start_steered_world(start_world)
+    world.change_settings(mode="paused")
+    world.run_for(2)
+    machine_count = len(world.list_machines())
+    for controller in world.controllers.values():
+        controller.crash(restart_after_s=1)
+    world.store.restore({})
+    world.run_for(30)
+    assert read_stored_values(world.store) == ("paused", ("r0",), "2")
+    assert len(world.list_machines()) == machine_count
+
+
+def test_settings_backup_with_another_signature_is_ignored(start_world):
+    world = start_world(build_config())
+    signer = SettingsSigner(world.config.name, "another token")
+    world.list_machines()[0].settings_backup = signer.sign_settings(OperatorSettings("teardown", version=9))
+    world.run_for(5)
+    assert world.leader.get_status().settings.mode == "running"
 
 
 @pytest.mark.parametrize("key", [SETTINGS_KEY, SUMMARY_KEY])

@@ -15,7 +15,7 @@ from spotmesh.agent.progress import SAMPLE_INTERVAL_S
 from spotmesh.agent.replica import Replica
 from spotmesh.config.base import split_address
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.control import HUNG_SPEED, AgentReport, SlotDirective
+from spotmesh.protocol.control import HUNG_SPEED, AgentReport, SettingsBackup, SlotDirective
 from spotmesh.providers.base import LocalMachine, ReclaimForecast
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links, maintain_link
@@ -37,6 +37,7 @@ class Agent:
         self._replica = replica
         self._address = machine.address
         self._controller_links: set[Link[SlotDirective]] = set()
+        self._settings_backup: SettingsBackup | None = None
         self._confirmed = asyncio.Event()
         self._notice_deadline: float | None = None
 
@@ -100,6 +101,9 @@ class Agent:
             notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
             engine_error=replica.engine.last_error,
             is_reclaim_likely=isinstance(self._machine, ReclaimForecast) and self._machine.is_reclaim_likely,
+            request_count=sum(len(session.generations) for session in replica.sessions),
+            rated_streams=self._config.replica.rated_streams,
+            settings_backup=self._settings_backup,
         )
 
     def _report_to_controllers(self) -> None:
@@ -113,6 +117,8 @@ class Agent:
 
     def _apply_directive(self, directive: SlotDirective) -> None:
         self._confirmed.set()
+        backups = filter(None, (directive.settings_backup, self._settings_backup))
+        self._settings_backup = max(backups, key=lambda backup: backup.version, default=None)
         if directive.is_draining and not self._replica.is_draining:
             logger.info("draining at the controller's request")
             self._replica.is_draining = True

@@ -6,9 +6,9 @@ import typing
 from rich.console import Console
 from rich.table import Table
 
-from spotmesh.controller.diagnosis import describe_causes
 from spotmesh.protocol.slots import SlotState
 from spotmesh.protocol.status import Decision, RegionStatus, ServiceStatus, TrafficStatus
+from spotmesh.protocol.traffic import describe_causes
 
 MAX_SHOWN_DECISIONS = 15
 UNBOUNDED_WIDTH = 200

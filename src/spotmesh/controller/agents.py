@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from spotmesh.controller.lifecycle import ACTIVE_STATES
-from spotmesh.protocol.control import HUNG_SPEED, AgentReport, MachineIdentity, SlotDirective
+from spotmesh.protocol.control import HUNG_SPEED, AgentReport, MachineIdentity, SettingsBackup, SlotDirective
 from spotmesh.protocol.slots import SlotRecord
 
 REPORT_TIMEOUT_S = 3.0
@@ -59,6 +59,8 @@ class AgentRegistry:
         """By slot ID and machine ID."""
         self.reconnected_at = 0.0
         """When the agent of a loaded replica last opened its link."""
+        self.settings_backup: SettingsBackup | None = None
+        """Sent with each directive."""
         self._get_time = get_time
         self._on_change = on_change
 
@@ -111,9 +113,10 @@ class AgentRegistry:
         agent = self.get_agent(record)
         if agent is None or agent.connection is None:
             return
-        is_draining = record.state not in ACTIVE_STATES
-        if agent.directive is None or (is_draining and not agent.directive.is_draining):
-            agent.directive = SlotDirective(is_draining)
+        was_draining = agent.directive is not None and agent.directive.is_draining
+        directive = SlotDirective(was_draining or record.state not in ACTIVE_STATES, self.settings_backup)
+        if directive != agent.directive:
+            agent.directive = directive
             agent.connection.send(agent.directive)
 
     def remove_expired(self, records: Mapping[str, SlotRecord]) -> None:

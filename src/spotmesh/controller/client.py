@@ -9,15 +9,23 @@ from http import HTTPStatus
 import msgspec
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.status import Health, OperatorSettings, ServiceStatus, SettingsChange
+from spotmesh.controller.status_merge import choose_status, get_reported_routers, has_router_reports
+from spotmesh.protocol.status import (
+    Health,
+    OperatorSettings,
+    RouterStatus,
+    ServiceStatus,
+    SettingsChange,
+    TrafficStatus,
+)
 from spotmesh.runtime.admin import AdminError, call_admin
 
 STATUS_TIMEOUT_S = 1.5
 CONTROLLER_TIMEOUT_S = 0.6
 """After this long without a reply from a healthy leader, any other reply is accepted."""
-MIN_REACH_RATIO = 1.1
-"""A standby's view replaces the leader's if it includes this many times the replicas and routers."""
-MAX_QUERIED_ROUTERS = 12
+SILENT_ROUTER_TIMEOUT_S = 0.9
+"""How long a router that reports to no controller delays a status that is otherwise complete."""
+MAX_QUERIED_ROUTERS = 64
 SETTINGS_TIMEOUT_S = 10.0
 
 
@@ -26,6 +34,8 @@ class _RouterStatus(msgspec.Struct, frozen=True):
     reasons: list[str]
     ready_replicas: int
     ready_regions: int
+    router: RouterStatus | None = None
+    """None up to 0.2.0."""
 
 
 async def fetch_status(config: ServiceConfig) -> ServiceStatus:
@@ -47,14 +57,19 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
     async def query_router(name: str) -> None:
         try:
             body = await _get_status_body(config, config.routers[name].admin_address)
-            replies.append(
-                _convert_router_status(config, name, msgspec.json.decode(body, type=_RouterStatus))
-            )
+            replies.append(_convert_router_status(config, name, body))
         except (AdminError, msgspec.DecodeError) as error:
             failures[f"router {name}"] = error
 
-    async def wait_for_reply(is_sufficient: Callable[[ServiceStatus], bool], timeout_s: float) -> None:
-        while not any(map(is_sufficient, replies)):
+    def get_silent_routers() -> set[str]:
+        return set(config.routers).difference(*map(get_reported_routers, replies))
+
+    def has_complete_view() -> bool:
+        is_healthy = any((reply.source, reply.health) == ("leader", "healthy") for reply in replies)
+        return is_healthy and not get_silent_routers()
+
+    async def wait_for_replies(is_sufficient: Callable[[], bool], timeout_s: float) -> None:
+        while not is_sufficient():
             pending = [task for task in tasks if not task.done()]
             remaining_s = start_time + timeout_s - time.monotonic()
             if not pending or remaining_s <= 0:
@@ -63,13 +78,18 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
 
     tasks = [asyncio.create_task(query_controller(name)) for name in config.controllers]
     try:
-        await wait_for_reply(
-            lambda reply: (reply.source, reply.health) == ("leader", "healthy"), CONTROLLER_TIMEOUT_S
+        await wait_for_replies(has_complete_view, CONTROLLER_TIMEOUT_S)
+        names = sorted(get_silent_routers())
+        router_tasks = [
+            asyncio.create_task(query_router(name))
+            for name in random.sample(names, min(MAX_QUERIED_ROUTERS, len(names)))
+        ]
+        tasks += router_tasks
+        await wait_for_replies(
+            lambda: all(task.done() for task in router_tasks),
+            min(time.monotonic() - start_time + SILENT_ROUTER_TIMEOUT_S, STATUS_TIMEOUT_S),
         )
-        if not any(map(_has_router_reports, replies)):
-            names = random.sample(list(config.routers), min(MAX_QUERIED_ROUTERS, len(config.routers)))
-            tasks += [asyncio.create_task(query_router(name)) for name in names]
-            await wait_for_reply(_has_router_reports, STATUS_TIMEOUT_S)
+        await wait_for_replies(lambda: any(map(has_router_reports, replies)), STATUS_TIMEOUT_S)
     finally:
         for task in tasks:
             task.cancel()
@@ -83,35 +103,6 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
             raise _create_token_error(config, name)
     causes = [f"{name}: {error}" for name, error in failures.items()]
     return _create_empty_status(config, ["no controller or router answered", *causes])
-
-
-def choose_status(replies: list[ServiceStatus]) -> ServiceStatus:
-    """A process sees only what it is linked to, so the reply that counts most is the most accurate."""
-    controllers = [reply for reply in replies if reply.source != "routers"]
-    routers = [reply for reply in replies if reply.source == "routers"]
-
-    def get_reach(reply: ServiceStatus) -> float:
-        reach = reply.ready_replicas + reply.traffic.reporting_routers
-        return reach * MIN_REACH_RATIO if reply.source == "leader" else reach
-
-    best = max(controllers, key=lambda reply: (get_reach(reply), reply.source == "leader"), default=None)
-    if routers:
-        router = max(routers, key=lambda reply: (reply.ready_replicas, reply.health == "degraded"))
-        if best is None or (not _has_router_reports(best) and router.ready_replicas > best.ready_replicas):
-            warning = "the controllers are cut off from the routers" if best else "no controller answered"
-            return msgspec.structs.replace(router, warnings=[warning])
-    assert best is not None
-    warnings = [
-        f"the leader {reply.source_name} reaches only {reply.ready_replicas} ready replicas and "
-        f"{reply.traffic.reporting_routers} routers"
-        for reply in controllers
-        if reply.source == "leader" and best.source != "leader"
-    ]
-    return msgspec.structs.replace(best, warnings=warnings + best.warnings)
-
-
-def _has_router_reports(status: ServiceStatus) -> bool:
-    return status.traffic.reporting_routers > 0
 
 
 def _create_token_error(config: ServiceConfig, process_name: str) -> AdminError:
@@ -207,7 +198,8 @@ def _create_empty_status(config: ServiceConfig, reasons: list[str]) -> ServiceSt
     )
 
 
-def _convert_router_status(config: ServiceConfig, name: str, status: _RouterStatus) -> ServiceStatus:
+def _convert_router_status(config: ServiceConfig, name: str, body: bytes) -> ServiceStatus:
+    status = msgspec.json.decode(body, type=_RouterStatus)
     return msgspec.structs.replace(
         _create_empty_status(config, status.reasons),
         source="routers",
@@ -215,4 +207,6 @@ def _convert_router_status(config: ServiceConfig, name: str, status: _RouterStat
         health=status.health,
         ready_replicas=status.ready_replicas,
         ready_regions=status.ready_regions,
+        routers={name: status.router} if status.router else {},
+        traffic=status.router.traffic if status.router else TrafficStatus(),
     )

@@ -10,11 +10,12 @@ streams lengthen streams in proportion, so each sample is scaled to the duration
 
 import itertools
 import math
-import operator
 import statistics
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+
+import msgspec
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.controller.cached_share import CachedShareEstimator
@@ -24,6 +25,10 @@ from spotmesh.protocol.control import DemandReport
 WINDOW_S = 10.0
 ROUTER_TIMEOUT_S = 3.0
 SILENT_ROUTER_RETENTION_S = 120.0
+UNREPORTED_SHARE = 0.05
+"""Replicas with this share of requests more than the routers report serve a silent router's clients."""
+COMPARISON_LENGTH = 30
+"""The two counts are sampled at different times, so they are compared over this many calls of update()."""
 MAX_REPORT_GAP_S = 2.0
 RECOVERY_S = WINDOW_S + 5.0
 """After a gap in its reports, a router reads the requests that queued during the gap and reports them as
@@ -80,6 +85,8 @@ class _RouterWindow:
     reports: deque[tuple[DemandReport, int]] = field(default_factory=deque)
     """Each with the number of its sampled IDs that were new."""
     duration_s: float = 0.0
+    min_duration_s: float = 0.0
+    """WINDOW_S for a router's successor, whose clients' earlier requests are still in other windows."""
     reported_at: float = 0.0
     service_demand: Demand | None = None
     """The estimate for the whole service at reported_at."""
@@ -92,7 +99,11 @@ class _Recovery:
     window_before_gap: _RouterWindow
 
 
-def compute_stream_slowdown(loads: Sequence[tuple[int, float]], rated_streams: int) -> float:
+def _get_stream_count(demand: Demand) -> float:
+    return demand.stream_count
+
+
+def compute_stream_slowdown(loads: Sequence[tuple[int, float]], rated_streams: float) -> float:
     """Return how many times longer streams last than at rated speed.
 
     `loads` has (stream_count, capacity) for each ready replica, with capacity as in `Replica`.
@@ -107,14 +118,21 @@ def compute_stream_slowdown(loads: Sequence[tuple[int, float]], rated_streams: i
 
 
 class DemandEstimator:
-    def __init__(self, config: FleetConfig) -> None:
+    def __init__(self, config: FleetConfig, router_names: Iterable[str] = ()) -> None:
         self.demand: Demand | None = None
         """As of the last call of update()."""
         self.requests_per_s = 0.0
         """First attempts, at the routers that report."""
         self._config = config
-        self._routers: dict[str, _RouterWindow] = {}
-        self._recoveries: dict[str, _Recovery] = {}
+        self._router_names = set(router_names)
+        self._reported_names: set[str] = set()
+        self._routers: dict[tuple[str, str], _RouterWindow] = {}
+        """By router name and instance ID."""
+        self._recoveries: dict[tuple[str, str], _Recovery] = {}
+        self._unreported_counts: deque[float] = deque(maxlen=COMPARISON_LENGTH)
+        self._complete_demand: Demand | None = None
+        """The last estimate from before clients were served without a report."""
+        self._inherited_stream_count = 0.0
         self._recent_ids: set[int] = set()
         self._older_ids: set[int] = set()
         self._rotated_at = -math.inf
@@ -143,39 +161,79 @@ class DemandEstimator:
         if report.attempt_count or report.open_stream_count:
             self._first_traffic_at = min(self._first_traffic_at, now)
 
-    def update(self, now: float, stream_slowdown: float = 1.0) -> None:
+    def inherit_forecast(self, replica_count: float | None) -> None:
+        """Record the stored forecast, which replaces an earlier estimate while this process has none."""
+        if self.demand is None and replica_count is not None:
+            self._inherited_stream_count = replica_count * self._config.replica.rated_streams
+
+    def update(self, now: float, stream_slowdown: float = 1.0, open_request_count: int | None = 0) -> None:
         """Recompute demand and requests_per_s. Call it about once a second.
 
-        `stream_slowdown` is the result of compute_stream_slowdown().
+        `stream_slowdown` is the result of compute_stream_slowdown(). `open_request_count` is the replicas'
+        own count, or None if it is unknown.
         """
+        is_incomplete = self._has_unreported_traffic(now, open_request_count)
         self._update_demand(now, stream_slowdown)
+        if not is_incomplete:
+            self._complete_demand = self.demand
+        elif self.demand is not None:
+            inherited = msgspec.structs.replace(self.demand, stream_count=self._inherited_stream_count)
+            self.demand = max(self.demand, self._complete_demand or inherited, key=_get_stream_count)
         live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
         self.requests_per_s = self._sum_windows(live).get_unique_rate()
 
+    def _has_unreported_traffic(self, now: float, open_request_count: int | None) -> bool:
+        """Whether a silent router may still serve clients, as it does when only its link has failed."""
+        reports = [window.reports[-1][0] for window in self._group_windows(now)[0]]
+        if self._router_names | self._reported_names <= {report.router_name for report in reports}:
+            self._unreported_counts.clear()
+        elif open_request_count is None:
+            self._unreported_counts.append(math.inf)
+        else:
+            reported_count = sum(item.open_stream_count + item.flex_open_stream_count for item in reports)
+            self._unreported_counts.append(open_request_count - (1 + UNREPORTED_SHARE) * reported_count)
+        return sum(self._unreported_counts) > 0
+
     def _select_window(self, report: DemandReport, now: float) -> _RouterWindow:
         """Return the window that the report belongs to. A gap starts a new window and a recovery."""
-        name = report.router_name
-        window = self._routers.setdefault(name, _RouterWindow())
+        key = (report.router_name, report.instance_id)
+        if key not in self._routers:
+            self._remove_predecessors(report.router_name, now)
+            is_successor = report.router_name in self._reported_names
+            self._routers[key] = _RouterWindow(min_duration_s=WINDOW_S if is_successor else 0.0)
+            self._reported_names.add(report.router_name)
+        window = self._routers[key]
         if window.reports and max(now - window.reported_at, report.interval_s) > MAX_REPORT_GAP_S:
-            recovery = self._recoveries.setdefault(name, _Recovery(now, now, window))
+            recovery = self._recoveries.setdefault(key, _Recovery(now, now, window))
             recovery.ends_at = now + RECOVERY_S
             if now - recovery.started_at < MAX_RECOVERY_S:
-                window = self._routers[name] = _RouterWindow()
-        elif name in self._recoveries and now >= self._recoveries[name].ends_at:
-            del self._recoveries[name]
+                window = self._routers[key] = _RouterWindow()
+        elif key in self._recoveries and now >= self._recoveries[key].ends_at:
+            del self._recoveries[key]
         return window
 
-    def _update_demand(self, now: float, stream_slowdown: float) -> None:
+    def _remove_predecessors(self, name: str, now: float) -> None:
+        for key, window in list(self._routers.items()):
+            if key[0] == name and now - window.reported_at > SILENT_ROUTER_RETENTION_S:
+                del self._routers[key]
+                self._recoveries.pop(key, None)
+
+    def _group_windows(self, now: float) -> tuple[list[_RouterWindow], list[_RouterWindow]]:
+        """Return the windows of the live routers, and of those that fell silent recently."""
         live: list[_RouterWindow] = []
         silent: list[_RouterWindow] = []
-        for name, window in self._routers.items():
-            recovery = self._recoveries.get(name)
+        for key, window in self._routers.items():
+            recovery = self._recoveries.get(key)
             if recovery and window.reported_at - recovery.started_at >= MAX_RECOVERY_S:
                 recovery = None
             if recovery is None and now - window.reported_at <= ROUTER_TIMEOUT_S:
                 live.append(window)
             elif now - window.reported_at <= SILENT_ROUTER_RETENTION_S:
                 silent.append(recovery.window_before_gap if recovery else window)
+        return live, silent
+
+    def _update_demand(self, now: float, stream_slowdown: float) -> None:
+        live, silent = self._group_windows(now)
         if not live:
             return
         totals = self._sum_windows(live)
@@ -211,17 +269,16 @@ class DemandEstimator:
         earlier_demands = [window.service_demand for window in silent if window.service_demand]
         if not earlier_demands:
             return live_demand
-        get_streams = operator.attrgetter("stream_count")
         upper_bound = self._compute_demand(self._sum_windows(live + silent))
-        held_demand = min(max(earlier_demands, key=get_streams), upper_bound, key=get_streams)
-        return max(live_demand, held_demand, key=get_streams)
+        held_demand = min(max(earlier_demands, key=_get_stream_count), upper_bound, key=_get_stream_count)
+        return max(live_demand, held_demand, key=_get_stream_count)
 
     def _sum_windows(self, windows: list[_RouterWindow]) -> _Totals:
         totals = _Totals()
         for window in windows:
             geography = self._config.regions[window.reports[-1][0].region].geography
             totals.open_streams += window.reports[-1][0].open_stream_count
-            weight = 1 / window.duration_s
+            weight = 1 / max(window.duration_s, window.min_duration_s)
             attempts = sum(report.attempt_count for report, _ in window.reports) * weight
             totals.attempts += attempts
             totals.attempts_by_geography[geography] = (

@@ -5,11 +5,15 @@ The service is healthy only while clients can be served. Each message names wher
 
 from collections.abc import Iterable, Iterator, Mapping
 
-from spotmesh.protocol.status import RouterStatus, ServiceStatus, TrafficStatus
+from spotmesh.protocol.status import RouterStatus, ServiceStatus
+from spotmesh.protocol.traffic import (
+    MAX_HEALTHY_ERROR_SHARE,
+    describe_causes,
+    get_failed_share,
+    get_refused_share,
+)
 
-MAX_HEALTHY_ERROR_SHARE = 0.01
 MAX_NAME_COUNT = 5
-MAX_CAUSE_COUNT = 3
 
 
 def list_reasons(status: ServiceStatus) -> list[str]:
@@ -54,11 +58,6 @@ def list_traffic_warnings(status: ServiceStatus) -> list[str]:
     return warnings
 
 
-def describe_causes(rates: Mapping[str, float]) -> str:
-    """`rates` are by error code, the highest first."""
-    return ", ".join(f"{code} {rate:,.1f}/s" for code, rate in list(rates.items())[:MAX_CAUSE_COUNT])
-
-
 def _has_ready_router(status: ServiceStatus) -> bool:
     return any(router.state == "ready" for router in status.routers.values())
 
@@ -74,8 +73,8 @@ def _describe_errors(status: ServiceStatus, *, is_service_wide: bool) -> Iterato
     """Describe refusals and failures above the healthy share: the service's, or only some routers'."""
     traffic = status.traffic
     for verb, get_share, rates in (
-        ("refused", _get_refused_share, traffic.refusals_by_cause),
-        ("failed", _get_failed_share, traffic.failures_by_cause),
+        ("refused", get_refused_share, traffic.refusals_by_cause),
+        ("failed", get_failed_share, traffic.failures_by_cause),
     ):
         shares = {name: get_share(router.traffic) for name, router in status.routers.items()}
         names = [name for name, share in shares.items() if share > MAX_HEALTHY_ERROR_SHARE]
@@ -90,16 +89,6 @@ def _describe_errors(status: ServiceStatus, *, is_service_wide: bool) -> Iterato
             text += f"; demand is {traffic.offered_streams:,.0f} streams"
             text += f", and capacity is {traffic.capacity_streams:,}"
         yield text
-
-
-def _get_refused_share(traffic: TrafficStatus) -> float:
-    return traffic.refused_share
-
-
-def _get_failed_share(traffic: TrafficStatus) -> float:
-    """A long stream may fail in a window without attempts."""
-    failure_rate = sum(traffic.failures_by_cause.values())
-    return failure_rate / max(traffic.attempts_per_s, failure_rate) if failure_rate else 0.0
 
 
 def _group_names(messages: Mapping[str, str | None]) -> dict[str, list[str]]:

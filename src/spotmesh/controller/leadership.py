@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from spotmesh.controller.keys import LEADER_KEY, LeaderSummary
 from spotmesh.controller.observer import Observer
+from spotmesh.controller.status_merge import MIN_REACH_RATIO, get_reported_routers
 from spotmesh.controller.table import FencedOutError
 from spotmesh.controller.term import LeaderCounters, Term
 from spotmesh.policy.factory import create_policy
@@ -17,6 +18,8 @@ from spotmesh.store.election import Election, Leadership
 CONNECTIVITY_CHECK_INTERVAL_S = 2.0
 MIN_CONNECTIVITY = 0.5
 MIN_CONNECTIVITY_GAIN = 0.25
+SUPERSET_CHECK_COUNT = 5
+"""A leader with a smaller deficit steps down once a peer has reached strictly more in this many checks."""
 ABSTENTION_S = 15.0
 """A leader that stepped down does not campaign for this long."""
 
@@ -83,7 +86,9 @@ class Candidate:
                 await asyncio.wait([loss, better_peer], return_when=asyncio.FIRST_COMPLETED)
                 has_stepped_down = not loss.done()
                 if has_stepped_down:
-                    logger.warning("stepping down: %s reaches more markets or agents", better_peer.result())
+                    logger.warning(
+                        "stepping down: %s reaches more markets, agents or routers", better_peer.result()
+                    )
                 else:
                     logger.warning("leadership lost: %s", loss.result().value)
                 for task in (term_task, loss, better_peer):
@@ -94,29 +99,43 @@ class Candidate:
 
     async def _wait_for_better_peer(self) -> str:
         """The leader stays unless a peer does better, so an outage of the markets causes no flapping."""
-        previous_name = None
+        check_counts: dict[str, int] = {}
         while True:
             await asyncio.sleep(CONNECTIVITY_CHECK_INTERVAL_S)
-            name = await self._find_better_peer()
-            if name is not None and name == previous_name:
-                return name
-            previous_name = name
+            previous_counts, check_counts = check_counts, {}
+            for name, required_count in (await self._find_better_peers()).items():
+                check_counts[name] = previous_counts.get(name, 0) + 1
+                if check_counts[name] >= required_count:
+                    return name
 
-    async def _find_better_peer(self) -> str | None:
-        markets = self._observer.markets
-        own_connectivity = self._compute_connectivity(
-            sum(market.is_reachable for market in markets.values()),
-            self._observer.count_ready_replicas().total(),
-        )
-        if own_connectivity > MIN_CONNECTIVITY:
-            return None
+    async def _find_better_peers(self) -> dict[str, int]:
+        """Return, for each peer that reaches more, in how many consecutive checks it must do so."""
+        observer, markets = self._observer, self._observer.markets
+        regions = {name for name, market in markets.items() if market.is_reachable}
+        router_statuses = observer.routers.build_router_statuses(observer.get_time())
+        routers = {name for name, router in router_statuses.items() if router.state != "silent"}
+        ready_count = observer.count_ready_replicas().total()
+        connectivity = self._compute_connectivity(len(regions), ready_count)
+        if connectivity >= 1 and len(routers) == len(router_statuses):
+            return {}
+        peers = {}
         for status in await self._fetch_peer_statuses():
-            reachable_count = sum(self._does_peer_reach(status, region) for region in markets)
-            connectivity = self._compute_connectivity(reachable_count, status.ready_replicas)
             # A standby names the leader only while it reaches the store.
-            if status.leader == self.name and connectivity >= own_connectivity + MIN_CONNECTIVITY_GAIN:
-                return status.source_name
-        return None
+            if status.leader != self.name or status.source_name is None:
+                continue
+            peer_regions = {region for region in markets if self._does_peer_reach(status, region)}
+            peer_routers = get_reported_routers(status)
+            gain = self._compute_connectivity(len(peer_regions), status.ready_replicas) - connectivity
+            # Replica counts are sampled at different times, so a small difference is not evidence.
+            has_fewer = status.ready_replicas * MIN_REACH_RATIO < ready_count
+            has_more = status.ready_replicas > ready_count * MIN_REACH_RATIO
+            if connectivity <= MIN_CONNECTIVITY and gain >= MIN_CONNECTIVITY_GAIN:
+                peers[status.source_name] = 2
+            elif (peer_regions >= regions and peer_routers >= routers and not has_fewer) and (
+                peer_regions > regions or peer_routers > routers or has_more
+            ):
+                peers[status.source_name] = SUPERSET_CHECK_COUNT
+        return peers
 
     def _does_peer_reach(self, status: ServiceStatus, region: str) -> bool:
         region_status = status.regions.get(region)

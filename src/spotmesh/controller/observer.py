@@ -1,6 +1,7 @@
 """Everything that a controller observes, whether or not it leads."""
 
 import asyncio
+import statistics
 from collections import Counter
 from collections.abc import Callable, Mapping
 
@@ -9,6 +10,7 @@ from spotmesh.controller.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.demand import DemandEstimator, compute_stream_slowdown
 from spotmesh.controller.markets import Market
 from spotmesh.controller.mirror import StoreMirror
+from spotmesh.controller.settings_backup import SettingsSigner
 from spotmesh.controller.tombstones import Tombstones
 from spotmesh.controller.traffic import RouterRegistry
 from spotmesh.protocol.control import AgentReport, DemandReport
@@ -32,6 +34,7 @@ class Observer:
         store: Store,
         providers: Mapping[str, CloudProvider],
         get_time: Callable[[], float],
+        admin_token: str = "",
     ) -> None:
         self.config = config
         self.get_time = get_time
@@ -44,7 +47,8 @@ class Observer:
         self.mirror = StoreMirror(
             store, self.registry.send_directive, self.closed_slots.add_record, self.changed.set
         )
-        self.estimator = DemandEstimator(config)
+        self._signer = SettingsSigner(config.name, admin_token)
+        self.estimator = DemandEstimator(config, config.routers)
         self.routers = RouterRegistry(config)
         self.markets = {
             region: Market(region, provider, get_time, self.changed.set)
@@ -84,10 +88,24 @@ class Observer:
     def _compute_stream_slowdown(self) -> float:
         now, agents = self.get_time(), self.registry.agents.values()
         loads = [(agent.report.stream_count, agent.capacity) for agent in agents if agent.is_ready(now)]
-        return compute_stream_slowdown(loads, self.config.replica.rated_streams)
+        default = self.config.replica.rated_streams
+        rated_counts = [agent.report.rated_streams or default for agent in agents if agent.is_ready(now)]
+        return compute_stream_slowdown(loads, statistics.fmean(rated_counts or [default]))
+
+    def _count_open_requests(self) -> int | None:
+        """Count at the replicas. Return None if a ready replica is silent, and so may serve any number."""
+        now = self.get_time()
+        agents = {key: agent for key, agent in self.registry.agents.items() if agent.is_reporting(now)}
+        records = self.mirror.records.values()
+        if any(item.state == "ready" and (item.slot_id, item.machine_id) not in agents for item in records):
+            return None
+        return sum(agent.report.request_count or agent.report.stream_count for agent in agents.values())
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
         self.registry.record_report(connection, report)
+        if settings := self._signer.read_backup(report.settings_backup):
+            self.mirror.apply_settings(settings)
+        self.registry.settings_backup = self._signer.sign_settings(self.mirror.settings)
         record = self.mirror.records.get(report.identity.slot_id)
         if record is not None:
             self.registry.send_directive(record)
@@ -104,6 +122,9 @@ class Observer:
             while True:
                 await asyncio.sleep(UPDATE_INTERVAL_S)
                 self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()
-                self.estimator.update(self.get_time(), self._compute_stream_slowdown())
+                self.estimator.inherit_forecast(self.mirror.summary.needed_replicas)
+                self.estimator.update(
+                    self.get_time(), self._compute_stream_slowdown(), self._count_open_requests()
+                )
                 self.registry.remove_expired(self.mirror.records)
                 self.changed.set()

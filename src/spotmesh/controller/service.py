@@ -21,7 +21,7 @@ from spotmesh.controller.status import build_status
 from spotmesh.protocol.status import ServiceStatus
 from spotmesh.providers.base import load_provider_module
 from spotmesh.runtime.admin import serve_admin
-from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import accept_links
 from spotmesh.runtime.memory import collect_cycles
 from spotmesh.store.factory import open_store
@@ -38,6 +38,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
     if name not in config.controllers:
         raise ConfigError(f"no controller is named {name!r}; choose from {', '.join(config.controllers)}")
     credentials = load_credentials(config.security)
+    admin_token = read_secrets(config.security.admin_token_file)[0]
     async with contextlib.AsyncExitStack() as stack:
         store = open_store(config.control_store, config.security)
         stack.push_async_callback(store.close)
@@ -47,7 +48,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 config, region_name
             )
             stack.push_async_callback(providers[region_name].close)
-        observer = Observer(config, store, providers, create_clock())
+        observer = Observer(config, store, providers, create_clock(), admin_token)
         peer_names = [peer_name for peer_name in config.controllers if peer_name != name]
         fetch_peer_statuses = functools.partial(fetch_controller_statuses, config, peer_names)
         candidate = Candidate(name, observer, store, random.SystemRandom(), fetch_peer_statuses)

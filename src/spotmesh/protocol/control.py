@@ -21,6 +21,14 @@ class MachineIdentity(msgspec.Struct, frozen=True):
     revision: str
 
 
+class SettingsBackup(msgspec.Struct, frozen=True):
+    """The operator settings, signed by a controller. An agent keeps the one with the highest version."""
+
+    version: int
+    value: bytes
+    signature: bytes
+
+
 class AgentReport(msgspec.Struct, frozen=True, tag=True):
     """Sent when the link opens, every second, and at once when state changes or a notice arrives."""
 
@@ -36,6 +44,11 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     """Why the engine last exited or failed. None until then, and once it is ready again."""
     is_reclaim_likely: bool = False
     """The cloud expects to reclaim the machine, and has not yet sent a notice."""
+    request_count: int | None = None
+    """Open requests, as routers count them. stream_count counts each choice of a request."""
+    rated_streams: int | None = None
+    """In the agent's configuration, which differs from the controller's until a rollout follows a change."""
+    settings_backup: SettingsBackup | None = None
 
 
 class DemandReport(msgspec.Struct, frozen=True, tag=True):
@@ -76,12 +89,15 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """Why the router can serve no request, as /readyz reports it. A ledger outage is not such a reason."""
     ledger_error: str | None = None
     """Why requests with an ID cannot complete: a shard is unreachable or cannot write."""
+    instance_id: str = ""
+    """Differs between the processes that share router_name while one replaces the other."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):
-    """Confirms that the agent's slot has an open record. Sent again whenever is_draining changes."""
+    """Confirms that the agent's slot has an open record. Sent again whenever a field changes."""
 
     is_draining: bool
+    settings_backup: SettingsBackup | None = None
 
 
 ControllerInput = AgentReport | DemandReport

@@ -118,7 +118,7 @@ class CostStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """When source is `routers` or `none`, the fields from needed_replicas on keep their defaults."""
+    """When source is `routers` or `none`, only `routers` and `traffic` are set from needed_replicas on."""
 
     time: float
     service: str

@@ -4,6 +4,13 @@ from collections.abc import Collection
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import DemandReport
+from spotmesh.protocol.status import TrafficStatus
+from spotmesh.protocol.traffic import (
+    MAX_HEALTHY_ERROR_SHARE,
+    describe_causes,
+    get_failed_share,
+    get_refused_share,
+)
 from spotmesh.router.counters import Counters
 from spotmesh.router.errors import CLIENT_CAUSES
 from spotmesh.router.messages import WorkerReport
@@ -34,7 +41,7 @@ class RouterSummary:
         reasons = [report.unready_reason for report in self._reports] or [STARTING_REASON]
         return reasons[0] if all(reasons) else None
 
-    def get_degraded_reasons(self) -> list[str]:
+    def get_degraded_reasons(self, traffic: TrafficStatus) -> list[str]:
         config, name, reasons = self._config, self._name, []
         if (
             self.ready_replica_count < config.min_ready_replicas
@@ -49,9 +56,15 @@ class RouterSummary:
             reasons.append(f"router {name} is not ready: {reason}")
         if self.ledger_error:
             reasons.append(f"router {name} refuses requests with an ID; the ledger: {self.ledger_error}")
+        for verb, share, rates in (
+            ("refused", get_refused_share(traffic), traffic.refusals_by_cause),
+            ("failed", get_failed_share(traffic), traffic.failures_by_cause),
+        ):
+            if share > MAX_HEALTHY_ERROR_SHARE:
+                reasons.append(f"router {name} {verb} {share:.1%} of its attempts: {describe_causes(rates)}")
         return reasons
 
-    def build_demand_report(self, counters: Counters, interval_s: float) -> DemandReport:
+    def build_demand_report(self, counters: Counters, interval_s: float, instance_id: str) -> DemandReport:
         """counters covers the last interval_s."""
         totals = counters.totals
         generating_count = self.open_stream_count - sum(report.committing_count for report in self._reports)
@@ -63,6 +76,7 @@ class RouterSummary:
 
         return DemandReport(
             router_name=self._name,
+            instance_id=instance_id,
             region=self._config.routers[self._name].region,
             interval_s=interval_s,
             open_stream_count=max(0, generating_count - flex_count),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import secrets
 import time
 from collections.abc import Iterator
 
@@ -14,6 +15,8 @@ from prometheus_client import Metric
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.status import RouterStatus
+from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.api_keys import KeysFile, load_api_keys, watch_keys_file
 from spotmesh.router.counters import Counters
 from spotmesh.router.directory import Directory
@@ -56,6 +59,8 @@ class Supervisor:
         self._controller_links: set[Link[None]] = set()
         self._all_counters = Counters()
         self._recent_counters = Counters()
+        self._instance_id = secrets.token_hex(8)
+        self._traffic = TrafficWindow()
         self._request_log = RequestLog(name)
 
     async def run(self) -> None:
@@ -182,7 +187,10 @@ class Supervisor:
             started_at = time.monotonic()
             await self._wait_for_worker_reports()
             counters, self._recent_counters = self._recent_counters, Counters()
-            report = self._summarize().build_demand_report(counters, time.monotonic() - started_at)
+            report = self._summarize().build_demand_report(
+                counters, time.monotonic() - started_at, self._instance_id
+            )
+            self._traffic.add_report(report, time.monotonic())
             for link in self._controller_links:
                 link.send(report)
 
@@ -192,9 +200,12 @@ class Supervisor:
     def _get_unready_reason(self) -> str | None:
         return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
 
+    def _build_router_status(self) -> RouterStatus:
+        return build_router_status(self._router.region, [self._traffic])
+
     def _get_degraded_reasons(self) -> list[str]:
         key_errors = [f"router {self._name}: {error}" for error in self._keys_file.errors[:1]]
-        return self._summarize().get_degraded_reasons() + key_errors
+        return self._summarize().get_degraded_reasons(self._build_router_status().traffic) + key_errors
 
     async def _get_status(self, _: web.Request) -> web.Response:
         summary, reasons = self._summarize(), self._get_degraded_reasons()
@@ -206,6 +217,7 @@ class Supervisor:
                 "ready_regions": summary.ready_region_count,
                 "worker_pids": self._pool.get_pids(),
                 "open_streams": summary.open_stream_count,
+                "router": msgspec.to_builtins(self._build_router_status()),
             }
         )
 

@@ -33,6 +33,8 @@ class FakeMachine:
     is_confirmed: bool = False
     is_draining: bool = False
     is_silent: bool = False
+    rated_streams: int | None = None
+    settings_backup: object = None
     connections: dict = field(default_factory=dict)
 
     @property
@@ -54,6 +56,8 @@ class FakeMachine:
             remaining_s,
             engine_error=self.engine_error,
             is_reclaim_likely=self.is_reclaim_likely,
+            rated_streams=self.rated_streams,
+            settings_backup=self.settings_backup,
         )
 
 
@@ -63,6 +67,8 @@ class AgentConnection:
 
     def send(self, directive):
         self._machine.is_confirmed = True
+        backups = filter(None, (directive.settings_backup, self._machine.settings_backup))
+        self._machine.settings_backup = max(backups, key=lambda backup: backup.version, default=None)
         self._machine.is_draining |= directive.is_draining
 
 

@@ -62,7 +62,7 @@ class SimulatedController(Process):
         super().__init__()
         self.name = name
         self.unreachable_peers = set()
-        """Any of `store`, `agents`, `routers` and region names."""
+        """Any of `store`, `agents`, `routers`, region names and router names."""
         self._world = world
         self.store = world.wrap_store(StoreClient(world.store, self))
         providers = {region: MarketClient(market, region, self) for region, market in world.markets.items()}
@@ -220,7 +220,8 @@ class World:
         for controller in self.controllers.values():
             if controller.is_running and controller.can_reach("routers"):
                 for name, changes in self.routers.items():
-                    controller.observer.record_demand_report(replace(report, router_name=name, **changes))
+                    if controller.can_reach(name):
+                        controller.observer.record_demand_report(replace(report, router_name=name, **changes))
         self.schedule(1.0, self._report_demand)
 
     def _describe_records(self):

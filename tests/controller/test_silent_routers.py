@@ -1,0 +1,122 @@
+"""Demand while a router's reports are missing, interrupted, or come from two processes."""
+
+import pytest
+from msgspec.structs import replace
+
+from spotmesh.config.router import RouterConfig
+from spotmesh.controller.demand import DemandEstimator
+from spotmesh.controller.traffic import RouterRegistry
+from spotmesh.protocol.control import DemandReport
+from tests.support.control_plane.world import build_config
+
+LIGHT_TRAFFIC = {"open_stream_count": 50, "attempt_count": 5, "admitted_count": 5}
+STREAM_COUNT = 550 + 50
+
+
+def get_stream_count(world):
+    return world.leader.observer.estimator.demand.stream_count
+
+
+def start_busy_world(start_world):
+    routers = {name: RouterConfig(region="r0", address="", admin_address="") for name in ("router", "light")}
+    world = start_world(build_config(policy="risk", routers=routers, max_replicas=40), controller_count=1)
+    world.routers["light"] = LIGHT_TRAFFIC
+    serve_streams(world, STREAM_COUNT, 90)
+    return world
+
+
+def serve_streams(world, stream_count, duration_s):
+    """Return the lowest forecast, in streams."""
+    forecasts = []
+    for _ in range(duration_s):
+        machines = world.list_ready_machines()
+        for machine in world.list_running_machines():
+            machine.stream_count = stream_count // len(machines) * (machine in machines)
+        world.run_for(1)
+        if world.leader:
+            forecasts.append(100 * world.leader.candidate.summary.needed_replicas)
+    return min(forecasts)
+
+
+@pytest.mark.parametrize("restarts_controller", [False, True])
+def test_forecast_stays_while_replicas_serve_a_silent_routers_clients(start_world, restarts_controller):
+    world = start_busy_world(start_world)
+    del world.routers["router"]
+    if restarts_controller:
+        world.leader.crash(restart_after_s=1)
+    assert serve_streams(world, STREAM_COUNT, 300) >= 0.95 * STREAM_COUNT
+    assert get_stream_count(world) <= 1.05 * STREAM_COUNT
+    world.routers["router"] = {}
+    assert serve_streams(world, STREAM_COUNT, 60) >= 0.95 * STREAM_COUNT
+
+
+def test_demand_falls_once_a_silent_router_has_no_clients(start_world):
+    world = start_busy_world(start_world)
+    del world.routers["router"]
+    serve_streams(world, STREAM_COUNT, 150)
+    serve_streams(world, 40, 40)
+    assert get_stream_count(world) == pytest.approx(50)
+
+
+def test_forecast_stays_while_a_router_and_its_replicas_have_never_reported(start_world):
+    """As during an upgrade that changes the link protocol."""
+    world = start_busy_world(start_world)
+    del world.routers["router"]
+    for machine in world.list_machines():
+        machine.is_silent = True
+    world.leader.crash(restart_after_s=1)
+    assert serve_streams(world, 0, 240) >= 0.95 * STREAM_COUNT
+
+
+def test_two_processes_of_one_router_add_up():
+    config = build_config()
+    estimator, registry = DemandEstimator(config), RouterRegistry(config)
+    old = DemandReport("router", "r0", 1.0, 800, 100, 100, 0, 0, [], [])
+    for second in range(400):
+        reports = [old]
+        if second >= 100:
+            count = max(1, 700 - 100 * (second - 100))
+            reports = [
+                replace(old, open_stream_count=800 - count, instance_id="new"),
+                replace(
+                    old, open_stream_count=count, attempt_count=0, admitted_count=0, unready_reason="drains"
+                ),
+            ][: 2 if second < 250 else 1]
+        for report in reports:
+            estimator.record_report(report, second)
+            registry.record_report(report, second)
+        estimator.update(second)
+        if second >= 90:
+            assert estimator.demand.stream_count == pytest.approx(800, rel=0.02)
+            assert registry.build_router_statuses(second)["router"].state == "ready"
+            assert registry.build_service_traffic(second).reporting_routers == 1
+
+
+@pytest.mark.parametrize("is_first_report_lost", [False, True])
+@pytest.mark.parametrize("first_pause_s", [0, 90])
+def test_demand_is_measured_while_routers_pause_for_5_of_every_15_seconds(
+    first_pause_s, is_first_report_lost
+):
+    estimator, admitted_counts, queued_count, estimates = DemandEstimator(build_config()), [], 0, []
+    for second in range(first_pause_s + 400):
+        queued_count += 60 if second >= first_pause_s else 30
+        phase = second % 15 if second >= first_pause_s else None
+        count = 0 if phase in range(5) else queued_count
+        queued_count -= count
+        admitted_counts.append(count)
+        if count and not (phase == 5 and is_first_report_lost):
+            interval_s, open_count = 6.0 if phase == 5 else 1.0, sum(admitted_counts[-8:])
+            report = DemandReport("router", "r0", interval_s, open_count, count, count, 0, 0, [], [])
+            estimator.record_report(report, second)
+        estimator.update(second)
+        estimates.append(estimator.demand and estimator.demand.stream_count)
+    assert sum(estimates[-150:]) / 150 == pytest.approx(60 * 8, rel=0.15)
+
+
+def test_demand_does_not_depend_on_the_controllers_rated_streams(start_world):
+    world = start_world(build_config())
+    world.change_settings(mode="paused")
+    for machine in world.list_machines():
+        machine.stream_count = machine.rated_streams = 200
+    world.run_for(120)
+    assert get_stream_count(world) == pytest.approx(550)
