@@ -151,7 +151,7 @@ async def test_mutual_tls_admits_only_certificates_of_the_service_authority(tmp_
     authority = create_authority(tmp_path / "own")
     issuer = authority if is_trusted else create_authority(tmp_path / "other")
     dialer_tls = msgspec.structs.replace(
-        issuer.issue_replica_certificate("dialer"), ca_file=authority.ca_file
+        issuer.issue_node_certificate("dialer", []), ca_file=authority.ca_file
     )
     listener_credentials, dialer_credentials = (
         load_credentials(SecurityConfig(str(token_file), "", "", tls))

@@ -9,6 +9,7 @@ from spotmesh.runtime.link import Link
 
 class ReportLink(Link[ControllerInput]):
     decoder = msgspec.msgpack.Decoder(ControllerInput)
+    accepts_replicas = True
 
     def __init__(self, observer: Observer) -> None:
         super().__init__()
@@ -19,6 +20,8 @@ class ReportLink(Link[ControllerInput]):
         if isinstance(message, AgentReport):
             self._identity = message.identity
             self._observer.record_agent_report(self, message)
+        elif self.is_replica_peer:
+            self.reject_replica()
         else:
             self._observer.record_demand_report(message)
 

@@ -15,9 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from spotmesh.config.base import ConfigError
 from spotmesh.config.security import CertificateConfig, MutualTlsConfig
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME
-
-STORE_ACCESS_NAME = f"store-access.{INTERNAL_SERVER_NAME}"
-"""etcd accepts only client and peer certificates that carry this name. Replicas' certificates lack it."""
+from spotmesh.runtime.credentials import STORE_ACCESS_NAME as STORE_ACCESS_NAME
 
 AUTHORITY_LIFETIME = timedelta(days=3650)
 CERTIFICATE_LIFETIME = timedelta(days=825)

@@ -10,6 +10,8 @@ from spotmesh.config.security import CertificateConfig, MutualTlsConfig, Securit
 
 INTERNAL_SERVER_NAME = "spotmesh.internal"
 """Every internal certificate carries this name, because replicas' addresses are not known in advance."""
+STORE_ACCESS_NAME = f"store-access.{INTERNAL_SERVER_NAME}"
+"""Stores, ledgers and agents accept only certificates with this name. Replicas' certificates lack it."""
 
 MIN_SECRET_LENGTH = 16
 _HEADING = re.compile(

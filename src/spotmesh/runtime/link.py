@@ -19,7 +19,7 @@ import msgspec
 
 from spotmesh.config.base import ConfigError, is_loopback, split_address
 from spotmesh.runtime.buffers import SharedBufferProtocol
-from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, STORE_ACCESS_NAME, Credentials
 from spotmesh.runtime.sockets import disable_pacing, explain_listen_error
 
 PROTOCOL_VERSION = 2
@@ -55,11 +55,14 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
     heartbeat_interval_s = 1.0
     max_silent_intervals = 4
     """Silence is counted in timer ticks, not seconds, so that a paused process does not blame its peers."""
+    accepts_replicas = False
+    """Whether a process with a replica's certificate may dial this link."""
 
     def __init__(self) -> None:
         self.is_open = False
         self.closed = asyncio.Event()
         self.silent_interval_count = 0
+        self.is_replica_peer = False
         self._buffer = bytearray()
         self._has_sent = False
         self._has_received = False
@@ -97,11 +100,16 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
                 self.is_open = False
                 self.handle_close()
 
+    def reject_replica(self) -> None:
+        self._reject_peer("it has a replica's certificate, and this requires a node's")
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         link_socket = transport.get_extra_info("socket")
         if link_socket is not None and link_socket.family != socket.AF_UNIX:
             disable_pacing(link_socket)
+        if isinstance(certificate := transport.get_extra_info("peercert"), dict):
+            self.is_replica_peer = ("DNS", STORE_ACCESS_NAME) not in certificate.get("subjectAltName", ())
         self._peer_address = transport.get_extra_info("peername")
         self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
         if self._is_dialer:
@@ -148,7 +156,9 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         del buffer[:offset]
 
     def _check_greeting(self, frame: bytearray) -> None:
-        if hmac.compare_digest(frame, format_greeting(self.protocol_version, self._cluster_token)):
+        if self.is_replica_peer and not self.accepts_replicas:
+            self.reject_replica()
+        elif hmac.compare_digest(frame, format_greeting(self.protocol_version, self._cluster_token)):
             self.is_open = True
             self.handle_open()
         elif greeting := _parse_greeting(frame):

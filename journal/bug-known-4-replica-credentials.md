@@ -1,0 +1,15 @@
+# A replica's credentials could use up request IDs and halt the ledger
+
+**Found.** The project's documents left it to a firewall. On real processes of ce442ee, a link with a replica's certificate
+committed an ID, whose first request then got 409. That needs the client's API key. Without one, a false checkpoint halted the
+shard.
+
+**Cause.** Only the stores checked the kind of certificate.
+
+**Fix.** Every link refuses a replica's certificate unless it opts in. Only the controller's does, and it refuses a router's
+report from one. Both attempts now fail, and the requests get 200. Existing certificates already carry the name that is checked.
+
+**Test.** `tests/runtime/test_replica_credentials.py`. Its expected failure shows what remains: replicas share one certificate, so
+one can report as another. That needs a credential per machine.
+
+**Cost.** None.

@@ -1,0 +1,70 @@
+"""Every replica holds the cluster token and a certificate, which must allow only an agent's work."""
+
+import asyncio
+from unittest.mock import MagicMock
+
+import msgspec
+import pytest
+
+from spotmesh.agent.links import WorkerLink
+from spotmesh.config.security import SecurityConfig
+from spotmesh.controller.links import ReportLink
+from spotmesh.ledger.session import Session
+from spotmesh.protocol.control import AgentReport, DemandReport
+from spotmesh.runtime.certificates import create_authority
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.link import Link, accept_links, open_link
+from tests.support.data_plane import wait_until
+from tests.support.etcd import reserve_address
+
+
+class Dialer(Link):
+    decoder = msgspec.msgpack.Decoder()
+
+    def handle_message(self, message):
+        pass
+
+
+async def is_accepted(directory, link, kind, *messages):
+    """Dial link with a certificate of the given kind, and return whether it is open after the messages."""
+    (directory / "token").write_text("cluster-token-for-tests")
+    authority, address, dialer = create_authority(directory), reserve_address(), Dialer()
+    certificates = {
+        "node": authority.issue_node_certificate("node", []),
+        "replica": authority.issue_replica_certificate("replica"),
+    }
+    own, peer = (
+        load_credentials(SecurityConfig(str(directory / "token"), "", "", certificates[name]))
+        for name in ("node", kind)
+    )
+    dialer.protocol_version = link.protocol_version
+    link.max_silent_intervals = 1000
+    async with await accept_links(address, own, lambda: link):
+        await open_link(address, peer, dialer)
+        await wait_until(lambda: link.is_open or link.closed.is_set())
+        for message in messages:
+            link.handle_message(message)
+        is_open = link.is_open
+        dialer.close()
+        await asyncio.wait_for(link.closed.wait(), 30)
+    return is_open
+
+
+@pytest.mark.parametrize("kind", ["node", "replica"])
+@pytest.mark.parametrize("create_link", [lambda: Session({}, MagicMock()), lambda: WorkerLink(MagicMock())])
+async def test_ledgers_and_agents_refuse_a_replica(tmp_path, create_link, kind):
+    assert await is_accepted(tmp_path, create_link(), kind) == (kind == "node")
+
+
+@pytest.mark.parametrize(
+    ("kind", "message_type", "expected"),
+    [("node", DemandReport, True), ("replica", AgentReport, True), ("replica", DemandReport, False)],
+)
+async def test_replica_cannot_report_as_a_router(tmp_path, kind, message_type, expected):
+    assert await is_accepted(tmp_path, ReportLink(MagicMock()), kind, MagicMock(message_type)) == expected
+
+
+@pytest.mark.xfail(reason="known-4: all replicas share one certificate", strict=True)
+async def test_replica_cannot_report_for_two_machines(tmp_path):
+    reports = MagicMock(AgentReport), MagicMock(AgentReport)
+    assert not await is_accepted(tmp_path, ReportLink(MagicMock()), "replica", *reports)
