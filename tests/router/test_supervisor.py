@@ -4,6 +4,7 @@ import json
 import logging
 import os
 import signal
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -180,3 +181,31 @@ async def test_worker_that_gets_sigterm_is_replaced_while_it_drains(tmp_path):
             new_writer.close()
             old_writer.write(b"}")
             assert b"no_replicas" in await old_reader.read()
+
+
+async def test_copy_that_starts_or_drains_leaves_the_weight_port_to_another(tmp_path):
+    async def read_weights():
+        replies = set()
+        for _ in range(30):
+            reader, writer = await asyncio.open_connection(*weight_address)
+            replies.add(await reader.read())
+            writer.close()
+        return replies
+
+    def write_weight(_, writer):
+        writer.write(b"ready")
+        writer.close()
+
+    weight_address = split_address(reserve_address())
+    config = create_config(tmp_path, router={"weight_port": weight_address[1]})
+    start_other_copy = partial(asyncio.start_server, write_weight, *weight_address, reuse_port=True)
+    async with await start_other_copy(), run_router(config):
+        assert await read_weights() == {b"ready"}
+    async with run_router(config) as router, await start_other_copy():
+        reader, writer = await asyncio.open_connection(*split_address(config.routers["router"].address))
+        with contextlib.closing(writer):
+            writer.write(b"GET /healthz HTTP/1.1\r\n\r\nGET /heal")
+            await reader.readuntil(b"}")
+            router.cancel()
+            await poll_until(lambda: get_status_code(config), None)
+            assert await read_weights() == {b"ready"}

@@ -43,6 +43,15 @@ class _ControllerLink(TrackedLink[None]):
     decoder = msgspec.msgpack.Decoder(None)
 
 
+async def _is_listening(host: str, port: int) -> bool:
+    try:
+        _, writer = await asyncio.open_connection(host, port)
+    except OSError:
+        return False
+    writer.close()
+    return True
+
+
 class Supervisor:
     def __init__(self, config: ServiceConfig, name: str, loop_factory: LoopFactory) -> None:
         self._config = config
@@ -104,24 +113,36 @@ class Supervisor:
                 )
             )
             if (port := self._router.weight_port) is not None:
-                host, _ = split_address(self._router.address)
-                with explain_listen_error(f"{host}:{port}"):
-                    server = await asyncio.start_server(self._write_weight, host, port, reuse_port=True)
-                stack.callback(server.close)
+                await self._serve_weight(stack, split_address(self._router.address)[0], port)
             await self._draining.wait()
             while not await self._has_successor():
                 await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+
+    async def _serve_weight(self, stack: contextlib.AsyncExitStack, host: str, port: int) -> None:
+        """Return at the drain. A copy that starts or drains leaves the port to another copy, if there is one.
+
+        Its "drain" would otherwise take that copy out of the load balancer too.
+        """
+
+        async def start_server() -> asyncio.Server:
+            with explain_listen_error(f"{host}:{port}"):
+                server = await asyncio.start_server(self._write_weight, host, port, reuse_port=True)
+            stack.callback(server.close)
+            return server
+
+        while self._summarize().get_outage_reason() and await _is_listening(host, port):
+            await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+        server = await start_server()
+        await self._draining.wait()
+        server.close()
+        if not await _is_listening(host, port):
+            await start_server()
 
     async def _has_successor(self) -> bool:
         """A draining worker has closed its listener, so only another router can accept a connection."""
         if any(report.unready_reason != DRAINING_REASON for report in self._pool.reports.values()):
             return False
-        try:
-            _, writer = await asyncio.open_connection(*split_address(self._router.address))
-        except OSError:
-            return False
-        writer.close()
-        return True
+        return await _is_listening(*split_address(self._router.address))
 
     def _write_weight(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Answer HAProxy's agent-check."""
@@ -135,8 +156,12 @@ class Supervisor:
         """Fail here, with the cause, instead of in every worker."""
         if self._router.tls:
             create_tls_context(self._router.tls, is_server=True)
-        with explain_listen_error(self._router.address):
-            bind_socket(self._router.address).close()
+        addresses = [self._router.address]
+        if self._router.weight_port is not None:
+            addresses.append(f"{self._router.address.rpartition(':')[0]}:{self._router.weight_port}")
+        for address in addresses:
+            with explain_listen_error(address):
+                bind_socket(address).close()
 
     def _check_worker_cpus(self) -> None:
         """Try each CPU, because a worker may use one outside this process's own affinity."""
