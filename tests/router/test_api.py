@@ -1,6 +1,8 @@
 import asyncio
+import contextlib
 import gzip
 import json
+import socket
 import ssl
 
 import aiohttp
@@ -348,3 +350,30 @@ async def test_hang_up_before_any_response_cancels_the_generation(tmp_path, has_
             await wait_until(lambda: plane.worker.dispatcher.streams)
             close(writer)
             await wait_until(lambda: not plane.worker.dispatcher.streams)
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize(
+    "signal", ["fin", pytest.param("close_notify", marks=pytest.mark.xfail(reason="known-35"))]
+)
+async def test_half_closed_tls_client_gets_its_answer(tmp_path, is_streaming, signal):
+    def exchange():
+        context = ssl.create_default_context(cafile=authority.ca_file)
+        plain = socket.create_connection(split_address(plane.address), timeout=30)
+        with context.wrap_socket(plain, server_hostname="127.0.0.1") as client:
+            client.sendall(format_request({"prompt": "a", "max_tokens": 30, "stream": is_streaming}))
+            if signal == "fin":
+                socket.socket.shutdown(client, socket.SHUT_WR)
+            else:
+                client.setblocking(False)
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    client.unwrap()
+                client.settimeout(30)
+            return b"".join(iter(client.recv, b""))
+
+    authority = create_authority(tmp_path / "tls")
+    certificate = authority.issue_server_certificate("router", ["127.0.0.1"])
+    tls = {"certificate_file": certificate.certificate_file, "key_file": certificate.key_file}
+    async with start_data_plane(tmp_path, router={"tls": tls}) as plane:
+        reply = await asyncio.to_thread(exchange)
+    assert reply.startswith(b"HTTP/1.1 200") and b'"finish_reason":"length"' in reply

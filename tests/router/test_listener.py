@@ -393,3 +393,12 @@ async def test_socket_that_stopped_listening_twice_accepts_usable_connections_ag
         router.connect()
         with sibling.listening_socket.accept()[0] as accepted, pytest.raises(BlockingIOError):
             accepted.recv(1, socket.MSG_DONTWAIT)
+
+
+async def test_half_closed_client_that_waited_for_its_accept_gets_a_refusal():
+    with start_router() as router:
+        client = router.connect(b"/path")
+        client.shutdown(socket.SHUT_WR)
+        time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)
+        reply = await asyncio.to_thread(client.recv, 4096)
+    assert reply.startswith(b"HTTP/1.1 503") and b"Retry-After" in reply

@@ -17,6 +17,7 @@ WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _TCP_INFO = struct.Struct("=B119xQ16xI")
 """tcpi_state, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
 _TCP_CLOSE = 7
+_TCP_CLOSE_WAIT = 8
 _LINGER_RESET = struct.pack("ii", 1, 0)
 
 
@@ -116,6 +117,9 @@ class ClientSocket:
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         state, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
         return state == _TCP_CLOSE, bool(self.unsent or queued_size), acknowledged_size
+
+    def has_received_fin(self) -> bool:
+        return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_CLOSE_WAIT
 
     def close_with_reset(self) -> None:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_RESET)

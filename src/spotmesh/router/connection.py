@@ -198,10 +198,11 @@ class HttpConnection(RequestReader):
     def handle_eof(self) -> None:
         """Tell a half-close from a hang-up by writing: only a closed socket answers with a reset.
 
-        A TLS client that hangs up keeps its socket open for our close_notify, so its EOF is always a hang-up.
+        A TLS client that hangs up may keep its socket open for our close_notify, and discard what we write.
+        So a close_notify without a FIN is a hang-up.
         """
         is_idle = self._request is None and not self._queue and not self.unsent
-        if is_idle or self._tls:
+        if is_idle or (self._tls and not self.has_received_fin()):
             self.close()
             return
         self._has_eof = True

@@ -13,9 +13,11 @@ from functools import partial
 from spotmesh.protocol.openai import ApiError
 from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.connection import Application, HttpConnection
+from spotmesh.router.errors import ROUTER_OVERLOADED
 from spotmesh.router.responses import format_error_headers, format_response
 from spotmesh.router.siblings import Sibling, SiblingGroup
 from spotmesh.router.tls_handshake import ClientTls
+from spotmesh.runtime.buffers import RECEIVE_BUFFER
 from spotmesh.runtime.sockets import disable_pacing
 
 ACCEPT_QUEUE_LENGTH = 1024
@@ -23,7 +25,8 @@ ACCEPT_QUEUE_LENGTH = 1024
 HANDOFF_QUEUE_BYTES = 16 << 10
 """About 40 connections, or two time slices. A worker that falls behind gets no more."""
 MIN_ABANDONED_AGE_MS = 1000
-"""A client may close its side right after its request, as `nc` does, and still read the response."""
+"""A client may close its side right after its request, as `nc` does, and still read the response.
+After this time it has more likely given up, so it gets only a refusal."""
 KERNEL_UNSENT_BYTES = 64 << 10
 """Without this bound, the kernel would buffer megabytes for each client that does not read."""
 _TCP_INFO = struct.Struct("B51xI")
@@ -128,7 +131,9 @@ class Listener:
         return map(self._serve_accepted, self._accept_sockets(sibling))
 
     def _serve_accepted(self, accepted: socket.socket) -> None:
-        if _is_abandoned(accepted) or self._pass_descriptor(accepted.fileno()):
+        if _is_abandoned(accepted):
+            self._refuse_connection(accepted, ROUTER_OVERLOADED)
+        elif self._pass_descriptor(accepted.fileno()):
             accepted.close()
         else:
             self._create_connection(accepted)
@@ -160,7 +165,9 @@ class Listener:
     def _create_connection(self, accepted: socket.socket) -> HttpConnection | None:
         is_full = len(self._application.connections) >= self._max_connections
         if is_full and not self._application.close_keyless_connection():
-            self._refuse_connection(accepted)
+            message = f"This worker has {self._max_connections} connections."
+            self._application.count_error(error := ApiError(503, "too_many_connections", message))
+            self._refuse_connection(accepted, error)
             return None
         try:
             connection = HttpConnection(accepted, self._tls, self._application)
@@ -173,12 +180,10 @@ class Listener:
         connection.start_reading(self._poller, handle_readable)
         return connection
 
-    def _refuse_connection(self, accepted: socket.socket) -> None:
-        error = ApiError(503, "too_many_connections", f"This worker has {self._max_connections} connections.")
-        self._application.count_error(error)
+    def _refuse_connection(self, accepted: socket.socket, error: ApiError) -> None:
         with accepted, contextlib.suppress(OSError):
             if self._tls is None:
                 accepted.setblocking(False)
                 headers = format_error_headers(error) + b"Connection: close\r\n"
                 accepted.send(format_response(error.status, error.encode(), headers))
-                accepted.recv(self._application.limits.max_body_bytes)
+                accepted.recv_into(RECEIVE_BUFFER.view)

@@ -26,6 +26,9 @@ class ClientTls:
         self.default_context = create_tls_context(config, is_server=True)
         self.p256_context = create_tls_context(config, is_server=True)
         self.p256_context.set_ecdh_curve("prime256v1")
+        for context in (self.default_context, self.p256_context):
+            # OpenSSL 3 would refuse writes after a half-close. HTTP's framing detects a truncated request.
+            context.options |= getattr(ssl, "OP_IGNORE_UNEXPECTED_EOF", 0)
 
     def wrap_socket(self, readable: socket.socket) -> ssl.SSLSocket:
         client_hello = readable.recv(_MAX_RECORD_BYTES, socket.MSG_PEEK)
