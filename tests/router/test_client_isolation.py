@@ -100,10 +100,12 @@ async def test_connection_without_a_key_uses_no_memory_of_those_with_one(tmp_pat
         await wait_until(lambda: not api.connections)
         with socket.socket() as client:
             client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             client.connect(split_address(plane.address))
             for _ in range(80):
                 client.sendall(probes)
-                await asyncio.sleep(0.01)
+                for _ in range(20):  # A connection starts one request per iteration of the event loop.
+                    await asyncio.sleep(0.001)
             assert api.memory.uploads.used_bytes == 0
             assert sum(len(connection.unsent) for connection in api.connections) < 2000
 
