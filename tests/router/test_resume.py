@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import json
 import time
 from unittest.mock import Mock, patch
@@ -354,3 +355,86 @@ async def test_text_held_for_a_stop_string_does_not_wait_for_the_grant(tmp_path)
                 choices += event.choices
     assert "".join(choice.delta.content for choice in choices) == "someEN"
     assert not any(choice.finish_reason for choice in choices)
+
+
+@pytest.mark.parametrize(("failure_count", "is_complete"), [(3, True), (6, False)])
+async def test_answer_that_advances_survives_three_engine_failures(tmp_path, failure_count, is_complete):
+    def end_attempt(generation):
+        generation.add_text("b")
+        if sum(len(engine.requests) for engine in engines) <= failure_count:
+            generation.cut("engine_failure")
+        else:
+            generation.finish()
+
+    engines = [ScriptedEngine(lambda generation: generation.add_text("a")) for _ in range(6)]
+    async with start_data_plane(tmp_path, engines=engines) as plane:
+        text = ""
+        with contextlib.nullcontext() if is_complete else pytest.raises(openai.APIError, match="Several"):
+            async for event in await plane.open_stream():
+                text += (content := event.choices[0].delta.content or "")
+                if content == "a":
+                    end_attempt(plane.get_busy_replica().replica.engine.generations[-1])
+    assert text == "ab" * 4
+
+
+@pytest.mark.parametrize(("replica_count", "ttft_target_s", "expected_count"), [(3, 60, 2), (1, 0.4, 3)])
+async def test_new_requests_beside_one_that_crashes_engines_complete(
+    tmp_path, replica_count, ttft_target_s, expected_count
+):
+    """With time to spare they go to other replicas. Without it, a third attempt shows the cause."""
+    crashes = []
+
+    def run_engines():
+        for engine in engines:
+            batch, engine.generations[:] = list(engine.generations), []
+            has_crashed = any(b"crash" in generation.request.body for generation in batch)
+            crashes.extend([engine] * has_crashed)
+            for generation in batch:
+                if has_crashed and (len(crashes) < 3 or b"crash" in generation.request.body):
+                    generation.cut("engine_failure")
+                else:
+                    generation.finish()
+
+    engines = [ScriptedEngine() for _ in range(replica_count)]
+    async with start_data_plane(tmp_path, engines=engines, ttft_target_s=ttft_target_s) as plane:
+        calls = []
+        for prompt in ["crash", *"abcdefgh"]:
+            calls.append(asyncio.create_task(plane.exchange(format_request({"prompt": prompt}))))
+        await wait_until(lambda: sum(len(engine.requests) for engine in engines) == len(calls))
+        await asyncio.sleep(0.2)
+        dispatcher = plane.worker.dispatcher
+        while dispatcher.streams:
+            started_count = sum(len(engine.generations) for engine in engines)
+            if started_count + dispatcher.resumer.queued_count == len(dispatcher.streams):
+                run_engines()
+            await asyncio.sleep(0.01)
+        assert [reply.split()[1] for reply in await asyncio.gather(*calls)] == [b"502"] + [b"200"] * 8
+    assert len(crashes) == expected_count
+
+
+async def test_resume_that_is_always_rejected_ends_after_the_stall_timeout(tmp_path):
+    def write_answer(generation):
+        if generation.prefix:
+            generation.cut("rejected")
+        else:
+            generation.add_text("some")
+            generation.cut("handover")
+
+    engines = [ScriptedEngine(write_answer)]
+    async with start_data_plane(tmp_path, engines=engines, limits={"stall_timeout_s": 1}) as plane:
+        with pytest.raises(openai.APIError, match="could not be resumed"):
+            await asyncio.wait_for(read_text(await plane.open_stream()), 15)
+
+
+@pytest.mark.xfail(reason="known-3: it cannot be told from a request that hangs engines")
+async def test_new_request_survives_three_engines_that_had_already_hung(tmp_path):
+    def hang_or_answer(generation):
+        if sum(len(engine.requests) for engine in engines) > 3:
+            generation.add_text("whole")
+            generation.finish()
+        else:
+            next(each for each in engines if generation in each.generations).start = lambda _: None
+
+    engines = [ScriptedEngine(hang_or_answer) for _ in range(6)]
+    async with start_data_plane(tmp_path, engines=engines, limits={"stall_timeout_s": 2}) as plane:
+        assert await read_text(await plane.open_stream()) == "whole"

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 import openai
 import pytest
@@ -74,3 +75,12 @@ async def test_stream_that_a_working_engine_has_lost_moves(tmp_path):
         assert await read_text(stream) == get_expected_text("other", 300)
         assert successor.replica.start_counts["resumed"] == 1
         await bystander.close()
+
+
+async def test_head_does_not_wait_for_the_next_round_of_comments(tmp_path):
+    engine = ScriptedEngine(lambda generation: generation.record_activity())
+    async with start_data_plane(tmp_path, engines=[engine]) as plane:
+        plane.worker.dispatcher._keep_alive_at = math.inf
+        stream = await asyncio.wait_for(plane.open_stream(), 15)
+        assert stream.response.status_code == 200
+        await stream.close()

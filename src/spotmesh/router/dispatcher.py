@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 
 from spotmesh.config.service import ServiceConfig
@@ -42,11 +43,15 @@ class Dispatcher:
         """Called first when this process continues after a long pause."""
         self._pause_deadline = math.inf
         self._keep_alive_at = 0.0
+        self._young_streams: OrderedDict[Stream, None] = OrderedDict()
+        """Oldest first. They get no comment yet, so that an engine's error can become an HTTP status."""
         self._detached_streams: set[Stream] = set()
         """At the previous round of keep-alives. Most only waited for the ledger, for a few milliseconds."""
 
     def add_stream(self, stream: Stream, link: ReplicaLink, key: RequestKey | None) -> None:
         self.streams.add(stream)
+        if stream.request.is_streaming:
+            self._young_streams[stream] = None
         self.flex_stream_count += stream.request.is_flex
         self.admission.shedder.add_stream(stream.tenant)
         self.resumer.record_admission()
@@ -58,6 +63,7 @@ class Dispatcher:
 
     def remove_stream(self, stream: Stream) -> None:
         self.streams.remove(stream)
+        self._young_streams.pop(stream, None)
         self.flex_stream_count -= stream.request.is_flex
         self.admission.shedder.remove_stream(stream.tenant)
         self.resumer.discard_stream(stream)
@@ -113,18 +119,22 @@ class Dispatcher:
         self.resumer.run_tick(interval_s, len(self.streams))
         for link in [link for link in self.links if link.health.accumulated_delay_s]:
             self.resumer.evacuate_link(link)
+        self._send_overdue_heads(now + interval_s - 2 * KEEP_ALIVE_INTERVAL_S)
         if now >= self._keep_alive_at:
             self._keep_alive_at = now + KEEP_ALIVE_INTERVAL_S - interval_s / 2
-            self._send_keep_alives(now)
+            self._send_keep_alives()
 
-    def _send_keep_alives(self, now: float) -> None:
-        """A young stream gets none, so that an engine's error can still become an HTTP status."""
+    def _send_overdue_heads(self, admitted_before: float) -> None:
+        while self._young_streams and next(iter(self._young_streams)).admitted_at < admitted_before:
+            self._young_streams.popitem(last=False)[0].send_overdue_head()
+
+    def _send_keep_alives(self) -> None:
         streams = [stream for link in self.links for stream in link.take_silent_streams()]
         detached_streams = {stream for stream in self.streams if stream.link is None}
         streams += detached_streams & self._detached_streams
         self._detached_streams = detached_streams
         for stream in streams:
-            if stream.request.is_streaming and now - stream.admitted_at > 2 * KEEP_ALIVE_INTERVAL_S:
+            if stream.request.is_streaming and stream not in self._young_streams:
                 stream.send_keep_alive()
 
     def _update_balancer(self) -> None:

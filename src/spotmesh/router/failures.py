@@ -10,6 +10,8 @@ MAX_FAILURES = 3
 MAX_REJECTIONS = 3
 UNACCEPTED_WEIGHT = 0.125
 """Replicas die together, so a stream may go to one whose death is not known yet. That counts for less."""
+MIN_PROGRESS_S = 0.5
+"""An engine that served a stream for this long advanced its answer, even if it withheld the output."""
 
 
 @dataclass(slots=True)
@@ -19,6 +21,14 @@ class FailureHistory:
     """An agent that had no room. It did no work, so this is not a failure."""
     slot_ids: set[str] = field(default_factory=set)
     """The replicas that the stream has left."""
+    avoided_slot_ids: set[str] = field(default_factory=set)
+    """The replicas that hold another suspect. A crash there would not show which one caused it."""
+    is_ambiguous: bool = False
+    """The current attempt fails together with that of another suspect."""
+    queued_s: float = 0.0
+    """The wait for a replica since the last one that accepted the stream."""
+    _engine_failure_count: int = 0
+    _repeat_count: int = 0
     _engine_failure: tuple[float, bool] | None = None
     _outage_index: int | None = None
     _outage_count: int = 0
@@ -30,14 +40,21 @@ class FailureHistory:
     def add_failure(self, *, was_accepted: bool = True) -> None:
         self.weight += 1 if was_accepted else UNACCEPTED_WEIGHT
 
-    def add_engine_failure(self, duration_s: float, had_token: bool) -> bool:
-        """Return whether the request is to blame: it failed about as far into the attempt as last time."""
+    def add_engine_failure(self, duration_s: float, *, had_token: bool, has_progress: bool) -> bool:
+        """Return whether the request is to blame: engines failed alike on it, without advancing its answer.
+
+        If several requests fit that description, each gets one more attempt.
+        """
         self.add_failure()
-        previous, self._engine_failure = self._engine_failure, (duration_s, had_token)
-        if previous is None or previous[1] != had_token:
-            return False
-        shorter_s, longer_s = sorted([previous[0], duration_s])
-        return longer_s <= 2 * shorter_s + 1
+        self._engine_failure_count += 1
+        previous, is_ambiguous = self._engine_failure, self.is_ambiguous
+        self._engine_failure, self.is_ambiguous = None if has_progress else (duration_s, had_token), False
+        is_repeat = False
+        if previous is not None and not has_progress and previous[1] == had_token:
+            shorter_s, longer_s = sorted([previous[0], duration_s])
+            is_repeat = longer_s <= 2 * shorter_s + 1
+        self._repeat_count = self._repeat_count + 1 if is_repeat else 0
+        return self._repeat_count > is_ambiguous or self._engine_failure_count > MAX_FAILURES
 
     def is_cause_of_outage(self, outage_index: int) -> bool:
         """Call when a replica dies or hangs before the request's first token.

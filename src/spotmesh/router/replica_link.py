@@ -120,6 +120,7 @@ class ReplicaLink(Link[AgentFrame]):
             for stream, entry in zip(map(get_stream, stream_ids), decode_entries(transcript), strict=True):
                 if stream is not None:
                     stream.transcript.extend(entry)
+                    stream.entry_count += 1
         self._transcripts.clear()
 
     def take_silent_streams(self) -> list[Stream]:

@@ -9,7 +9,7 @@ from spotmesh.protocol.frames import Cut
 from spotmesh.router import errors
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.counters import Counters
-from spotmesh.router.failures import MAX_FAILURES
+from spotmesh.router.failures import MAX_FAILURES, FailureHistory
 from spotmesh.router.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
@@ -28,8 +28,10 @@ class Resumer:
         self._bounds = bounds
         self._balancer = balancer
         self._counters = counters
-        self._queue: dict[Stream, tuple[bool, float]] = {}
-        """In order of arrival: whether the resume is charged to the budget, and how long it has waited."""
+        self._queue: dict[Stream, bool] = {}
+        """In order of arrival: whether the resume is charged to the budget."""
+        self._suspects: set[Stream] = set()
+        """The streams that may have crashed their last engine."""
         self._outage_indexes = itertools.count()
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
 
@@ -42,6 +44,7 @@ class Resumer:
 
     def discard_stream(self, stream: Stream) -> None:
         self._queue.pop(stream, None)
+        self._suspects.discard(stream)
 
     def run_tick(self, interval_s: float, open_count: int) -> None:
         self._budget = min(
@@ -73,7 +76,7 @@ class Resumer:
                     stream.fail(errors.create_engine_refusal(cut.message))
                 else:
                     self._resume_stream(stream, cut.cause, is_charged=True)
-            elif failures.add_engine_failure(time.monotonic() - stream.attached_at, stream.is_served):
+            elif self._is_cause_of_engine_failure(stream, failures, link):
                 stream.fail(errors.create_engine_failure(cut.message))
             else:
                 self._resume_stream(stream, cut.cause, is_charged=True)
@@ -133,6 +136,31 @@ class Resumer:
         self._resume_stream(stream, cause, is_charged=True)
         return True
 
+    def _is_cause_of_engine_failure(
+        self, stream: Stream, failures: FailureHistory, link: ReplicaLink
+    ) -> bool:
+        if stream in self._suspects and not stream.has_progress:
+            for other in self._suspects.intersection(link.streams.values()):
+                if other.failures and other.is_served == stream.is_served and not other.has_progress:
+                    failures.is_ambiguous = other.failures.is_ambiguous = True
+        (self._suspects.discard if stream.has_progress else self._suspects.add)(stream)
+        return failures.add_engine_failure(
+            time.monotonic() - stream.attached_at,
+            had_token=stream.is_served,
+            has_progress=stream.has_progress,
+        )
+
+    def _choose_resume_link(self, stream: Stream) -> ReplicaLink | None:
+        """A suspect prefers a replica without another, and waits for one for half of its TTFT target."""
+        if stream.failures is None:
+            return self._balancer.choose_for_resume(stream)
+        others = self._suspects if stream in self._suspects else ()
+        avoided_ids = {other.slot_id for other in others if other.link and not other.is_served}
+        stream.failures.avoided_slot_ids = avoided_ids
+        link = self._balancer.choose_for_resume(stream)
+        may_wait = time.monotonic() - stream.admitted_at < self._config.ttft_target_s / 2
+        return None if link and avoided_ids and may_wait and stream.has_left(link) else link
+
     def _record_outage(self, link: ReplicaLink) -> None:
         if link.health.outage_index is None:
             link.health.outage_index = next(self._outage_indexes)
@@ -155,7 +183,7 @@ class Resumer:
     def _handle_rejection(self, stream: Stream, *, may_retry: bool) -> None:
         if stream.is_resume:
             # By the next tick, the load reports have changed.
-            self._queue[stream] = (False, 0.0)
+            self._queue[stream] = False
             return
         self._counters.totals["rejections"] += 1
         if may_retry and (link := self._balancer.choose_after_rejection(stream)):
@@ -177,14 +205,14 @@ class Resumer:
         if stream.is_evictable:
             stream.evict()
         else:
-            self._queue[stream] = (is_charged, 0.0)
+            self._queue[stream] = is_charged
 
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
         if is_charged and self._budget < 1:
             return False
-        link = self._balancer.choose_for_resume(stream)
+        link = self._choose_resume_link(stream)
         if link is None and not self._has_revision(stream.revision) and stream.discard_unseen_output():
-            link = self._balancer.choose_for_resume(stream)
+            link = self._choose_resume_link(stream)
         if link is None:
             return False
         self._budget -= is_charged
@@ -201,7 +229,12 @@ class Resumer:
     def _retry_queued_resumes(self, interval_s: float) -> None:
         expired_before = time.monotonic() - self._config.ttft_target_s
         has_room = True
-        for stream, (is_charged, waited_s) in list(self._queue.items()):
+        for stream, is_charged in list(self._queue.items()):
+            assert stream.failures is not None
+            if stream.failures.queued_s >= self._config.limits.stall_timeout_s:
+                stream.fail(errors.REPLICA_FAILED)
+                continue
+            stream.failures.queued_s += interval_s
             with stream.isolate_errors():
                 if has_room and self._start_resume(stream, is_charged=is_charged):
                     del self._queue[stream]
@@ -210,11 +243,10 @@ class Resumer:
             if has_room:
                 max_count = self._bounds.max_streams
                 has_room = any(link.load.has_stream_room(1, max_count) for link in self._balancer.links)
-            self._queue[stream] = (is_charged, waited_s + interval_s)
             is_late = (
                 stream.request.is_streaming
                 and not stream.has_first_token
                 and stream.admitted_at < expired_before
             )
-            if is_late or waited_s >= self._config.limits.stall_timeout_s:
+            if is_late:
                 stream.fail(errors.REPLICA_FAILED)

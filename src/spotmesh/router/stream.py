@@ -19,7 +19,7 @@ from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
 from spotmesh.router.connection import HttpConnection
 from spotmesh.router.counters import Counters
-from spotmesh.router.failures import FailureHistory
+from spotmesh.router.failures import MIN_PROGRESS_S, FailureHistory
 from spotmesh.router.request_log import Outcome
 from spotmesh.router.responses import LAST_CHUNK, STREAM_HEAD
 from spotmesh.router.shedding import Tenant
@@ -86,15 +86,16 @@ class Stream:
         "attached_at",
         "completion_id",
         "created",
+        "entry_count",
         "failed_link",
         "failures",
         "is_resume",
-        "is_served",
         "link",
         "lost_region",
         "request",
         "request_id",
         "revision",
+        "served_at",
         "slot_id",
         "state",
         "stream_id",
@@ -126,8 +127,10 @@ class Stream:
         self.lost_region: str | None = None
         """The region of the last replica that died with this stream."""
         self.is_resume = False
-        self.is_served = False
-        """The current replica has sent a token."""
+        self.served_at: float | None = None
+        """When the current replica sent its first token."""
+        self.entry_count = 0
+        """The transcript's entries from the current replica."""
         self.stream_id = 0
         self.slot_id = self.revision = ""
         self._owner = owner
@@ -152,6 +155,16 @@ class Stream:
         return self._ttft_s is not None
 
     @property
+    def is_served(self) -> bool:
+        return self.served_at is not None
+
+    @property
+    def has_progress(self) -> bool:
+        """The current replica got past its first output. The transcript must be up to date."""
+        served_s = 0.0 if self.served_at is None else time.monotonic() - self.served_at
+        return self.entry_count > 1 or served_s > MIN_PROGRESS_S
+
+    @property
     def is_resumable(self) -> bool:
         return not (self._is_sealed and self._has_head)
 
@@ -162,7 +175,8 @@ class Stream:
 
     def has_left(self, link: StreamLink) -> bool:
         return link is self.failed_link or (
-            self.failures is not None and link.slot_id in self.failures.slot_ids
+            (failures := self.failures) is not None
+            and (link.slot_id in failures.slot_ids or link.slot_id in failures.avoided_slot_ids)
         )
 
     def claim(self, key: RequestKey) -> None:
@@ -172,7 +186,7 @@ class Stream:
 
     def attach(self, link: StreamLink, stream_id: int) -> None:
         self.link, self.stream_id, self.slot_id, self.revision = link, stream_id, link.slot_id, link.revision
-        self.attached_at, self.is_served = time.monotonic(), False
+        self.attached_at, self.served_at, self.entry_count = time.monotonic(), None, 0
 
     def detach(self) -> None:
         self.link = None
@@ -188,6 +202,7 @@ class Stream:
             self.failures = FailureHistory()
         if was_accepted:
             self.failures.slot_ids.add(link.slot_id)
+            self.failures.queued_s = 0.0
         return self.failures
 
     def record_replica_loss(self, region: str) -> None:
@@ -213,7 +228,9 @@ class Stream:
 
         When that function takes only a part, call this method with the size that it did take.
         """
-        connection, self.is_served = self._connection, True
+        connection = self._connection
+        if self.served_at is None:
+            self.served_at = time.monotonic()
         self._has_output |= bool(data)
         if sent_size is not None:
             connection.buffer_unsent(data[sent_size:])
@@ -233,6 +250,10 @@ class Stream:
         if not self._has_head:
             self._send_head()
         self._connection.write(KEEP_ALIVE_CHUNK)
+
+    def send_overdue_head(self) -> None:
+        if not self._has_head:
+            self.send_keep_alive()
 
     def commit(self, finish: Finish) -> None:
         """The replica's work is done. Hold the completion marker until the ledger grants it."""

@@ -1,0 +1,18 @@
+# Healthy requests failed with one that crashes engines
+
+**Found.** The project's journal recorded it, and an independent model tester reproduced it. Requests that were as new as the
+crashing one, and followed it to its second replica, got `engine_failed`.
+
+**Cause.** Both crashes came before their first token, so they looked the same.
+
+**Fix.** Such suspects are resumed on different replicas, and wait for one for up to half the TTFT target. If several still share
+the second crash, each gets a third attempt.
+
+**Test.** `test_new_requests_beside_one_that_crashes_engines_complete` in `tests/router/test_resume.py`.
+
+**Cost.** A suspect may wait up to 0.75 s by default, and the crashing request may reach a third engine. Workers do not know each
+other's suspects.
+
+**Not kept.** Stopping a request that hangs engines or kills machines at two (known-47). The router sees the same events for a
+healthy request that meets two unrelated failures, which must survive. For the same reason, a healthy request that meets three
+hung engines before its first token still fails, which an expected failure in the same file shows.
