@@ -206,7 +206,7 @@ class Worker:
         self.geography = fleet.config.regions[fleet.config.routers[router_name].region].geography
         self.balancer = Balancer(fleet.config, derive_replica_bounds(fleet.config))
         self._cell = Cell(fleet.config, router_name)
-        self._links, self._shedder = {}, LoadShedder()
+        self._links, self._shedder = {}, LoadShedder(self.balancer.list_client_shares)
         self._pinned_at = {}
 
     def update_links(self, demand):
@@ -237,10 +237,16 @@ class Worker:
         stream = Stream(self, request, self.clock.now)
         self.fleet.totals["requests"] += 1
         tenant = Tenant(0, request.user)
-        pressure = self._shedder.get_pressure(self.balancer.assign_key(request))
-        if self._shedder.is_over_fair_share(tenant, pressure):
+        shedder = self._shedder
+        prefill_pressure = 0.0 if self.balancer.assign_key(request) else shedder.prefill_pressure
+        excesses = (
+            shedder.is_over_fair_share(tenant, shedder.get_pressure()),
+            shedder.is_over_prefill_share(tenant, prefill_pressure),
+        )
+        link = self.balancer.choose_spare_link(request, *excesses) if any(excesses) else None
+        if any(excesses) and not link:
             self.fleet.totals.update(refused=1, shed=1)
-        elif link := self.balancer.choose_for_request(request):
+        elif link := link or self.balancer.choose_for_request(request):
             self._shedder.add_stream(tenant)
             self.balancer.handle_admission(stream)
             link.start_stream(stream)

@@ -3,10 +3,10 @@
 import time
 import uuid
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
-from spotmesh.protocol.bounds import TARGET_UTILIZATION
 from spotmesh.protocol.ledger import make_request_key
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router import errors
@@ -27,6 +27,8 @@ async def admission(tmp_path):
         links=[LINK],
         assign_key=lambda _: False,
         choose_for_request=lambda _: LINK,
+        choose_spare_link=lambda *_: None,
+        list_client_shares=list,
         get_utilization=lambda: (0.5, 0.0),
         count_free_and_total_streams=lambda: (400, 800),
     )
@@ -39,10 +41,15 @@ async def admission(tmp_path):
 
 
 def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
-    time_ms = int((time.time() - (age_s or 0)) * 1000)
-    request_id = "not-a-uuid" if age_s is None else str(uuid.UUID(int=time_ms << 80 | 7 << 76 | 2 << 62))
-    key = make_request_key(b"key", request_id.encode())
+    """age_s is the time since the worker refused the request's first attempt. None sends no request ID."""
+    key = None if age_s is None else make_request_key(b"key", uuid.uuid4().hex.encode())
     request = CompletionRequest("completions", b"{}", "", 1, 1, True, is_flex=is_flex)
+    if age_s:
+        with (
+            patch("time.monotonic", return_value=time.monotonic() - age_s),
+            patch.object(admission.poller, "get_wait_s", return_value=60),
+        ):
+            assert admission.choose_link(request, tenant, key) is errors.ROUTER_OVERLOADED
     return admission.choose_link(request, tenant, key)
 
 
@@ -53,27 +60,23 @@ def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
         (0.5, HEAVY_TENANT, -5, False),
         (0.5, HEAVY_TENANT, 0, False),
         (0.5, HEAVY_TENANT, None, False),
-        (0.01, HEAVY_TENANT, 5, True),
+        (0.5, LIGHT_TENANT, 5, False),
         (0.5, IDLE_TENANT, 5, False),
         (0.0, HEAVY_TENANT, 5, False),
     ],
 )
-async def test_pressure_sheds_an_overdue_request_unless_its_tenant_has_no_stream(
+async def test_only_an_old_request_of_a_tenant_near_its_cap_is_shed(
     admission, pressure, tenant, age_s, is_shed
 ):
     admission.shedder.get_pressure = lambda _=False: pressure
     assert (choose_link(admission, tenant, age_s) is errors.OVER_FAIR_SHARE) == is_shed
 
 
-@pytest.mark.parametrize(("utilization", "is_shed"), [(0.99, False), (1.01, True)])
-async def test_overdue_request_is_shed_above_the_rated_streams_before_any_pressure(
-    admission, utilization, is_shed
-):
-    admission.shedder.update_fleet(0.0, utilization / TARGET_UTILIZATION, 0.0, 40, 800)
-    assert admission.get_pressure() == 0
-    assert (choose_link(admission, HEAVY_TENANT, age_s=5) is errors.OVER_FAIR_SHARE) == is_shed
-    assert choose_link(admission, HEAVY_TENANT) is LINK
-    assert choose_link(admission, IDLE_TENANT, age_s=5) is LINK
+async def test_retries_of_the_heavier_key_are_admitted_at_a_low_pressure(admission):
+    admission.shedder.add_stream(Tenant(1, "sole"))
+    admission.run_tick(401, 0.0)
+    admission.shedder.get_pressure = lambda: 0.01
+    assert all(choose_link(admission, IDLE_TENANT, age_s=5) is LINK for _ in range(100))
 
 
 async def test_overdue_request_of_a_key_below_its_equal_share_is_admitted(admission):

@@ -135,7 +135,10 @@ def test_start_without_credit_needs_time_for_a_rejection_while_most_replicas_are
 
 
 @pytest.mark.parametrize(("busy_link_count", "is_admitted"), [(0, True), (1, True), (2, False)])
-def test_large_prompt_goes_to_a_far_replica_only_while_most_have_room(fleet, busy_link_count, is_admitted):
+def test_large_prompt_goes_to_a_far_replica_only_while_most_have_room(
+    fleet, monkeypatch, busy_link_count, is_admitted
+):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
     for index in range(10):
         fleet.add_link(0.23, credit=1, wait_s=0.3 * (index < busy_link_count))
     assert (fleet.choose(create_request(2000)) is not None) == is_admitted
@@ -221,8 +224,21 @@ def test_longest_prefill_wait_leaves_time_for_one_far_rejection(fleet):
     assert fleet.bounds.max_prefill_wait_s + 2 * LONGEST_ROUND_TRIP_S < fleet.config.ttft_target_s
 
 
-def test_far_replica_that_looks_free_gets_no_stream_without_credit(fleet):
-    fleet.add_link(0.14)
+def test_far_replica_that_has_just_become_free_in_a_shortage_gets_no_stream_without_credit(
+    fleet, monkeypatch
+):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    fleet.add_link(streams=106)
+    link = fleet.add_link(0.14)
+    assert fleet.choose(create_request()) is None
+    monkeypatch.setattr(time, "monotonic", lambda: 101.0)
+    assert fleet.choose(create_request()) is link
+
+
+def test_far_replica_gets_one_stream_at_a_time_without_credit(fleet):
+    link = fleet.add_link(0.14)
+    assert fleet.choose(create_request()) is link
+    link.load.record_start(create_stream(create_request()), False)
     assert fleet.choose(create_request()) is None
 
 

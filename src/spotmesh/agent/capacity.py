@@ -2,8 +2,9 @@
 
 import math
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from spotmesh.agent.client_shares import ShareAccount, ShareMeter
 from spotmesh.agent.conversations import HeldConversations
 from spotmesh.agent.credit import CreditAccount, CreditPool
 from spotmesh.agent.prefill import PrefillQueue
@@ -18,12 +19,14 @@ from spotmesh.protocol.openai import BYTES_PER_TOKEN
 class WorkerAccount:
     streams: CreditAccount
     prompt_tokens: CreditAccount
+    shares: ShareAccount = field(default_factory=ShareAccount)
 
 
 @dataclass(slots=True)
 class _Admission:
     workload: Workload
     match: PrefixMatch
+    account: WorkerAccount
 
 
 class Capacity:
@@ -35,8 +38,9 @@ class Capacity:
         self.stream_count = 0
         """Sequences in the engine: a request with n choices counts n times."""
         self.flex_stream_count = 0
-        self._stream_credit = CreditPool()
+        self._stream_credit = CreditPool(slack=self.bounds.max_streams - self.bounds.target_streams)
         self._prompt_credit = CreditPool()
+        self._shares = ShareMeter()
         self._admissions: dict[Hashable, _Admission] = {}
         self._evictable: dict[Hashable, None] = {}
         """Flex streams whose client has output, oldest first. Cutting any other would be a late refusal."""
@@ -67,7 +71,8 @@ class Capacity:
         )
         self.charge_account(account, workload)
         if has_room:
-            self._admissions[key] = _Admission(workload, match)
+            self._admissions[key] = _Admission(workload, match, account)
+            self._shares.add_stream(account.shares, workload, token_count / self.prefill.tokens_per_s)
             self.stream_count += workload.stream_count
             self.flex_stream_count += workload.stream_count * workload.is_flex
             self.prefill.add_prompt(
@@ -113,7 +118,9 @@ class Capacity:
 
     def release_stream(self, key: Hashable, now: float) -> None:
         self.prefill.remove_prompt(key, now)
-        workload = self._admissions.pop(key).workload
+        admission = self._admissions.pop(key)
+        workload = admission.workload
+        self._shares.remove_stream(admission.account.shares, workload)
         self.stream_count -= workload.stream_count
         self.flex_stream_count -= workload.stream_count * workload.is_flex
         if key in self._evictable:
@@ -143,6 +150,7 @@ class Capacity:
             token_limit=self._prompt_credit.grant_credit(account.prompt_tokens, free_token_count),
             queued_stream_count=self.prefill.count_queued_prompts(now),
             unevictable_stream_count=self.flex_stream_count - self._evictable_count,
+            client_shares=self._shares.take_report(account.shares, now),
         )
 
     def _has_stream_room(self, workload: Workload, account: WorkerAccount) -> bool:
@@ -151,6 +159,9 @@ class Capacity:
         stream_count = self.stream_count - self._evictable_count
         if not stream_count:
             # Otherwise a request with more choices than the bound could never run.
+            return True
+        if stream_count + workload.stream_count <= self.bounds.target_streams:
+            # Idle workers hold credit too, so it reserves only the streams above the target.
             return True
         if workload.kind != "committed" and account.streams.get_reserved() < workload.stream_count:
             # What credit does not cover must leave room for what other workers' credit does.

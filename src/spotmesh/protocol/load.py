@@ -1,6 +1,7 @@
 """What routers and agents tell each other about load."""
 
 import math
+import zlib
 from typing import Literal
 
 import msgspec
@@ -9,6 +10,36 @@ from spotmesh.protocol.control import AgentState
 
 Endpoint = Literal["chat", "completions", "responses", "messages"]
 WorkloadKind = Literal["balanced", "conversation", "committed", "warm"]
+
+
+def compute_tenant_id(api_key_id: int, user: str) -> int:
+    return api_key_id ^ zlib.crc32(user.encode(errors="surrogatepass"))
+
+
+class ResourceShares(msgspec.Struct, array_like=True, gc=False):
+    """How much of one resource each API key and each tenant uses. Clients that use none are absent."""
+
+    by_key: dict[int, float] = {}
+    by_tenant: dict[int, float] = {}
+
+    def add_amount(self, api_key_id: int, tenant_id: int, amount: float) -> None:
+        for amounts, client_id in ((self.by_key, api_key_id), (self.by_tenant, tenant_id)):
+            if total := amounts.pop(client_id, 0) + amount:
+                amounts[client_id] = total
+
+    def add_shares(self, other: "ResourceShares") -> None:
+        for amounts, added in ((self.by_key, other.by_key), (self.by_tenant, other.by_tenant)):
+            for client_id, amount in added.items():
+                amounts[client_id] = amounts.get(client_id, 0) + amount
+
+
+class ClientShares(msgspec.Struct, array_like=True, gc=False):
+    """A replica's heaviest clients, without flex requests."""
+
+    streams: ResourceShares = msgspec.field(default_factory=ResourceShares)
+    """Only those of other workers than the receiver."""
+    prefill_s: ResourceShares = msgspec.field(default_factory=ResourceShares)
+    """For the uncached prompt tokens of the last few seconds, from all workers."""
 
 
 class Workload(msgspec.Struct, array_like=True, gc=False):
@@ -31,6 +62,13 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     """The replica holds the conversation, as far as the worker knows."""
     max_wait_s: float = math.inf
     """The queueing that is left before the request has waited longer than the TTFT target in all."""
+    api_key_id: int = 0
+    tenant_id: int = 0
+
+    @property
+    def has_share(self) -> bool:
+        """Whether it counts toward its client's share in a shortage."""
+        return not self.is_flex and self.kind != "warm"
 
     @property
     def charged_token_count(self) -> int:
@@ -54,6 +92,8 @@ class Load(msgspec.Struct, array_like=True, gc=False):
     """Of stream_count, the requests whose prefill has not ended."""
     unevictable_stream_count: int = 0
     """Of flex_stream_count, the requests whose client has no output yet."""
+    client_shares: ClientShares | None = None
+    """None leaves the previous report in force."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False):

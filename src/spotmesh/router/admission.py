@@ -13,6 +13,7 @@ from spotmesh.router.balancer import Balancer
 from spotmesh.router.capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
 from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_S, WINDOW_TICK_COUNT, CostMeter
+from spotmesh.router.refusal_history import RefusalHistory
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
 from spotmesh.router.send_queue import SendQueue
@@ -26,7 +27,7 @@ class Admission:
     def __init__(
         self, config: ServiceConfig, bounds: ReplicaBounds, balancer: Balancer, send_queue: SendQueue
     ) -> None:
-        self.shedder = LoadShedder()
+        self.shedder = LoadShedder(balancer.list_client_shares)
         self.capacity = CapacityModel(1 / config.replica.tokens_per_s)
         self.poller = ClientPoller()
         self.accepts_handoffs = True
@@ -40,6 +41,7 @@ class Admission:
         self._ttft_target_s = config.ttft_target_s
         self._credit = AdmissionCredit(TICK_INTERVAL_S)
         self._admitted_count = 0
+        self._refusals = RefusalHistory()
         self._balancer = balancer
         self._send_queue = send_queue
         self._meter = CostMeter()
@@ -63,30 +65,15 @@ class Admission:
     ) -> ReplicaLink | ApiError:
         """Return the replica for a new request, or its refusal."""
         now = time.monotonic()
-        worker_pressure = self._credit.get_pressure(now)
-        if worker_pressure == 1 or self._is_missing_deadlines(now):
-            return errors.ROUTER_OVERLOADED
-        if request.is_flex and (self._is_at_limit or self.capacity.load > BUSY_LOAD):
-            return errors.ROUTER_OVERLOADED
-        is_cached = self._balancer.assign_key(request)
-        pressure = max(worker_pressure, self.shedder.get_pressure(is_cached))
-        is_above_rated = self.shedder.get_stream_occupancy() * TARGET_UTILIZATION > 1
-        if (pressure or is_above_rated) and self._is_overdue(key):
-            # It would displace a request that can still meet the TTFT target, so the lowest cap applies.
-            pressure = 1.0
-        if pressure:
-            if request.is_flex:
-                return errors.OVER_CAPACITY
-            can_refuse = self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S
-            if can_refuse and self.shedder.is_over_fair_share(tenant, pressure):
-                return errors.OVER_FAIR_SHARE
-        if link := self._balancer.choose_for_request(request):
+        # A retry that has used half of the TTFT target would displace a request that can still meet it.
+        age_s = self._refusals.get_age_s(key.digest, now) if key is not None else 0.0
+        result = self._decide_admission(request, tenant, age_s > self._ttft_target_s / 2, now)
+        if not isinstance(result, ApiError):
             self._credit.consume_credit()
             self._admitted_count += 1
-            return link
-        if not request.is_flex:
-            self.shedder.record_capacity_refusal(tenant)
-        return errors.OVER_CAPACITY if self._balancer.links else errors.NO_REPLICAS
+        elif key is not None:
+            self._refusals.record_refusal(key.digest, now)
+        return result
 
     def get_weight(self) -> float:
         """Return 1 while the worker has room. A balancer that follows it settles near a load of 1."""
@@ -97,7 +84,8 @@ class Admission:
         return max(self.capacity.load, self._mean_load, self._is_at_limit / BUSY_LOAD**2)
 
     def get_pressure(self) -> float:
-        return max(self._credit.get_pressure(time.monotonic()), self.shedder.get_pressure())
+        worker_pressure = self._credit.get_pressure(time.monotonic())
+        return max(worker_pressure, self.shedder.get_pressure(), self.shedder.prefill_pressure)
 
     def run_tick(self, generating_count: int, loop_lag_s: float) -> None:
         now = time.monotonic()
@@ -136,6 +124,38 @@ class Admission:
             *self._balancer.count_free_and_total_streams(),
         )
 
+    def _decide_admission(
+        self, request: CompletionRequest, tenant: Tenant, is_overdue: bool, now: float
+    ) -> ReplicaLink | ApiError:
+        shedder, balancer = self.shedder, self._balancer
+        worker_pressure = self._credit.get_pressure(now)
+        if worker_pressure == 1 or self._is_missing_deadlines(now):
+            return errors.ROUTER_OVERLOADED
+        if request.is_flex and (self._is_at_limit or self.capacity.load > BUSY_LOAD):
+            return errors.ROUTER_OVERLOADED
+        # Refusing a cached request would free almost no prefill.
+        prefill_pressure = 0.0 if balancer.assign_key(request) else shedder.prefill_pressure
+        stream_pressure = shedder.get_pressure()
+        if worker_pressure or stream_pressure or prefill_pressure:
+            if request.is_flex:
+                return errors.OVER_CAPACITY
+            if self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
+                if shedder.is_over_worker_share(tenant, worker_pressure, is_overdue):
+                    return errors.OVER_FAIR_SHARE
+                lacks_streams = shedder.is_over_fair_share(tenant, stream_pressure, is_overdue)
+                lacks_prefill = shedder.is_over_prefill_share(tenant, prefill_pressure, is_overdue)
+                if lacks_streams or lacks_prefill:
+                    if link := balancer.choose_spare_link(request, lacks_streams, lacks_prefill):
+                        return link
+                    if not shedder.has_free_stream():
+                        shedder.record_capacity_refusal(tenant)
+                    return errors.OVER_FAIR_SHARE
+        if link := balancer.choose_for_request(request):
+            return link
+        if not request.is_flex:
+            shedder.record_capacity_refusal(tenant)
+        return errors.OVER_CAPACITY if balancer.links else errors.NO_REPLICAS
+
     def _update_mean_load(self, loop_lag_s: float) -> None:
         """Average over several of a balancer's polls, or the weight oscillates with the traffic.
 
@@ -150,7 +170,3 @@ class Admission:
     def _is_missing_deadlines(self, now: float) -> bool:
         """Only a backlog that lasts counts. After a single stall, the worker catches up."""
         return self.poller.get_wait_s(now) > self._max_backlog_s or self._late_send_tick_count > 1
-
-    def _is_overdue(self, key: RequestKey | None) -> bool:
-        """Return whether the time in a UUIDv7 request ID leaves less than half of the TTFT target."""
-        return key is not None and 0 < key.time_ms / 1000 < time.time() - self._ttft_target_s / 2

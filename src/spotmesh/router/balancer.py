@@ -7,6 +7,7 @@ from operator import attrgetter
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.affinity import ConversationKeys
 from spotmesh.router.cell_links import CellLinks
@@ -15,6 +16,7 @@ from spotmesh.router.fleet_load import (
     compute_prefill_occupancy,
     compute_quartile_wait_s,
     compute_stream_utilization,
+    has_uncounted_streams,
     update_relative_speeds,
 )
 from spotmesh.router.placements import PlacementTable
@@ -56,6 +58,8 @@ class Balancer:
         self._cell = CellLinks(bounds.rated_streams)
         self._succession = Succession(config, bounds, self.placements, self._cell)
         self._link_set: set[ReplicaLink] = set()
+        self._uncounted_links: list[ReplicaLink] = []
+        self._idle_queue_links: list[ReplicaLink] = []
         self._prefill_occupancy = 0.0
         self._has_spare_prefill = True
 
@@ -67,6 +71,8 @@ class Balancer:
         """Call on every tick, and when a link opens or closes."""
         self.links, self._link_set = links, set(links)
         self._cell.set_links(links, has_reuse=self.keys.has_reuse)
+        self._uncounted_links = [link for link in links if has_uncounted_streams(link.load)]
+        self._idle_queue_links = [link for link in links if link.load.has_idle_queue()]
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
             update_relative_speeds(loads)
@@ -89,6 +95,9 @@ class Balancer:
         free_count = sum([max(0, target_count - link.load.stream_count) for link in self.links])
         return free_count, target_count * len(self.links)
 
+    def list_client_shares(self) -> list[ClientShares]:
+        return [link.load.client_shares for link in self.links]
+
     def assign_key(self, request: CompletionRequest) -> bool:
         """Set the request's conversation key, and return whether a usable replica has it cached."""
         key = request.affinity_key = self.keys.choose_key(request)
@@ -98,6 +107,20 @@ class Balancer:
     def choose_for_request(self, request: CompletionRequest) -> ReplicaLink | None:
         """Return a link whose agent will accept the request, or whose rejection can be handled in time."""
         return self._choose_for_admission(request, 0.0, None)
+
+    def choose_spare_link(
+        self, request: CompletionRequest, lacks_streams: bool, lacks_prefill: bool
+    ) -> ReplicaLink | None:
+        """Return a link for a client above its share of streams or prefill, which would otherwise be idle."""
+        links = [
+            link
+            for link in (self._uncounted_links if lacks_streams else self._idle_queue_links)
+            if (not lacks_streams or has_uncounted_streams(link.load))
+            and (not lacks_prefill or link.load.has_idle_queue())
+        ]
+        return (
+            self._search_links(links, request, self._estimate_duration_s(request, 0), 0.0) if links else None
+        )
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
@@ -113,10 +136,27 @@ class Balancer:
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the targets, and so go before new requests. Evictable ones do not."""
-        link = self._choose_with_slack(stream, self.links)
-        if link is not None and stream.is_evictable and not link.load.has_flex_room(1):
-            return None
-        return link
+        links = self.links
+        if not stream.is_resume:
+            # It was rejected when a refusal would have been late, and may wait for the rest of the target.
+            wait_s = stream.admitted_at + self._bounds.max_total_wait_s - time.monotonic()
+            links = [link for link in links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
+        if stream.is_evictable:
+            links = [
+                link
+                for link in links
+                if link.load.has_spare_streams(1)
+                and link.load.prefill_wait_s <= self._bounds.spare_prefill_wait_s
+            ]
+        return self._choose_with_slack(stream, links)
+
+    def should_evict(self, stream: Stream) -> bool:
+        """Return whether a stream that found no link is flex on a full fleet. Otherwise it can wait."""
+        return (
+            stream.is_evictable
+            and bool(self.links)
+            and not any(link.load.has_spare_streams(1) for link in self.links)
+        )
 
     def handle_admission(self, stream: Stream) -> None:
         if key := stream.request.affinity_key:
@@ -148,7 +188,7 @@ class Balancer:
             link = self._get_holder(request.affinity_key)
             if link and link is not failed_link and self._should_stay(link, request, duration_s, elapsed_s):
                 return link
-        return self._choose_by_load(request, duration_s, elapsed_s)
+        return self._choose_by_load(request, duration_s, elapsed_s, failed_link)
 
     def _get_holder(self, key: int) -> ReplicaLink | None:
         link = self.placements.get_holder(key)
@@ -172,23 +212,33 @@ class Balancer:
         return link.load.stream_count >= self._bounds.rated_streams or self._cell.is_busy_overflow(link)
 
     def _choose_by_load(
-        self, request: CompletionRequest, duration_s: float, elapsed_s: float
+        self, request: CompletionRequest, duration_s: float, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
         sample = self._cell.sample_lasting_links() if request.affinity_key else sample_links(self.links)
         for link in sorted(sample, key=_get_total_stream_count if request.is_flex else get_cost):
-            if self._has_room(link, request, duration_s) and self._is_assured(link, request, elapsed_s):
+            if (
+                link is not failed_link
+                and self._has_room(link, request, duration_s)
+                and self._is_assured(link, request, elapsed_s)
+            ):
                 return link
         if request.is_flex and len(self.links) > SAMPLE_SIZE:
             # Flex is refused most of the time, and a search of all links for each refusal would be costly.
             return None
+        links = [link for link in self.links if link is not failed_link] if failed_link else self.links
+        return self._search_links(links, request, duration_s, elapsed_s)
+
+    def _search_links(
+        self, links: list[ReplicaLink], request: CompletionRequest, duration_s: float, elapsed_s: float
+    ) -> ReplicaLink | None:
         bounds = self._bounds
         max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
-        open_links = [link for link in self.links if link.load.prefill_wait_s < max_wait_s]
+        open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
         links = [link for link in open_links if self._has_room(link, request, duration_s)]
         if not links and not request.is_flex:
             links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
         candidates = [link for link in links if self._is_assured(link, request, elapsed_s)]
-        if not candidates and not request.affinity_key:
+        if not candidates:
             candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
         return min(candidates, key=get_cost, default=None)
 
@@ -239,14 +289,15 @@ class Balancer:
     def _list_links_without_credit(
         self, links: list[ReplicaLink], token_count: int, elapsed_s: float
     ) -> list[ReplicaLink]:
-        """For a burst, or a prompt larger than any one worker's share of a replica."""
+        """For a burst, a prompt larger than one worker's share, or more workers than credits."""
         max_wait_s = self._bounds.unreserved_prefill_wait_s
         links = [link for link in links if link.load.has_prefill_room(token_count, max_wait_s)]
         near_links = [link for link in links if elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S]
-        if near_links or len(links) < MIN_FREE_LINK_SHARE * len(self.links):
+        if near_links:
             return near_links
-        # A replica that has just become ready looks free to every worker at once. Only credit tells.
-        return [link for link in links if link.load.stream_credit > 0]
+        if len(links) >= MIN_FREE_LINK_SHARE * len(self.links):
+            return [link for link in links if link.load.can_send_start()]
+        return [link for link in links if link.load.is_uncontended()]
 
     def _can_finish(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
         if not link.load.can_resume:

@@ -30,6 +30,11 @@ def compute_prefill_occupancy(wait_s: float, bounds: ReplicaBounds, *, has_reuse
     return max(0.0, 1 - 4 * (1 - wait_s / bounds.placement_prefill_wait_s))
 
 
+def has_uncounted_streams(load: ReplicaLoad) -> bool:
+    """Return whether the replica may have room although compute_stream_utilization() shows none."""
+    return load.remaining_s <= LASTING_S or not load.stream_count
+
+
 def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds, *, has_reuse: bool) -> float:
     """Return standard streams over rated streams. A slow replica counts in proportion to its speed."""
     stream_count = usable_count = 0.0

@@ -1,11 +1,12 @@
 """A worker's view of one replica's load and credit: the last Status, plus the Starts not counted in it."""
 
 import math
+import random
 import time
 from typing import TYPE_CHECKING
 
 from spotmesh.protocol.bounds import ReplicaBounds
-from spotmesh.protocol.load import Status, Workload, WorkloadKind
+from spotmesh.protocol.load import ClientShares, Status, Workload, WorkloadKind, compute_tenant_id
 from spotmesh.protocol.openai import CompletionRequest
 
 if TYPE_CHECKING:
@@ -38,12 +39,16 @@ class ReplicaLoad:
         """With flex streams."""
         self.congestion_s = 0.0
         self.cost = 0.0
+        self.client_shares = ClientShares()
         self._bounds = bounds
         self._round_trip_s = self._distance_cost_s = round_trip_s
         self._prefill_tokens_per_s = bounds.prefill_tokens_per_s
         self._sent_stream_count = 0
         self._sent_token_count = 0
         self._link_count = 1
+        self._busy_at = time.monotonic()
+        self._contender_count = 1
+        self._backoff_s: float | None = None
         self._unreported_count = 0
         self._unevictable_count = 0
 
@@ -65,6 +70,8 @@ class ReplicaLoad:
             request.affinity_key,
             is_cached,
             math.inf if stream.is_resume else self._bounds.max_total_wait_s - delay_s,
+            request.api_key_id,
+            compute_tenant_id(request.api_key_id, request.user),
         )
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
@@ -87,6 +94,8 @@ class ReplicaLoad:
         self.speed = status.speed
         self.remaining_s = NO_NOTICE if status.remaining_s is None else status.remaining_s
         self.can_resume = status.can_resume
+        if load.client_shares is not None:
+            self.client_shares = load.client_shares
         self._link_count = load.link_count
         self._prefill_tokens_per_s = load.prefill_tokens_per_s
         self._unreported_count = self._sent_stream_count - load.received_stream_count
@@ -113,21 +122,47 @@ class ReplicaLoad:
         """An empty replica takes a request with any number of choices."""
         return self.stream_count + stream_count <= max_count or not self.stream_count
 
-    def has_flex_room(self, stream_count: int) -> bool:
+    def has_spare_streams(self, stream_count: int) -> bool:
+        """Return whether stream_count flex streams would slow no other stream."""
         total_count = self.total_stream_count
+        return total_count + stream_count <= self._bounds.flex_streams or not total_count
+
+    def has_flex_room(self, stream_count: int) -> bool:
         unevictable_count = self._unevictable_count + self._unreported_count * (self._link_count + 1) / 2
         return (
-            (total_count + stream_count <= self._bounds.flex_streams or not total_count)
+            self.has_spare_streams(stream_count)
             and (
                 unevictable_count + stream_count <= self._bounds.unevictable_streams or not unevictable_count
             )
-            and self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+            and self.has_idle_queue()
         )
 
-    def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
+    def has_idle_queue(self) -> bool:
         # Half of the agent's limit, so that the queue may grow while the Start is in flight.
-        is_idle = self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
-        return is_idle or self.prefill_wait_s + token_count / self._prefill_tokens_per_s <= max_wait_s
+        return self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+
+    def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
+        return (
+            self.has_idle_queue() or self.prefill_wait_s + self.estimate_prefill_s(token_count) <= max_wait_s
+        )
+
+    def can_send_start(self) -> bool:
+        """Without credit, one Start at a time bounds the overshoot of workers that see the same room."""
+        return self.stream_credit > 0 or not self._unreported_count
+
+    def is_uncontended(self) -> bool:
+        """Return whether the replica has been idle for so long that no other worker needs it.
+
+        In a shortage every worker would send to a replica that has just become idle, and a far one learns of
+        its rejection too late to refuse. So each waits for a random number of round trips, as in CSMA.
+        """
+        if self._backoff_s is None:
+            self._backoff_s = random.uniform(1, self._contender_count) * self._round_trip_s
+        return (
+            self.has_idle_queue()
+            and self.can_send_start()
+            and time.monotonic() - self._busy_at >= self._backoff_s
+        )
 
     def _update_cost(self) -> None:
         """Estimate, in seconds, what a request loses here.
@@ -137,6 +172,9 @@ class ReplicaLoad:
         so they are assumed to match each unreported Start.
         """
         stream_count = self.stream_count + self._unreported_count * (self._link_count - 1) / 2
+        if not self.has_idle_queue() or self.stream_count >= self._bounds.target_streams:
+            self._busy_at, self._backoff_s = time.monotonic(), None
+            self._contender_count = self._link_count if self.client_shares.streams.by_key else 1
         rated_streams = self._bounds.rated_streams
         utilization = (stream_count + self._unevictable_count) / rated_streams
         self.total_stream_count = stream_count + self.flex_stream_count

@@ -1,26 +1,34 @@
-"""Decides whose requests are refused while capacity is short: those of the API keys with the most open
-streams, and within such a key, of the tenants with the most.
+"""Decides whose requests are refused while a resource is short: those of the API keys that use the most of
+it, and within such a key, of the tenants that use the most. The resources are this worker's capacity, and
+the streams and the prefill time of its replicas, whose agents report what other workers' clients use.
 
 Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold key_streams ** (1 - pressure) streams,
 so load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no estimate of
 any tenant's rate, which retries would distort. A client chooses its tenants' names, so while keys compete,
 the cap continues below one stream, as the probability of admitting a tenant that has none.
 
-On a small fleet the range of rising pressure is narrower than one stream. So after a light tenant has found
-no free stream, pressure also applies to the last few, which reserves them for light tenants (trunk
-reservation). See journal/admission.md.
+On a small fleet the range of rising pressure is narrower than one stream. So after a request has found no
+free stream while clients compete, pressure also applies to the last few, which reserves them for the light
+clients (trunk reservation). See journal/admission.md.
 """
 
 import random
-from collections.abc import Hashable
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from spotmesh.protocol.load import ClientShares, ResourceShares, compute_tenant_id
 
 STREAM_SHEDDING_START = 0.96
 """Of the replicas' target streams. Lower values refuse the heaviest tenant at 3% spare."""
 PREFILL_SHEDDING_START = 0.5
 """Of the target for the prefill wait. One prompt moves a queue far more than one stream moves a count."""
+PREFILL_UNIT_S = 0.5
+"""This much recent prefill time counts as one stream does: it is about one replica's queue at its target."""
+OVERDUE_LIMIT_FACTOR = 0.25
+"""A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
 RESERVATION_INCREASE = 0.3
-"""Pressure per refusal of a light tenant. It is large because each worker sees few of them."""
+"""Pressure per refusal for capacity. It is large because each worker may see few of them."""
+MIN_RESERVED_STREAMS = 4
 MEMORY_S = 20.0
 """A few stream durations. A light tenant is expected back for this long, and longer demand is no surge."""
 
@@ -36,22 +44,24 @@ def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
     return min(1.0, max(0.0, (value - low) / (high - low)))
 
 
-def _decrement_count(counts: dict[Any, int], key: Hashable) -> None:
-    if remaining_count := counts.pop(key) - 1:
-        counts[key] = remaining_count
+def _get_mean_key_amount(shares: ResourceShares) -> float:
+    return sum(shares.by_key.values()) / max(1, len(shares.by_key))
 
 
 class LoadShedder:
-    def __init__(self) -> None:
-        self._prefill_pressure = 0.0
-        self._reservation_pressure = 0.0
-        self._stream_occupancy = 0.0
-        self._occupancy_per_stream = 0.0
-        self._updated_open_count = 0
-        self._key_stream_counts: dict[int, int] = {}
-        self._tenant_stream_counts: dict[Tenant, int] = {}
+    def __init__(self, list_reports: Callable[[], Iterable[ClientShares]] = tuple) -> None:
+        """list_reports returns the latest report of each replica. It is called only in a shortage."""
+        self.prefill_pressure = 0.0
         self.open_count = 0
+        """Of requests. Each may have several streams."""
+        self._list_reports = list_reports
+        self._worker_shares = ResourceShares()
+        self._fleet_shares: ClientShares | None = None
+        self._free_count = 0
+        self._stream_occupancy = 0.0
+        self._total_count = 1
         self._refusal_pressure = 0.0
+        self._reserved_count = 0.0
         self._competition_s = 0.0
         """Positive while more than one key is active."""
 
@@ -64,63 +74,93 @@ class LoadShedder:
         total_count: int,
     ) -> None:
         """Take the state of the worker's replicas. An occupancy is 1 where every request is refused."""
+        self._fleet_shares = None
         self._refusal_pressure = max(0.0, self._refusal_pressure - elapsed_s / MEMORY_S)
-        self._competition_s = (
-            MEMORY_S if len(self._key_stream_counts) > 1 else self._competition_s - elapsed_s
-        )
-        # Two standard deviations of the open streams, which is little of a large fleet.
-        reserved_count = max(1.0, 2 * total_count**0.5)
-        reservation_weight = 1 - normalize_to_range(free_count, (reserved_count / 2, reserved_count))
-        self._prefill_pressure = normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0))
-        self._reservation_pressure = self._refusal_pressure * reservation_weight
-        self._stream_occupancy, self._updated_open_count = stream_occupancy, self.open_count
-        self._occupancy_per_stream = 1 / max(1, total_count)
+        has_several_keys = len(self._worker_shares.by_key) > 1
+        self._competition_s = MEMORY_S if has_several_keys else self._competition_s - elapsed_s
+        self.prefill_pressure = normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0))
+        self._free_count = free_count
+        self._stream_occupancy, self._total_count = stream_occupancy, max(1, total_count)
 
-    def get_stream_occupancy(self) -> float:
-        # In a surge, this worker's admissions since the update would cross the whole range of pressure.
-        added_count = self.open_count - self._updated_open_count
-        return self._stream_occupancy + added_count * self._occupancy_per_stream
-
-    def get_pressure(self, is_cached: bool = False) -> float:
-        """Refusing a cached request would free almost no prefill, so only streams count for it."""
-        pressure = self._reservation_pressure
-        if not is_cached and self._prefill_pressure > pressure:
-            pressure = self._prefill_pressure
-        occupancy = self.get_stream_occupancy()
-        if occupancy <= STREAM_SHEDDING_START:
+    def get_pressure(self) -> float:
+        """Return the pressure on the replicas' streams."""
+        pressure = normalize_to_range(self._stream_occupancy, (STREAM_SHEDDING_START, 1.0))
+        if not self._refusal_pressure:
             return pressure
-        return max(pressure, normalize_to_range(occupancy, (STREAM_SHEDDING_START, 1.0)))
+        weight = 1 - normalize_to_range(self._free_count, (self._reserved_count / 2, self._reserved_count))
+        return max(pressure, self._refusal_pressure * weight)
+
+    def has_free_stream(self) -> bool:
+        return self._free_count > 0
 
     def record_capacity_refusal(self, tenant: Tenant) -> None:
-        """Count only a tenant that is lighter than others: a sole tenant reserves nothing."""
-        key_count, mean_count = self._key_stream_counts.get(tenant.api_key_id, 0), self._get_mean_key_count()
-        if key_count < mean_count:
+        """Any client's refusal counts, since the light ones may use other workers. A sole one does not."""
+        shares = self._get_fleet_shares().streams
+        if shares.by_key.keys() - {tenant.api_key_id}:
             self._competition_s = MEMORY_S
-        if key_count < mean_count or (key_count and tenant not in self._tenant_stream_counts):
+        amounts = shares.by_key if self._competition_s > 0 else shares.by_tenant
+        if self._competition_s > 0 or len(amounts) > (compute_tenant_id(*tenant) in amounts):
             self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
+            heaviest_count = max(amounts.values(), default=0.0)
+            light_count = max(0.0, sum(shares.by_key.values()) - heaviest_count)
+            # Room for the light clients to double, up to two standard deviations of all streams.
+            self._reserved_count = min(MIN_RESERVED_STREAMS + light_count, 2 * self._total_count**0.5)
 
-    def is_over_fair_share(self, tenant: Tenant, pressure: float) -> bool:
-        key_count = self._key_stream_counts.get(tenant.api_key_id)
-        if not pressure or not key_count:
+    def is_over_fair_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
+        """Judge the tenant's share of the replicas' streams."""
+        return bool(pressure) and self._is_over_limit(
+            self._get_fleet_shares().streams, 1, tenant, pressure, is_overdue
+        )
+
+    def is_over_prefill_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
+        return bool(pressure) and self._is_over_limit(
+            self._get_fleet_shares().prefill_s, PREFILL_UNIT_S, tenant, pressure, is_overdue
+        )
+
+    def is_over_worker_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
+        return bool(pressure) and self._is_over_limit(self._worker_shares, 1, tenant, pressure, is_overdue)
+
+    def add_stream(self, tenant: Tenant, choice_count: int = 1) -> None:
+        self.open_count += 1
+        self._add_to_shares(tenant, choice_count)
+
+    def remove_stream(self, tenant: Tenant, choice_count: int = 1) -> None:
+        self.open_count -= 1
+        self._add_to_shares(tenant, -choice_count)
+
+    def _add_to_shares(self, tenant: Tenant, stream_count: int) -> None:
+        # In a surge, this worker's admissions since the update would cross the whole range of pressure.
+        self._stream_occupancy += stream_count / self._total_count
+        self._free_count -= stream_count
+        tenant_id = compute_tenant_id(*tenant)
+        self._worker_shares.add_amount(tenant.api_key_id, tenant_id, stream_count)
+        if self._fleet_shares is not None:
+            self._fleet_shares.streams.add_amount(tenant.api_key_id, tenant_id, stream_count)
+
+    def _get_fleet_shares(self) -> ClientShares:
+        if self._fleet_shares is None:
+            shares = self._fleet_shares = ClientShares()
+            shares.streams.add_shares(self._worker_shares)
+            for report in self._list_reports():
+                shares.streams.add_shares(report.streams)
+                shares.prefill_s.add_shares(report.prefill_s)
+            if len(shares.streams.by_key) > 1:
+                self._competition_s = MEMORY_S
+        return self._fleet_shares
+
+    def _is_over_limit(
+        self, shares: ResourceShares, unit: float, tenant: Tenant, pressure: float, is_overdue: bool
+    ) -> bool:
+        """unit is what one tenant may use at full pressure, unless keys compete."""
+        if not (key_amount := shares.by_key.get(tenant.api_key_id)):
             return False
         # The heaviest key is shed first, and at full pressure every key with at least an equal share.
-        max_count = max(self._key_stream_counts.values())
-        if key_count < max_count - pressure * (max_count - self._get_mean_key_count()):
+        max_amount = max(shares.by_key.values())
+        if key_amount < max_amount - pressure * (max_amount - _get_mean_key_amount(shares)):
             return False
-        limit: float = key_count ** (1 - (2 * pressure if self._competition_s > 0 else pressure))
-        if stream_count := self._tenant_stream_counts.get(tenant):
-            return stream_count >= limit
-        return random.random() >= limit
-
-    def add_stream(self, tenant: Tenant) -> None:
-        self.open_count += 1
-        self._key_stream_counts[tenant.api_key_id] = self._key_stream_counts.get(tenant.api_key_id, 0) + 1
-        self._tenant_stream_counts[tenant] = self._tenant_stream_counts.get(tenant, 0) + 1
-
-    def remove_stream(self, tenant: Tenant) -> None:
-        self.open_count -= 1
-        _decrement_count(self._key_stream_counts, tenant.api_key_id)
-        _decrement_count(self._tenant_stream_counts, tenant)
-
-    def _get_mean_key_count(self) -> float:
-        return self.open_count / max(1, len(self._key_stream_counts))
+        exponent = 1 - (2 * pressure if self._competition_s > 0 else pressure)
+        limit: float = max(1.0, key_amount / unit) ** exponent
+        if (unit_count := shares.by_tenant.get(compute_tenant_id(*tenant), 0) / unit) >= 1:
+            return unit_count >= limit * (OVERDUE_LIMIT_FACTOR if is_overdue else 1)
+        # The probability must reach 0, or enough attempts would take the reserved streams too.
+        return limit < 1 and random.random() >= limit * (1 + exponent)
