@@ -19,7 +19,8 @@ replica:
 engine:
   url: http://127.0.0.1:8000
   command:
-    [/opt/vllm/bin/vllm, serve, "/models/coder/{revision}", --served-model-name, coder, --host, 127.0.0.1]
+    [/opt/vllm/bin/vllm, serve, "/models/coder/{revision}", --served-model-name, coder, --host, 127.0.0.1,
+     --enable-prompt-tokens-details]
 
 regions:
   aws-us-east-1:

@@ -50,7 +50,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The fleet is below its floor or its demand."
+          summary: "The floor is missed or clients are not served; `spotmesh status` gives the reason."
       - alert: SpotmeshAtMaxReplicas
         expr: |
           spotmesh_controller_target_replicas >= spotmesh_controller_max_replicas
@@ -103,6 +103,7 @@ groups:
       - alert: SpotmeshLedgerUnavailable
         expr: |
           max by (job, shard) (spotmesh_ledger_state{state="active"}) == 0
+          or max by (job, shard) (up{job="spotmesh", role="ledger"}) == 0
           or absent(spotmesh_ledger_state)
         for: 30s
         labels: {severity: critical}

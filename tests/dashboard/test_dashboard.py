@@ -46,6 +46,7 @@ REGION = RegionStatus(
     spot_replicas=6,
     on_demand_replicas=3,
     replicas_under_notice=2,
+    ready_replicas_under_notice=2,
     stream_count=1234,
     hourly_cost=15,
     is_cordoned=True,
@@ -152,6 +153,32 @@ async def test_page_shows_the_status(controller):
         await expect(page.locator("#routers .missed")).to_have_text(["25.0%", "8.00 s"])
         await expect(page.locator("#routers td.causes").first).to_have_text("router_overloaded 2.5/s")
         await expect(page.locator("#routers .badge")).to_have_text(["silent"])
+
+
+@pytest.mark.external
+async def test_page_shows_flex_refusals(controller):
+    traffic = TrafficStatus(flex_attempts_per_s=30, flex_refusals_per_s=18)
+    controller.status = msgspec.structs.replace(STATUS, traffic=traffic)
+    async with open_dashboard(controller) as page:
+        await expect(page.locator("#refusals-detail")).to_contain_text("flex: 60% of 30.0/s")
+
+
+@pytest.mark.external
+async def test_merged_decision_shows_its_first_and_last_time(controller):
+    decision = Decision(3661, "refused", "stockout", Offering("east", "a", "spot"), 5, 3723)
+    controller.status = msgspec.structs.replace(STATUS, decisions=[decision])
+    async with open_dashboard(controller, timezone_id="UTC") as page:
+        await expect(page.locator("#decisions li")).to_have_text(re.compile("1:01:01.* until 0?1:02:03"))
+
+
+@pytest.mark.external
+async def test_lost_replica_under_notice_has_one_mark(controller):
+    counts = {"ready_replicas": 1, "hung_replicas": 0, "silent_replicas": 2, "ready_replicas_under_notice": 0}
+    region = msgspec.structs.replace(REGION, replicas={"ready": 3, "loading": 1}, **counts)
+    controller.status = msgspec.structs.replace(STATUS, regions={"east": region})
+    async with open_dashboard(controller) as page:
+        for state, count in {"ready": 1, "notice": 0, "loading": 1, "hung": 2}.items():
+            await expect(page.locator(f".replica.{state}")).to_have_count(count)
 
 
 @pytest.mark.external

@@ -74,17 +74,31 @@ def test_promtool_accepts_the_rules_and_the_scrape_configuration():
 @pytest.mark.external
 @pytest.mark.parametrize("alert_name", [None, *ALERT_NAMES])
 def test_each_fault_fires_its_alert_and_no_other(alert_name, tmp_path):
+    assert_firing_alerts(
+        FAULTS[alert_name] if alert_name else {}, [alert_name] if alert_name else [], tmp_path
+    )
+
+
+@pytest.mark.external
+def test_shard_without_a_running_server_is_unavailable_beside_a_healthy_one(tmp_path):
+    fault = {'up{role="ledger",shard="1"}': 0}
+    assert_firing_alerts(fault, ["SpotmeshLedgerUnavailable", "SpotmeshProcessDown"], tmp_path)
+
+
+def assert_firing_alerts(fault_series, alert_names, tmp_path):
     series = [
         {
             "series": name.replace("{", '{job="spotmesh",instance="host",'),
             "values": values if isinstance(values, str) else f"{values}+0x300",
         }
-        for name, values in (HEALTHY_SERIES | (FAULTS[alert_name] if alert_name else {})).items()
+        for name, values in (HEALTHY_SERIES | fault_series).items()
     ]
     check = {
         "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
         "eval_time": "70m",
-        "exp_samples": [{"labels": f'{{alertname="{alert_name}"}}', "value": 1}] if alert_name else [],
+        "exp_samples": [
+            {"labels": f'{{alertname="{alert_name}"}}', "value": 1} for alert_name in alert_names
+        ],
     }
     test = {"interval": "15s", "input_series": series, "promql_expr_test": [check]}
     (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(RULES_FILE)], "tests": [test]}))

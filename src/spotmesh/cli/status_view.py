@@ -160,8 +160,9 @@ def _build_decision_table(decisions: list[Decision]) -> Table:
     table = Table("time (UTC)", "decision", "offering", "reason", box=None, pad_edge=False)
     for decision in decisions:
         offering = decision.offering
+        times = (decision.time, decision.repeated_at or decision.time)
         table.add_row(
-            time.strftime("%H:%M:%S", time.gmtime(decision.time)),
+            "-".join(dict.fromkeys(time.strftime("%H:%M:%S", time.gmtime(item)) for item in times)),
             f"{decision.action} {decision.count}" if offering else decision.action,
             f"{offering.region}/{offering.zone} {offering.capacity_type}" if offering else "",
             decision.reason,

@@ -13,6 +13,8 @@ from spotmesh.protocol.status import Decision, DecisionAction
 MAX_DECISIONS = 200
 MERGE_WINDOW_S = 60.0
 """From the first of a group of equal decisions. Reasons are equal if they differ only in numbers."""
+MERGE_GAP_S = 5.0
+"""From the last decision of the group, so that separate events keep their own times."""
 REFUSAL_MERGE_GAP_S = 300.0
 """From the last refusal of an offering, so that a stockout of any length takes one entry."""
 NUMBER_PATTERN = re.compile(r"[0-9][0-9.,]*")
@@ -55,10 +57,12 @@ class DecisionLog:
 
 
 def _is_repeat(decision: Decision, reason: str, now: float) -> bool:
+    gap_s = now - (decision.repeated_at or decision.time)
     if decision.action == "refused":
-        return now - (decision.repeated_at or decision.time) <= REFUSAL_MERGE_GAP_S
+        return gap_s <= REFUSAL_MERGE_GAP_S
     return (
         decision.offering is not None
+        and gap_s <= MERGE_GAP_S
         and now - decision.time <= MERGE_WINDOW_S
         and NUMBER_PATTERN.sub("", decision.reason) == NUMBER_PATTERN.sub("", reason)
     )

@@ -143,6 +143,11 @@ class DemandEstimator:
         self._latest_duration_s = INITIAL_STREAM_DURATION_S
         self._cached_share = CachedShareEstimator(config.replica.load_time_s)
 
+    @property
+    def has_unreported_requests(self) -> bool:
+        """Whether the replicas' counts show that a silent router serves clients."""
+        return sum(filter(math.isfinite, self._unreported_counts)) > 0
+
     def record_report(self, report: DemandReport, now: float) -> None:
         if report.interval_s <= 0 or report.region not in self._config.regions:
             return

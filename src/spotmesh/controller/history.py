@@ -1,13 +1,26 @@
-"""The last hour of this controller's status, for the dashboard's charts."""
+"""The last hour of this controller's status, for the dashboard's charts.
 
+The leader stores its samples, one minute per key, and a controller that starts loads them.
+"""
+
+import asyncio
+import contextlib
 from collections import deque
+from collections.abc import Callable
 
 import msgspec
 
+from spotmesh.controller.keys import HISTORY_KEY_PREFIX, decode_value
+from spotmesh.controller.observer import CONNECT_PERIOD_S, Observer
 from spotmesh.protocol.status import ServiceStatus
+from spotmesh.store.base import Put, Store, StoreUnavailableError, get_prefix_end
 
 SAMPLE_INTERVAL_S = 2.0
 RETENTION_S = 3600.0
+CHUNK_DURATION_S = 60.0
+CHUNK_COUNT = round(RETENTION_S / CHUNK_DURATION_S) + 1
+"""Keys are reused in rotation, so none has to be deleted."""
+STORE_INTERVAL_S = 10.0
 
 
 class Sample(msgspec.Struct, frozen=True, gc=False):
@@ -24,6 +37,10 @@ class Sample(msgspec.Struct, frozen=True, gc=False):
     ttft_target_s: float | None
 
 
+class _Chunk(msgspec.Struct, frozen=True):
+    samples: list[Sample] = []
+
+
 class StatusHistory:
     def __init__(self) -> None:
         self._samples: deque[Sample] = deque(maxlen=round(RETENTION_S / SAMPLE_INTERVAL_S))
@@ -33,6 +50,46 @@ class StatusHistory:
 
     def list_samples(self, after_time: float) -> list[Sample]:
         return [sample for sample in self._samples if sample.time > after_time]
+
+    async def sample_periodically(self, observer: Observer, get_status: Callable[[], ServiceStatus]) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            # After a start or a stall, the status lacks the reports that have not arrived yet.
+            if observer.get_time() - observer.get_observation_start() >= CONNECT_PERIOD_S:
+                self.add_status(get_status())
+
+    async def store_periodically(self, store: Store, is_leader: Callable[[], bool]) -> None:
+        is_loaded, stored_time = False, 0.0
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                if not is_loaded:
+                    await self._load_samples(store)
+                    is_loaded = True
+                elif is_leader():
+                    stored_time = await self._store_samples(store, stored_time)
+            await asyncio.sleep(STORE_INTERVAL_S)
+
+    async def _load_samples(self, store: Store) -> None:
+        result = await store.read_range(HISTORY_KEY_PREFIX, get_prefix_end(HISTORY_KEY_PREFIX))
+        stored = [
+            sample for entry in result.entries for sample in decode_value(entry.value, _Chunk()).samples
+        ]
+        earlier = [sample for sample in stored if not self._samples or sample.time < self._samples[0].time]
+        earlier.sort(key=lambda sample: sample.time)
+        self._samples = deque([*earlier, *self._samples], maxlen=self._samples.maxlen)
+
+    async def _store_samples(self, store: Store, after_time: float) -> float:
+        """Write each chunk that has a sample after after_time, and return the time of the last sample."""
+        chunks: dict[int, _Chunk] = {}
+        for sample in self._samples:
+            chunks.setdefault(int(sample.time // CHUNK_DURATION_S), _Chunk()).samples.append(sample)
+        for index, chunk in chunks.items():
+            if chunk.samples[-1].time > after_time:
+                await store.commit(
+                    [], [Put(f"{HISTORY_KEY_PREFIX}{index % CHUNK_COUNT}", msgspec.json.encode(chunk))]
+                )
+                after_time = chunk.samples[-1].time
+        return after_time
 
 
 def _create_sample(status: ServiceStatus) -> Sample:

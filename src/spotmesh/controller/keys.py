@@ -15,6 +15,7 @@ SUMMARY_KEY = WATCHED_PREFIX + "summary"
 
 SEQUENCE_KEY = "leader/sequence"
 POLICY_KEY_PREFIX = "leader/policy/"
+HISTORY_KEY_PREFIX = "leader/history/"
 
 Value = TypeVar("Value")
 

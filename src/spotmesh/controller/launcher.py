@@ -51,8 +51,8 @@ class _PendingLaunch:
     queued_at: float
     uncertain_at: float | None
     """The end of the last call for this slot, by any leader, that may have created a machine."""
-    probe_reason: str | None = None
-    """Set if the launch is a decision only once it succeeds, because its offering has been refusing."""
+    reason: str | None = None
+    """Recorded as a decision once the launch succeeds. None for a former leader's launch."""
     failing_since: float = math.inf
     error: ProviderError | None = None
     """Of the last call with an unknown outcome."""
@@ -104,9 +104,6 @@ class Launcher:
             self._start_backoff(offering, min(refused_at, observer.get_time()))
 
     def launch_replicas(self, launch: Launch, revision: str) -> None:
-        probe_reason = launch.reason if self.backoff.is_probing(launch.offering) else None
-        if probe_reason is None:
-            self._decisions.record("launch", launch.reason, launch.offering, count=launch.count)
         for _ in range(launch.count):
             record = SlotRecord(
                 slot_id=f"{self._rng.getrandbits(128):032x}",
@@ -116,7 +113,7 @@ class Launcher:
                 created_at=self._observer.get_time(),
             )
             self._start_task(
-                _PendingLaunch(self._table.create(record), record.created_at, None, probe_reason)
+                _PendingLaunch(self._table.create(record), record.created_at, None, launch.reason)
             )
 
     def replay_inherited(self, record: SlotRecord) -> None:
@@ -153,8 +150,8 @@ class Launcher:
             self._failures.pop(record.offering, None)
             self._success_times[record.offering] = self._observer.get_time()
             self.backoff.record_success(record.offering)
-        if pending.probe_reason is not None:
-            self._decisions.record("launch", pending.probe_reason, record.offering, slot_id=slot_id)
+        if pending.reason is not None:
+            self._decisions.record("launch", pending.reason, record.offering, slot_id=slot_id)
         self._events.append(MarketEvent(self._observer.get_time(), record.offering, "launched"))
         return record
 

@@ -12,7 +12,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.api import create_routes
 from spotmesh.controller.client import fetch_controller_statuses
 from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
-from spotmesh.controller.history import SAMPLE_INTERVAL_S, StatusHistory
+from spotmesh.controller.history import StatusHistory
 from spotmesh.controller.leadership import Candidate
 from spotmesh.controller.links import ReportLink
 from spotmesh.controller.metrics import collect_metrics
@@ -81,7 +81,5 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
             tasks.create_task(observer.run())
             tasks.create_task(candidate.run())
             tasks.create_task(collect_cycles())
-            while True:
-                await asyncio.sleep(SAMPLE_INTERVAL_S)
-                if observer.has_agent_reports():
-                    history.add_status(get_status())
+            tasks.create_task(history.sample_periodically(observer, get_status))
+            tasks.create_task(history.store_periodically(store, lambda: candidate.summary is not None))

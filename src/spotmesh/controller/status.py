@@ -94,6 +94,9 @@ def _build_region_status(
         spot_replicas=billed_counts["spot"],
         on_demand_replicas=billed_counts["on-demand"],
         replicas_under_notice=sum(record.notice_deadline is not None for record in records),
+        ready_replicas_under_notice=sum(
+            agent.is_ready(now) and agent.report.notice_remaining_s is not None for agent in loaded_agents
+        ),
         stream_count=sum(agent.report.stream_count for _, agent in reporting),
         hourly_cost=billed_counts["spot"] * region.spot_price
         + billed_counts["on-demand"] * region.on_demand_price,
@@ -140,7 +143,10 @@ def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
         elif market.is_reachable and market.listing and not market.listing.is_complete:
             warnings.append(f"the listing of {name} is incomplete: {market.listing_error}")
     if unknown_regions := status.replicas_by_region.keys() - config.regions.keys():
-        warnings.append(f"machines may run in unconfigured regions: {', '.join(sorted(unknown_regions))}")
+        warnings.append(
+            f"machines may run in unconfigured regions: {', '.join(sorted(unknown_regions))}; "
+            "configure each region again, and cordon it to close its records"
+        )
     if mirror.damaged_slot_ids:
         warnings.append(f"slot records cannot be decoded: {', '.join(sorted(mirror.damaged_slot_ids))}")
     for condition, counts in (

@@ -61,6 +61,8 @@ class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
     spot_replicas: int
     on_demand_replicas: int
     replicas_under_notice: int
+    """Open slot records, in any state."""
+    ready_replicas_under_notice: int = 0
     stream_count: int
     hourly_cost: float
     is_cordoned: bool

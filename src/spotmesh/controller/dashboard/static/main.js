@@ -79,6 +79,9 @@ function renderFigures(status) {
   const isLate = isTtftMissed(traffic, status.ttft_target_s);
   const [mainCause] = Object.keys(traffic.refusals_by_cause);
   const flexDetail = traffic.flex_open_streams ? ` · ${formatNumber(traffic.flex_open_streams)} flex` : "";
+  const flexRefusals = traffic.flex_attempts_per_s
+    ? ` · flex: ${formatPercent(traffic.flex_refusals_per_s / traffic.flex_attempts_per_s)} of ${formatNumber(traffic.flex_attempts_per_s, 1, "/s")}`
+    : "";
   const texts = {
     ready: formatNumber(status.ready_replicas),
     "ready-detail": `target ${formatNumber(status.target_replicas)} · floor ${status.min_ready_replicas}`,
@@ -87,7 +90,7 @@ function renderFigures(status) {
     ttft: formatNumber(traffic.ttft_p99_s, 2, " s"),
     "ttft-detail": `${isLate ? "misses the " : ""}target ${formatNumber(status.ttft_target_s, 1, " s")}`,
     refusals: formatPercent(traffic.refused_share, 1),
-    "refusals-detail": `of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}`,
+    "refusals-detail": `of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}${flexRefusals}`,
     cache: formatPercent(traffic.cache_hit_rate),
     cost: formatNumber(cost.hourly_cost, 2),
     "cost-detail": `${formatNumber(cost.on_demand_hourly_cost, 2)} on-demand`,

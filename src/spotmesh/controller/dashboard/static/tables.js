@@ -42,8 +42,8 @@ function createRouterCells(name, router, ttftTargetS) {
 function createReplicaMarks(region) {
   const { replicas } = region;
   const counts = Object.entries({
-    ready: Math.max(0, region.ready_replicas - region.replicas_under_notice),
-    notice: region.replicas_under_notice,
+    ready: Math.max(0, region.ready_replicas - region.ready_replicas_under_notice),
+    notice: region.ready_replicas_under_notice,
     loading: (replicas.launching ?? 0) + (replicas.loading ?? 0),
     hung: region.hung_replicas + region.silent_replicas,
     draining: (replicas.draining ?? 0) + (replicas.terminating ?? 0),
@@ -71,8 +71,10 @@ function createRegionCells([name, region]) {
   return [title, createReplicaMarks(region), ...numbers];
 }
 
-function createDecisionItem({ time, action, reason, offering, count }) {
-  const subject = offering ? `${count} ${offering.capacity_type} in ${offering.region}/${offering.zone} · ` : "";
+function createDecisionItem({ time, action, reason, offering, count, repeated_at: repeatedAt }) {
+  const lastTime = formatTime(repeatedAt ?? time);
+  const period = lastTime === formatTime(time) ? "" : ` until ${lastTime}`;
+  const subject = offering ? `${count} ${offering.capacity_type} in ${offering.region}/${offering.zone}${period} · ` : "";
   return createElement(
     "li",
     "",
