@@ -53,7 +53,7 @@ class Dispatcher:
         if stream.request.is_streaming:
             self._young_streams[stream] = None
         self.flex_stream_count += stream.request.is_flex
-        self.admission.shedder.add_stream(stream.tenant)
+        self.admission.shedder.add_stream(stream.tenant, stream.request.choice_count)
         self.resumer.record_admission()
         self.balancer.handle_admission(stream)
         link.start_stream(stream)
@@ -65,7 +65,7 @@ class Dispatcher:
         self.streams.remove(stream)
         self._young_streams.pop(stream, None)
         self.flex_stream_count -= stream.request.is_flex
-        self.admission.shedder.remove_stream(stream.tenant)
+        self.admission.shedder.remove_stream(stream.tenant, stream.request.choice_count)
         self.resumer.discard_stream(stream)
         self.balancer.handle_end(stream)
 

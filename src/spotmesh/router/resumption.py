@@ -61,7 +61,8 @@ class Resumer:
         failures = stream.record_cut(link, was_accepted=cut.cause != "rejected")
         if cut.cause == "rejected":
             is_late = time.monotonic() - stream.admitted_at > REFUSAL_DEADLINE_S
-            self._handle_rejection(stream, may_retry=failures.add_rejection(is_refusal_late=is_late))
+            may_retry = failures.add_rejection(is_refusal_late=is_late)
+            self._handle_rejection(stream, may_retry=may_retry, is_refusal_late=is_late)
         elif cut.cause == "evicted":
             stream.evict()
         elif cut.cause == "not_resumable":
@@ -180,7 +181,7 @@ class Resumer:
         """In a shortage, a slow replica keeps its streams: the slack is for those that have none."""
         return link.load.relative_speed == 1 and link.load.has_stream_room(1, self._bounds.rated_streams)
 
-    def _handle_rejection(self, stream: Stream, *, may_retry: bool) -> None:
+    def _handle_rejection(self, stream: Stream, *, may_retry: bool, is_refusal_late: bool) -> None:
         if stream.is_resume:
             # By the next tick, the load reports have changed.
             self._queue[stream] = False
@@ -188,10 +189,15 @@ class Resumer:
         self._counters.totals["rejections"] += 1
         if may_retry and (link := self._balancer.choose_after_rejection(stream)):
             self._start_stream(stream, link)
+        elif is_refusal_late:
+            self._queue[stream] = False
         else:
-            stream.count_event("late_refusals")
-            stream.count_event("refused")
-            stream.fail(errors.OVER_CAPACITY)
+            self._refuse_stream(stream)
+
+    def _refuse_stream(self, stream: Stream) -> None:
+        stream.count_event("late_refusals")
+        stream.count_event("refused")
+        stream.fail(errors.OVER_CAPACITY)
 
     def _resume_stream(self, stream: Stream, cause: str, *, is_charged: bool) -> None:
         stream.prepare_resume()
@@ -202,7 +208,7 @@ class Resumer:
         stream.log_event("resumed", cause)
         if self._start_resume(stream, is_charged=is_charged):
             return
-        if stream.is_evictable:
+        if self._balancer.should_evict(stream):
             stream.evict()
         else:
             self._queue[stream] = is_charged
@@ -248,5 +254,9 @@ class Resumer:
                 and not stream.has_first_token
                 and stream.admitted_at < expired_before
             )
-            if is_late:
+            if self._balancer.should_evict(stream):
+                stream.evict()
+            elif not stream.is_resume and stream.admitted_at < expired_before + 2 * interval_s:
+                self._refuse_stream(stream)
+            elif is_late:
                 stream.fail(errors.REPLICA_FAILED)
