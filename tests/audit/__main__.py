@@ -28,9 +28,9 @@ def run_audit():
             for name in options.cases or CASES
         ]
         for future in as_completed(futures):
-            has_passed, summary = future.result()
+            verdict, summary = future.result()
             print(summary, flush=True)
-            has_failed |= not has_passed
+            has_failed |= verdict != "passed"
     return int(has_failed)
 
 

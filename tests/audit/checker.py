@@ -14,6 +14,7 @@ MAX_SCHEDULING_DELAY_S = 3
 FAULT_MARGIN_S = 2
 """A fault's effects may last this much longer than the fault."""
 RECOVERY_TIMEOUT_S = 60
+RELINK_TIMEOUT_S = 10
 REPLICA_ROLES = ("replica", "hang")
 ROUTER_ROLES = ("router", "worker", "throttle")
 DATA_PLANE_ROLES = (*REPLICA_ROLES, *ROUTER_ROLES, "network", "ledger", "ledger_store")
@@ -77,11 +78,12 @@ def is_disabled(machine, fault, time):
 
 
 def is_below_floor(record, time):
-    """Running machines whose engines can generate are an upper bound on ready replicas."""
+    """Machines that have had time to load, and whose engines can generate, bound the ready replicas."""
     fleet = [
         machine
         for machine in list_running_machines(record, time)
         if not any(is_disabled(machine, fault, time) for fault in record.faults)
+        and machine["time"] <= max(record.start_time, time - record.replica["load_time_s"])
     ]
     return (
         len(fleet) < record.service["min_ready_replicas"]
@@ -158,13 +160,24 @@ def check_headers(record):
             yield f"Retry-After is missing: {describe_attempt(record, attempt)}"
 
 
+def had_time_to_finish(record, attempt):
+    """A commit follows the whole answer. The first two tokens can fall into one step of the engine."""
+    return (
+        attempt.ended_at - attempt.sent_at
+        >= (attempt.request.max_tokens - 2) / record.replica["tokens_per_s"]
+    )
+
+
 def check_no_false_conflict(record):
     """`request_completed` needs an attempt that completed, or whose commit a fault or hang-up cut."""
     committed_ids = {
         attempt.request.request_id
         for attempt in record.attempts
         if attempt.is_marked_complete
-        or attempt.error_code in ("ledger_unavailable", "commit_timeout")
+        or (
+            attempt.error_code in ("ledger_unavailable", "commit_timeout")
+            and had_time_to_finish(record, attempt)
+        )
         or (attempt.ending != "clean" and not attempt.error_code)
     }
     for attempt in record.attempts:
@@ -184,6 +197,20 @@ def check_no_double_launch(record):
 
 
 def check_no_untracked(record):
+    unrecorded_since = {}
+    for sample in record.samples:
+        machine_counts = Counter(
+            each["region"] for each in list_running_machines(record, sample.requested_at)
+        )
+        for name, region in sample.status["regions"].items():
+            if machine_counts[name] <= sum(region["replicas"].values()):
+                unrecorded_since.pop(name, None)
+            elif (
+                sample.requested_at - unrecorded_since.setdefault(name, sample.answered_at)
+                > RECOVERY_TIMEOUT_S
+            ):
+                since_s = unrecorded_since[name] - record.start_time
+                yield f"{name} had more machines than slots for over 60 s from {since_s:.1f} s"
     if not is_fleet_converged(record):
         status = record.samples[-1].status
         machine_count = len(list_running_machines(record, record.samples[-1].answered_at))
@@ -215,6 +242,15 @@ def create_overlap_counter(attempts):
     return lambda other: bisect_right(starts, other.ended_at) - bisect_left(ends, other.sent_at)
 
 
+def has_recovered(record, attempt):
+    """Whether no fault of the data plane was recent, and the floor held for long enough to be linked."""
+    since = attempt.sent_at - RELINK_TIMEOUT_S
+    return not any(
+        fault.role in DATA_PLANE_ROLES and fault.started_at <= attempt.ended_at and since <= fault.ended_at
+        for fault in record.faults
+    ) and not any(is_below_floor(record, time) for time in (since, attempt.ended_at))
+
+
 def check_no_refusal_while_idle(record):
     """With half of the floor's streams free, and no long prompt for half of its replicas, there is room."""
     admitted = [attempt for attempt in record.attempts if attempt.status != 429]
@@ -223,12 +259,14 @@ def check_no_refusal_while_idle(record):
         [attempt for attempt in admitted if compute_prefill_s(record, attempt) > REFUSAL_TIMEOUT_S]
     )
     replica_count = record.service["min_ready_replicas"] / 2
-    fault_times = [fault.started_at for fault in record.faults if fault.role in DATA_PLANE_ROLES]
+    first_fault_at = min(
+        [fault.started_at for fault in record.faults if fault.role in DATA_PLANE_ROLES], default=math.inf
+    )
     for attempt in record.attempts:
         if (
             attempt.error_code in CAPACITY_CODES
             and not attempt.request.is_flex
-            and attempt.ended_at < min(fault_times, default=math.inf)
+            and (attempt.ended_at < first_fault_at or has_recovered(record, attempt))
             and count_open(attempt) < replica_count * record.replica["rated_streams"]
             and count_long(attempt) < replica_count
         ):

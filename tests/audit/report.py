@@ -11,19 +11,22 @@ from tests.audit.run import run_case
 EXAMPLE_COUNT = 4
 
 
-def audit_case(name, directory, seed):
-    """Return whether the case passed, and its summary.
+def judge_record(record):
+    """Timing violations make a case invalid instead of failed if the load average exceeded the core count."""
+    if find_violations(record, LOGIC_CHECKS):
+        return "FAILED"
+    if find_violations(record, TIMING_CHECKS):
+        return "FAILED" if record.peak_load_per_core <= 1 else "INVALID"
+    return "passed"
 
-    If the load average exceeds the core count, timing violations are listed but do not fail the case.
-    """
+
+def audit_case(name, directory, seed):
+    """Return the case's verdict and its summary."""
     record = run_case(CASES[name], directory, seed)
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     logic_violations = find_violations(record, LOGIC_CHECKS)
     timing_violations = find_violations(record, TIMING_CHECKS)
-    if logic_violations or (timing_violations and record.peak_load_per_core <= 1):
-        verdict = "FAILED"
-    else:
-        verdict = "passed, timing inconclusive" if timing_violations else "passed"
+    verdict = judge_record(record)
     outcomes = Counter(
         "complete" if attempt.is_marked_complete else attempt.error_code or attempt.ending
         for attempt in record.attempts
@@ -37,4 +40,4 @@ def audit_case(name, directory, seed):
         for check_name, messages in violations.items():
             lines.append(f"  {kind} violations of {check_name}: {len(messages)}")
             lines += [f"    {message}" for message in messages[:EXAMPLE_COUNT]]
-    return verdict != "FAILED", "\n".join(lines)
+    return verdict, "\n".join(lines)

@@ -8,5 +8,7 @@ from tests.audit.report import audit_case
 @pytest.mark.scenario
 @pytest.mark.timeout(600)
 def test_promises_hold_while_every_role_is_killed_and_paused(tmp_path):
-    has_passed, summary = audit_case("signals-etcd", tmp_path, seed=1)
-    assert has_passed, summary
+    verdict, summary = audit_case("signals-etcd", tmp_path, seed=1)
+    if verdict == "INVALID":
+        pytest.skip(summary)
+    assert verdict == "passed", summary

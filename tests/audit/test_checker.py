@@ -6,6 +6,7 @@ import pytest
 
 from tests.audit.checker import LOGIC_CHECKS, TIMING_CHECKS, find_violations
 from tests.audit.record import Attempt, Fault, Record, Request, StatusSample
+from tests.audit.report import judge_record
 
 CHECKS = LOGIC_CHECKS + TIMING_CHECKS
 REQUEST = Request("a", "prompt", 3)
@@ -37,11 +38,12 @@ CUT_CALL = replace(
 TIMED_OUT = replace(TRUNCATED, ending="timeout")
 HANG = Fault("hang", 10, 200, regions=["us"])
 LAUNCH = {"event": "launch", "time": 0, "machine_id": "m-1", "slot_id": "s-1", "region": "us"}
+SECOND_LAUNCH = LAUNCH | {"machine_id": "m-2", "slot_id": "s-2"}
 STATUS = {"health": "healthy", "reasons": [], "replicas": {}, "regions": {"us": {"replicas": {"ready": 1}}}}
 SERVICE = {"ttft_target_s": 1.5, "min_ready_replicas": 1, "min_regions": 1}
 RECORD = Record(
     SERVICE,
-    {"load_time_s": 5, "rated_streams": 1, "prefill_tokens_per_s": 1000},
+    {"load_time_s": 5, "rated_streams": 1, "tokens_per_s": 5, "prefill_tokens_per_s": 1000},
     start_time=0,
     attempts=[REFUSED, COMPLETE],
     samples=[StatusSample(100, 101, STATUS)],
@@ -70,6 +72,24 @@ BAD_RECORDS = [
     ),
     ("headers", {"attempts": [replace(REFUSED, headers={"x-request-id": "a"})]}),
     ("no_false_conflict", {"attempts": [replace(REFUSED, status=409, error_code="request_completed")]}),
+    (
+        "no_false_conflict",
+        {
+            "attempts": [
+                replace(REFUSED, status=503, error_code="ledger_unavailable"),
+                replace(REFUSED, status=409, error_code="request_completed"),
+            ]
+        },
+    ),
+    ("degraded_status", {"market_events": [LAUNCH | {"time": 98}]}),
+    (
+        "no_untracked",
+        {
+            "market_events": [LAUNCH, SECOND_LAUNCH, SECOND_LAUNCH | {"event": "terminate", "time": 90}],
+            "samples": [StatusSample(time, time + 1, STATUS) for time in (10, 80, 100)],
+        },
+    ),
+    ("no_refusal_while_idle", {"attempts": [REFUSED], "faults": [Fault("replica", 50, 60)]}),
     ("recovery", {"final_attempts": [REFUSED]}),
     ("no_double_launch", {"market_events": [LAUNCH, LAUNCH | {"machine_id": "m-2"}]}),
     ("no_untracked", {"market_events": [LAUNCH, LAUNCH | {"machine_id": "m-2", "slot_id": "s-2"}]}),
@@ -95,3 +115,18 @@ def test_good_record_has_no_violation():
 @pytest.mark.parametrize(("check_name", "changes"), BAD_RECORDS)
 def test_bad_record_is_noticed(check_name, changes):
     assert check_name in find_violations(replace(RECORD, **changes), CHECKS)
+
+
+@pytest.mark.parametrize(("load_per_core", "expected_verdict"), [(0.5, "FAILED"), (2.0, "INVALID")])
+def test_late_refusal_never_passes(load_per_core, expected_verdict):
+    record = replace(RECORD, peak_load_per_core=load_per_core)
+    assert judge_record(record) == "passed"
+    assert judge_record(replace(record, attempts=[replace(REFUSED, ended_at=100.3)])) == expected_verdict
+
+
+@pytest.mark.xfail(reason="known-40", strict=True)
+def test_hang_of_replicas_that_an_attempt_cannot_have_used_does_not_exempt_it():
+    record = replace(
+        RECORD, attempts=[replace(REFUSED, ended_at=101)], faults=[replace(HANG, regions=["no machines"])]
+    )
+    assert "fast_refusal" in find_violations(record, CHECKS)

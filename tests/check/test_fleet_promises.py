@@ -189,6 +189,27 @@ def test_unresolved_launch_is_excused_by_a_fault_of_the_control_plane(run, role,
 
 
 @pytest.mark.parametrize(
+    ("fault", "is_excused"),
+    [
+        ({"role": "controller", "names": ["first", "second"]}, False),
+        ({"role": "controller", "names": ["first", "second", "third"]}, True),
+        ({"role": "store", "names": ["first"]}, False),
+        ({"role": "store", "names": ["first", "third"]}, True),
+        ({"role": "router", "names": ["router-east"], "peer": "controller"}, False),
+        ({"targets": ["north"]}, False),
+        ({"targets": ["west"]}, True),
+        ({"targets": ["east"]}, True),
+    ],
+)
+def test_unresolved_launch_is_not_excused_while_a_standby_could_resolve_it(run, fault, is_excused):
+    regions = {"first": "west", "second": "west", "third": "north"}
+    run.metadata.control_regions.update(controller=regions, store=regions)
+    add_unresolved_launch(run)
+    run.add_fault("partition", 100, 200, **fault)
+    assert run.check().promises["no_untracked"] == is_excused
+
+
+@pytest.mark.parametrize(
     ("event", "is_excused"),
     [
         ({"type": "api_outage", "targets": ["east"], "mode": "lost_reply"}, True),

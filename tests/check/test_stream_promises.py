@@ -47,6 +47,35 @@ def test_wrong_text_breaks_one_completion(run):
     assert_violated(run.check(), "one_completion", "wrong text")
 
 
+@pytest.mark.parametrize(("flag", "clause"), [(Flag.WRONG_USAGE, "usage"), (Flag.WRONG_LABELS, "labels")])
+def test_wrong_usage_or_labels_break_one_completion(run, flag, clause):
+    run.add_attempt(flag_bits=Flag.MARKED_COMPLETE | flag)
+    assert_violated(run.check(), "one_completion", clause)
+
+
+def test_wrong_text_before_an_error_event_breaks_one_completion(run):
+    run.add_cut_stream(Outcome.ERROR_EVENT, flag_bits=Flag.WRONG_TEXT)
+    assert_violated(run.check(), "one_completion", "no prefix")
+
+
+def test_connection_that_a_running_router_closes_without_a_response_breaks_explicit_error(run):
+    run.add_refusal(status=0, outcome=Outcome.BROKEN, flag_bits=0)
+    assert_violated(run.check(), "explicit_error", "without a response")
+
+
+@pytest.mark.parametrize(("pause_end_s", "is_exempt"), [(100.02, True), (99.98, False)])
+def test_attempt_sent_just_after_a_pause_is_timed(run, pause_end_s, is_exempt):
+    run.add_fault("pause", 90, pause_end_s, role="router", names=["router-east"])
+    run.add_refusal(end_s=1.05)
+    assert run.check().promises["fast_refusal"] == is_exempt
+
+
+def test_pause_of_a_worker_does_not_excuse_a_stream_that_a_sibling_began(run):
+    run.add_fault("pause", 90, 120, role="router", names=["router-east"])
+    run.add_cut_stream(Outcome.BROKEN)
+    assert_violated(run.check(), "explicit_error", "router was running")
+
+
 def test_error_event_then_completed_retry_passes(run):
     run.add_cut_stream(Outcome.ERROR_EVENT, request_key=7)
     run.add_attempt(request_key=7, send_s=2, first_content_s=2.3, end_s=3.3)

@@ -46,6 +46,14 @@ def prepare_host(directory, host_name, start_time, hosts=HOSTS, **options):
     )
 
 
+def test_recorded_scenario_has_the_overridden_promises(tmp_path):
+    settings = {"min_ready_replicas": 4, "min_regions": 1, "ttft_target_s": 0.7}
+    with prepare_tiny_run(tmp_path, settings=settings) as plan:
+        write_run_metadata(plan, time.time())
+        service = load_run([plan.directory.path]).scenario.service
+    assert {name: getattr(service, name) for name in settings} == settings
+
+
 def test_written_configuration_loads_and_reveals_no_capacity_or_event(tmp_path):
     event = {"at_s": 1, "type": "stockout", "targets": ["all"], "for_s": 1}
     with prepare_tiny_run(tmp_path, {"events": [event]}, store="etcd") as plan:

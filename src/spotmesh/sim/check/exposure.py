@@ -77,9 +77,11 @@ class FaultIndex:
         add_records(is_cancel & (records.time >= machine.notice_s), FAULT_KINDS.index("handover"))
 
     def find_exposure(self, attempts: RecordArray) -> Exposure:
-        start_s = attempts.due_s + attempts.send_s - CLOCK_TOLERANCE_S
+        sent_s = attempts.due_s + attempts.send_s
+        start_s = sent_s - CLOCK_TOLERANCE_S
         end_s = attempts.due_s + attempts.end_s + CLOCK_TOLERANCE_S
-        is_router_down, is_router_affected = self._find_router_faults(attempts, start_s, end_s)
+        # A router that has continued owes every new attempt its timing, so no tolerance follows its fault.
+        is_router_down, is_router_affected = self._find_router_faults(attempts, sent_s, end_s)
         indexes, kinds, times_s = self._match_visits(attempts, start_s, end_s)
         first_times_s = np.full((_CALL + 1, len(attempts)), np.inf)
         np.minimum.at(first_times_s, (kinds, indexes), times_s)
@@ -121,6 +123,13 @@ class FaultIndex:
                 overlaps = (fault.time <= end_s) & (start_s <= fault.end_time)
                 overlaps &= np.isin(attempts.router_index, router_indexes)
                 is_affected |= overlaps
+                if fault.type == "pause":
+                    # Only a running worker can have begun a response to a request that lay within the pause.
+                    overlaps &= (
+                        (attempts.status == 0)
+                        | (start_s <= fault.time + CLOCK_TOLERANCE_S)
+                        | (fault.end_time <= end_s)
+                    )
                 is_down |= overlaps & (fault.type in ("kill", "pause"))
         return is_down, is_affected
 

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import pairwise
 from typing import NamedTuple
 
 from spotmesh.sim.check.fleet import Machine
@@ -102,8 +103,21 @@ def _list_blocking_faults(run: Run, region: str) -> list[Interval]:
         if isinstance(event, ApiOutageEvent)
         and any(name == region for name, _ in resolve_targets(run.scenario, event.targets))
     ]
-    return outages + [
-        (fault.time, fault.end_time)
-        for fault in run.faults
-        if {fault.role, fault.peer} & {"controller", "store"} or (fault.type == "partition" and fault.targets)
-    ]
+    for fault in run.faults:
+        is_region_cut_off = any(name == region for name, _ in resolve_targets(run.scenario, fault.targets))
+        if fault.type == "partition" and is_region_cut_off:
+            outages.append((fault.time, fault.end_time))
+    times_s = sorted({time_s for fault in run.faults for time_s in (fault.time, fault.end_time)})
+    return outages + [each for each in pairwise(times_s) if _is_control_plane_down(run, each[0])]
+
+
+def _is_control_plane_down(run: Run, time_s: float) -> bool:
+    """Return whether faults affect every controller, or the control store's quorum."""
+    faults = [fault for fault in run.faults if fault.time <= time_s < fault.end_time]
+    for role, blocking_share in ("controller", 1.0), ("store", 0.5):
+        regions = run.metadata.control_regions.get(role, {})
+        names = {name for fault in faults if fault.role == role for name in fault.names}
+        names |= {name for fault in faults for name, region in regions.items() if region in fault.targets}
+        if names and len(names) >= blocking_share * len(regions):
+            return True
+    return False

@@ -87,6 +87,15 @@ class StreamPromises:
         self._add(history, is_marked & is_repeated, "one_completion", "an ID had two complete responses")
         is_wrong = is_marked & history.has_flag(Flag.WRONG_TEXT)
         self._add(history, is_wrong, "one_completion", "a complete response had wrong text")
+        for flag, subject in (Flag.WRONG_LABELS, "labels"), (Flag.WRONG_USAGE, "usage"):
+            self._add(
+                history, history.has_flag(flag), "one_completion", f"a complete response had wrong {subject}"
+            )
+        # Malformed bytes are reported under explicit_error.
+        is_corrupt = ~is_marked & history.has_flag(Flag.WRONG_TEXT) & ~history.has_outcome(Outcome.MALFORMED)
+        self._add(
+            history, is_corrupt, "one_completion", "an interrupted response was no prefix of the answer"
+        )
 
     def _check_explicit_error(self, history: History, exposure: Exposure) -> None:
         is_started = history.attempts.status == 200
@@ -101,6 +110,12 @@ class StreamPromises:
             is_started & history.has_outcome(Outcome.BROKEN, Outcome.TIMEOUT) & ~exposure.is_router_down,
             "explicit_error",
             "a stream broke or timed out without an error event, though its router was running",
+        )
+        self._add(
+            history,
+            (history.attempts.status == 0) & history.has_outcome(Outcome.BROKEN) & ~exposure.is_router_down,
+            "explicit_error",
+            "a connection closed without a response, though its router was running",
         )
 
     def _check_fast_refusal(self, history: History, exposure: Exposure) -> None:

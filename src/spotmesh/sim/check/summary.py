@@ -26,6 +26,8 @@ def print_report(report: Report, console: Console | None = None) -> None:
     for promise, is_held in report.promises.items():
         table.add_row(promise, Text("held", style="green") if is_held else Text("VIOLATED", style="bold red"))
     console.print(table)
+    if not report.is_settling_observed:
+        console.print(Text("no_untracked: the run ended too early to show that records settle within 60 s."))
     for violation in report.violations:
         console.print(Text(f"\n{violation.promise}: {violation.clause} ({violation.count:,})", style="red"))
         for example in violation.examples:

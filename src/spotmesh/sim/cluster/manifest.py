@@ -63,6 +63,10 @@ def write_run_metadata(plan: RunPlan, time_zero: float) -> None:
             for router in plan.layout.list_instances("router")
         ],
         generator_hosts=plan.generator_hosts,
+        control_regions={
+            role: {each.name: each.endpoint.region for each in plan.layout.list_instances(role)}
+            for role in ("controller", "store")
+        },
         host=plan.host_name,
         hosts=list(plan.layout.hosts),
         policy=plan.config.policy.name,

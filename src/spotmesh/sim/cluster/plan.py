@@ -27,6 +27,7 @@ from spotmesh.sim.cluster.state import StateDirectory
 from spotmesh.sim.network.topology import Role
 from spotmesh.sim.records import RunDirectory, write_json
 from spotmesh.sim.scenario import Scenario, derive_fleet_config, write_scenario
+from spotmesh.sim.scenario.schema import ServiceSpec
 from spotmesh.sim.traffic import count_generators
 
 StoreKind = Literal["sqlite", "etcd"]
@@ -161,7 +162,9 @@ def prepare_run(scenario: Scenario, options: RunOptions) -> Iterator[RunPlan]:
             generator_hosts=assign_generators(scenario, layout, generator_count),
             cpus=cpus,
         )
-        write_scenario(scenario, directory.scenario_file)
+        # The checker judges the promises by this file, so it must have the values that --set changed.
+        service = ServiceSpec(**{name: getattr(config, name) for name in ServiceSpec.__struct_fields__})
+        write_scenario(replace(scenario, service=service), directory.scenario_file)
         if scenario.traffic.requests_file:
             directory.clients_directory.mkdir(exist_ok=True)
             shutil.copyfile(scenario.traffic.requests_file, directory.lengths_file)
