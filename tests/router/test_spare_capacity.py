@@ -1,0 +1,83 @@
+"""No estimate or reservation refuses a request that an idle replica could serve in time."""
+
+import pytest
+
+from tests.support.simulated_data_plane import count_outcomes, simulate_data_plane
+
+
+@pytest.mark.parametrize("has_reuse", [False, True])
+@pytest.mark.parametrize("notice_s", [28, 55])
+def test_replicas_under_notice_serve_while_the_others_are_full(tmp_path, notice_s, has_reuse):
+    with simulate_data_plane(tmp_path, 4, rated_streams=20, tokens_per_s=20) as plane:
+        for replica in plane.replicas[2:]:
+            replica.handover_at = plane.loop.time() + notice_s
+        worker = plane.add_worker(has_reuse=has_reuse)
+        attempts = plane.send_requests(76, 0.08, lambda: plane.send_request(worker, max_tokens=160))
+        plane.loop.run_for(10)
+    assert count_outcomes(attempts) == {"complete": 76}
+
+
+@pytest.mark.parametrize("has_reuse", [False, True])
+@pytest.mark.parametrize("long_prompt_count", [6, 7])
+@pytest.mark.parametrize("prompt_token_count", [10, 2000])
+def test_long_prompts_on_most_replicas_leave_the_idle_ones_usable(
+    tmp_path, long_prompt_count, prompt_token_count, has_reuse
+):
+    with simulate_data_plane(tmp_path, 8, rated_streams=64, prefill_tokens_per_s=4000) as plane:
+        worker = plane.add_worker(has_reuse=has_reuse)
+        attempts = plane.send_requests(long_prompt_count, 0.3, lambda: plane.send_request(worker, 60_000))
+        attempts += plane.send_requests(15, 0.8, lambda: plane.send_request(worker, prompt_token_count))
+        plane.loop.run_for(5)
+    assert count_outcomes(attempts) == {"complete": long_prompt_count + 15}
+
+
+@pytest.mark.parametrize("round_trip_s", [0.14, 0.23])
+@pytest.mark.parametrize("worker_count", [2, 8])
+def test_prompts_beyond_credit_reach_far_idle_replicas(tmp_path, round_trip_s, worker_count):
+    with simulate_data_plane(
+        tmp_path, 8, longest_round_trip_s=round_trip_s, rated_streams=8, prefill_tokens_per_s=20_000
+    ) as plane:
+        workers = [plane.add_worker([0.002, round_trip_s]) for _ in range(worker_count)]
+        attempts = plane.send_requests(100, 0.2, lambda: plane.send_request(workers[0], 8000))
+        plane.loop.run_for(3)
+    assert count_outcomes(attempts) == {"complete": 100}
+
+
+@pytest.mark.parametrize("has_reuse", [False, True])
+@pytest.mark.parametrize(("round_trip_s", "burst_size"), [(0.002, 16), (0.14, 4), (0.23, 4)])
+def test_worker_is_served_although_idle_workers_hold_all_credit(
+    tmp_path, round_trip_s, burst_size, has_reuse
+):
+    with simulate_data_plane(tmp_path, 4, longest_round_trip_s=round_trip_s, rated_streams=4) as plane:
+        for _ in range(5):
+            plane.add_worker()
+        worker, attempts = plane.add_worker([round_trip_s], has_reuse=has_reuse), []
+        for _ in range(3):
+            attempts += plane.send_requests(burst_size, 0, lambda: plane.send_request(worker, max_tokens=50))
+            plane.loop.run_for(3)
+    assert count_outcomes(attempts) == {"complete": 3 * burst_size}
+
+
+def test_far_worker_without_credit_fills_partly_used_replicas(tmp_path):
+    with simulate_data_plane(
+        tmp_path, 4, longest_round_trip_s=0.23, rated_streams=4, tokens_per_s=1
+    ) as plane:
+        for _ in range(5):
+            plane.add_worker()
+        worker = plane.add_worker([0.23])
+        attempts = plane.send_requests(16, 0.5, lambda: plane.send_request(worker, max_tokens=20))
+        plane.loop.run_for(25)
+    assert count_outcomes(attempts) == {"complete": 16}
+
+
+def test_flex_streams_of_a_dead_replica_continue_on_a_mostly_idle_fleet(tmp_path):
+    with simulate_data_plane(
+        tmp_path, 4, rated_streams=40, tokens_per_s=2, prefill_tokens_per_s=20_000
+    ) as plane:
+        worker = plane.add_worker()
+        attempts = plane.send_requests(
+            40, 0.2, lambda: plane.send_request(worker, 2000, max_tokens=30, service_tier="flex")
+        )
+        plane.kill_replica(plane.replicas[0])
+        plane.loop.run_for(20)
+    assert count_outcomes(attempts) == {"complete": 40}
