@@ -115,9 +115,9 @@ def test_measurement_at_the_start_replaces_the_rated_figure_once(driver):
     prefill.apply_measured_rate(20_000)
     key = driver.start(10_000)
     assert driver.get_wait_s() == pytest.approx(0.5)
-    driver.emit_first_token(key, 1.5)
+    driver.emit_first_token(key, 5)
     prefill.apply_measured_rate(20_000)
-    assert prefill.tokens_per_s < 15_000
+    assert prefill.tokens_per_s < 5000
 
 
 def test_fixed_latency_of_short_prompts_does_not_lower_the_rate(driver):

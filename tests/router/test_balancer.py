@@ -479,6 +479,16 @@ def test_turn_stays_on_a_slow_replica_if_a_miss_would_cost_more(fleet, token_cou
     assert (fleet.choose(request) is holder) == stays
 
 
+def test_resume_leaves_a_lost_region_for_a_replica_outside_the_cells_share(fleet):
+    own_link, other_link = fleet.add_link(), fleet.add_link(0.065)
+    other_link.entry = ReplicaEntry(other_link.entry.slot_id, "other region", "")
+    fleet.balancer.set_cell(create_plan([own_link], [other_link]))
+    fleet.balancer.set_links(fleet.links)
+    stream = create_stream(create_request(), is_resume=True)
+    stream.lost_region = own_link.entry.region
+    assert fleet.balancer.choose_for_resume(stream) is other_link
+
+
 def test_resume_prefers_a_busy_fast_replica_to_an_idle_slow_one(fleet):
     fast_link = fleet.add_link(credit=100, streams=92)
     fleet.add_link(credit=100, speed=0.5)

@@ -81,3 +81,11 @@ def test_flex_streams_of_a_dead_replica_continue_on_a_mostly_idle_fleet(tmp_path
         plane.kill_replica(plane.replicas[0])
         plane.loop.run_for(20)
     assert count_outcomes(attempts) == {"complete": 40}
+
+
+def test_burst_of_a_sole_tenant_gets_every_rated_stream(tmp_path):
+    with simulate_data_plane(tmp_path, 8, rated_streams=10) as plane:
+        worker = plane.add_worker()
+        attempts = plane.send_requests(80, 0, lambda: plane.send_request(worker, max_tokens=50))
+        plane.loop.run_for(3)
+    assert count_outcomes(attempts) == {"complete": 80}

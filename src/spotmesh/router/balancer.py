@@ -10,7 +10,7 @@ from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.affinity import ConversationKeys
-from spotmesh.router.cell_links import CellLinks
+from spotmesh.router.cell_links import OVERFLOW_COST_S, CellLinks
 from spotmesh.router.cells import CellPlan
 from spotmesh.router.fleet_load import (
     compute_prefill_occupancy,
@@ -274,14 +274,17 @@ class Balancer:
             ):
                 return link
 
+        # A region's replicas die together, and a second cut would cost another first token. The preference
+        # for the cell's own share must not outweigh that.
+        lost_region_cost_s = self._first_token_s + OVERFLOW_COST_S * self.keys.has_reuse
+
         def get_rank(link: ReplicaLink) -> tuple[bool, bool, float]:
             # A request without a first token has used its time for round trips. Only its delay counts.
             delay_s = (1 + STALE_REPORT_WEIGHT) * link.round_trip_s + link.load.prefill_wait_s
             would_move_again = link.load.relative_speed < 1 or (
                 request.affinity_key != 0 and link.load.remaining_s != NO_NOTICE
             )
-            # A region's replicas die together, and a second cut would cost another first token.
-            cost = link.load.cost + self._first_token_s * (link.entry.region == stream.lost_region)
+            cost = link.load.cost + lost_region_cost_s * (link.entry.region == stream.lost_region)
             return stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
 
         return min(filter(is_candidate, links), key=get_rank, default=None)

@@ -16,6 +16,7 @@ import random
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+from spotmesh.protocol.bounds import TARGET_UTILIZATION
 from spotmesh.protocol.load import ClientShares, ResourceShares, compute_tenant_id
 
 STREAM_SHEDDING_START = 0.96
@@ -130,7 +131,7 @@ class LoadShedder:
 
     def _add_to_shares(self, tenant: Tenant, stream_count: int) -> None:
         # In a surge, this worker's admissions since the update would cross the whole range of pressure.
-        self._stream_occupancy += stream_count / self._total_count
+        self._stream_occupancy += stream_count / (TARGET_UTILIZATION * self._total_count)
         self._free_count -= stream_count
         tenant_id = compute_tenant_id(*tenant)
         self._worker_shares.add_amount(tenant.api_key_id, tenant_id, stream_count)
