@@ -140,6 +140,12 @@ def test_command_of_a_controller_without_field_versions_applies():
     assert merge_settings(settings, uncordoned).cordoned_regions == ()
 
 
+def test_unconfigured_region_can_be_cordoned_while_it_has_records():
+    change = SettingsChange(cordon_region="removed")
+    settings = apply_change(build_config(), OperatorSettings(), change, recorded_regions={"removed"})
+    assert settings.cordoned_regions == ("removed",)
+
+
 class DelayedStore:
     """One controller's client of a FakeStore, with hooks around its calls."""
 

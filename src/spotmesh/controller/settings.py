@@ -1,7 +1,7 @@
 """Operator settings: validation of a change, and its compare-and-set in the control store."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -21,13 +21,22 @@ class SupersededChangeError(Exception):
 
 
 def apply_change(
-    config: ServiceConfig, settings: OperatorSettings, change: SettingsChange, base_version: int | None = None
+    config: ServiceConfig,
+    settings: OperatorSettings,
+    change: SettingsChange,
+    base_version: int | None = None,
+    recorded_regions: Collection[str] = (),
 ) -> OperatorSettings:
     """Return the changed settings. A field that was set after base_version is not set again.
 
     A change that repeats the current values gets a new version too, which supersedes delayed commands.
+    recorded_regions have slot records, and can be cordoned even if the configuration lacks them.
     """
-    regions = filter(None, (change.cordon_region, change.uncordon_region))
+    regions = list(filter(None, (change.cordon_region, change.uncordon_region)))
+    known_regions = {*config.regions, *recorded_regions, *settings.cordoned_regions}
+    for region in regions:
+        if region not in known_regions and get_cordon_field(region) not in settings.field_versions:
+            raise InvalidChangeError(f"unknown region {region!r}; choose from {', '.join(config.regions)}")
     fields = [
         *(name for name in ("mode", "revision") if getattr(change, name)),
         *map(get_cordon_field, regions),
@@ -45,12 +54,6 @@ def apply_change(
 def _set_values(
     config: ServiceConfig, settings: OperatorSettings, change: SettingsChange
 ) -> OperatorSettings:
-    for region in filter(None, (change.cordon_region, change.uncordon_region)):
-        was_cordoned = (
-            region in settings.cordoned_regions or get_cordon_field(region) in settings.field_versions
-        )
-        if region not in config.regions and not was_cordoned:
-            raise InvalidChangeError(f"unknown region {region!r}; choose from {', '.join(config.regions)}")
     cordoned_regions = set(settings.cordoned_regions)
     if change.uncordon_region is not None:
         cordoned_regions.discard(change.uncordon_region)
@@ -77,6 +80,7 @@ async def store_change(
     change: SettingsChange,
     *,
     base_version: int | None = None,
+    recorded_regions: Collection[str] = (),
     is_cancelled: Callable[[], bool] = lambda: False,
 ) -> OperatorSettings:
     """is_cancelled() tells whether the sender has stopped waiting, and so may have sent later commands."""
@@ -84,7 +88,7 @@ async def store_change(
     def update(settings: OperatorSettings) -> OperatorSettings:
         if is_cancelled():
             raise SupersededChangeError("the sender of the change has closed its connection")
-        return apply_change(config, settings, change, base_version)
+        return apply_change(config, settings, change, base_version, recorded_regions)
 
     return await _update_settings(store, known_settings, update)
 

@@ -145,7 +145,7 @@ def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
     if unknown_regions := status.replicas_by_region.keys() - config.regions.keys():
         warnings.append(
             f"machines may run in unconfigured regions: {', '.join(sorted(unknown_regions))}; "
-            "configure each region again, and cordon it to close its records"
+            "terminate them in the cloud, then `spotmesh cordon` the region to close their records"
         )
     if mirror.damaged_slot_ids:
         warnings.append(f"slot records cannot be decoded: {', '.join(sorted(mirror.damaged_slot_ids))}")
