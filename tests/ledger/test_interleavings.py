@@ -15,9 +15,10 @@ import pytest
 
 from experiments.ledger_without_compare import UnconditionalStore
 from spotmesh.ledger import log as log_module
-from spotmesh.ledger.format import HEAD_KEY, TOKEN, decode_batch
+from spotmesh.ledger.format import TOKEN, TRIMS_RECORDED_KEY, decode_batch
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import Checkpoint, Verdict
+from spotmesh.protocol.ledger_checksum import BATCH_KEY_PREFIX
 from spotmesh.store.base import Put, StoreFullError, StoreUnavailableError
 from tests.support.ledger_model import (
     FakeTime,
@@ -50,11 +51,11 @@ class AuditedStore(MemoryStore):
         self.early_trims = []
 
     async def commit(self, compares, writes):
-        previous_keys = set(self.values)
+        previous_keys = set(self.values) - {TRIMS_RECORDED_KEY}
         if (revision := await super().commit(compares, writes)) is None:
             return None
         for write in writes:
-            if isinstance(write, Put) and write.key != HEAD_KEY:
+            if isinstance(write, Put) and write.key.startswith(BATCH_KEY_PREFIX):
                 self._batch_times_s[write.key] = self._time.elapsed_s
                 for token in decode_batch(write.value)[1][:, TOKEN].tolist():
                     self.commit_times_s.setdefault(token, self._time.elapsed_s)

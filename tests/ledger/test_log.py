@@ -5,10 +5,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from spotmesh.config.base import ConfigError
-from spotmesh.ledger.format import HEAD_KEY, LogFormatError, get_batch_key
+from spotmesh.ledger.format import HEAD_KEY, TRIMS_RECORDED_KEY, LogFormatError, get_batch_key
 from spotmesh.ledger.recovery import recover_log
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
-from spotmesh.store.base import StoreFullError
+from spotmesh.store.base import StoreFullError, StoreUnavailableError
 from tests.support.ledger_model import LogFixture, format_uuid7, make_records, run_now
 
 
@@ -185,12 +185,27 @@ def test_full_store_loses_its_expired_batches_and_no_others(shard):
     assert shard.commit(cold_log, uuid7, 5) is Verdict.EXPIRED
 
 
+def test_server_that_starts_after_a_full_store_was_trimmed_resumes_at_once(shard):
+    log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s())
+    shard.commit(log, uuid7, 1)
+    shard.advance(log, 80)
+    shard.commit(log, b"recent", 2)
+    retry_while_full(shard, log, 60)
+    shard.store.is_full = False
+    cold_log = shard.start_log()
+    verdicts = [shard.commit(cold_log, request_id, 3) for request_id in (uuid7, b"recent", b"new")]
+    assert verdicts == [Verdict.EXPIRED, Verdict.COMPLETED, Verdict.GRANTED]
+    del shard.store.values[get_batch_key(cold_log.head.first_position)]
+    assert shard.commit(shard.start_log(), b"other", 4) is Verdict.UNAVAILABLE
+
+
 def test_server_that_starts_after_an_unrecorded_trim_waits_for_it_and_keeps_uuid7s_refused(shard):
     log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s())
     shard.commit(log, uuid7, 1)
     shard.advance(log, 80)
     retry_while_full(shard, log, 60)
     shard.store.is_full = False
+    shard.store.values[TRIMS_RECORDED_KEY] = b""  # A server of ce442ee does not delete it.
     cold_log = shard.start_log()
     assert shard.commit(cold_log, uuid7, 2) is Verdict.UNAVAILABLE
     assert cold_log.is_awaiting_expiry() and not cold_log.halt_reason
@@ -203,7 +218,7 @@ def test_discarding_the_log_of_a_full_store_frees_it_first(shard):
     log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s())
     shard.commit(log, uuid7, 1)
     shard.store.is_full = True
-    for discards_log, key_count in ((False, 2), (True, 1)):
+    for discards_log, key_count in ((False, 3), (True, 2)):
         with pytest.raises(StoreFullError):
             recover(shard, discards_log=discards_log)
         assert len(shard.store.values) == key_count
@@ -212,6 +227,39 @@ def test_discarding_the_log_of_a_full_store_frees_it_first(shard):
     for server in (log, shard.start_log()):
         assert shard.commit(server, uuid7, 2) in (Verdict.COMPLETED, Verdict.EXPIRED)
         assert shard.commit(server, b"new", 3) is Verdict.GRANTED
+
+
+def test_missing_batches_block_a_recovered_log_for_only_the_retention(shard):
+    log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s() + 50)
+    shard.commit(log, uuid7, 1)
+    shard.store.is_full = True
+    with pytest.raises(StoreFullError):
+        recover(shard, discards_log=True)
+    shard.store.is_full = False
+    recover(shard)
+    cold_log = shard.start_log()
+    for elapsed_s, expected in ((0, Verdict.UNAVAILABLE), (99, Verdict.UNAVAILABLE), (1, Verdict.GRANTED)):
+        shard.time.elapsed_s += elapsed_s
+        assert shard.commit(cold_log, b"new", 2) is expected
+    assert shard.commit(cold_log, uuid7, 3) is Verdict.EXPIRED
+
+
+def test_no_flipped_bit_in_a_batch_grants_its_id_again(shard):
+    log = shard.start_log()
+    for token, request_id in enumerate([b"before", b"id", b"after"], start=1):
+        shard.commit(log, request_id, token)
+    values, key = dict(shard.store.values), get_batch_key(2)
+    for bit_index in range(8 * len(values[key])):
+        batch = bytearray(values[key])
+        batch[bit_index // 8] ^= 1 << bit_index % 8
+        shard.store.values = values | {key: bytes(batch)}
+        cold_log = shard.start_log()
+        try:
+            assert shard.commit(cold_log, b"id", 9) is Verdict.COMPLETED
+        except StoreUnavailableError as error:
+            assert "batch 2 has a wrong checksum" in str(error)
+            shard.store.values = dict(values)
+            assert shard.commit(cold_log, b"id", 9) is Verdict.COMPLETED
 
 
 def test_changed_shard_count_is_refused_until_the_log_is_discarded(shard):

@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import pytest
 from typer.testing import CliRunner
@@ -9,9 +10,10 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger.log import RequestLog
-from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint
+from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
 from spotmesh.store.factory import open_store
 from tests.support.ledger_cluster import create_security, create_service_config, create_shard_config
+from tests.support.ledger_model import format_uuid7, make_records
 
 ARGUMENTS = [*RECOVERY_COMMAND.split()[1:], "--config", "service.yaml"]
 LOST_CHECKPOINT = Checkpoint(epoch=0, position=5, nonce=1)
@@ -45,3 +47,19 @@ def test_command_resumes_a_halted_log_only_after_confirmation(config):
 def test_unknown_shard_is_refused(config):
     with pytest.raises(ConfigError, match="from 0 to 0"):
         CliRunner().invoke(create_app(), [*ARGUMENTS, "--shard", "1", "--yes"], catch_exceptions=False)
+
+
+async def test_discarding_the_old_shard_also_protects_an_added_one(config, tmp_path):
+    request_id = format_uuid7(time.time())
+
+    async def commit_id(shard_index, token):
+        store = open_store(config.ledger.shards[shard_index].store, config.security)
+        log = RequestLog(store, shard_index, len(config.ledger.shards), retention_s=3600)
+        (verdict,) = await log.commit_records(make_records([(request_id, token)]))
+        await store.close()
+        return verdict
+
+    assert await commit_id(0, 1) == Verdict.GRANTED
+    config.ledger.shards.append(create_shard_config(SqliteConfig(str(tmp_path / "added.db")), 1, "added"))
+    await ledger_commands.recover_shard(config, 0, discards_log=True)
+    assert [await commit_id(shard_index, 2) for shard_index in range(2)] == [Verdict.EXPIRED] * 2

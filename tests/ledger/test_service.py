@@ -10,9 +10,11 @@ from msgspec.structs import replace
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.ledger import LedgerConfig
+from spotmesh.config.router import RouterConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger import client as client_module
 from spotmesh.ledger import server as server_module
+from spotmesh.ledger import service as service_module
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.ledger.log import Clock, RequestLog
 from spotmesh.ledger.recovery import recover_log
@@ -227,8 +229,9 @@ async def test_idle_ledger_whose_store_reads_but_does_not_write_stays_unavailabl
     assert await complete_id(client, b"id") is Verdict.GRANTED
 
 
-async def test_server_whose_clock_steps_back_is_unavailable_until_a_standby_takes_over(
-    deployment, monkeypatch
+@pytest.mark.parametrize("step_s", [-120, -8 * 3600, 8 * 3600])
+async def test_server_whose_clock_differs_from_the_routers_judges_uuid7s_correctly(
+    deployment, monkeypatch, step_s
 ):
     skew_s = 0
     with monkeypatch.context() as patch:
@@ -237,13 +240,12 @@ async def test_server_whose_clock_steps_back_is_unavailable_until_a_standby_take
         )
         deployment.start_servers("s0-0")
         client = await deployment.start_client()
-    skew_s = -120
-    claim = asyncio.create_task(claim_id(client, format_uuid7(time.time())))
-    await wait_for_availability(client, False)
-    assert "s0-0: the server's clock is over 60 s behind" in client.unavailable_reason
-    assert "s0-1: unreachable" in client.unavailable_reason
-    deployment.start_servers("s0-1")
-    assert (await claim)[0] is Verdict.GRANTED
+    skew_s = step_s
+    request_id = format_uuid7(time.time())
+    assert (await claim_id(client, request_id))[0] is Verdict.GRANTED
+    assert [await complete_id(client, request_id) for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
+    for offset_s in (-4000, 600):
+        assert await complete_id(client, format_uuid7(time.time() + offset_s)) is Verdict.EXPIRED
 
 
 async def test_new_server_answers_only_after_it_has_read_the_log(deployment, client):
@@ -272,6 +274,53 @@ async def test_worker_halts_a_cold_server_on_a_rolled_back_store(deployment, cli
     assert await complete_id(client, b"new") is Verdict.GRANTED
 
 
+@pytest.mark.parametrize(
+    "timeout_s",
+    [60, pytest.param(0, marks=pytest.mark.xfail(reason="known-6: the worker is silent for longer"))],
+)
+async def test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback(
+    deployment, client, monkeypatch, timeout_s
+):
+    monkeypatch.setattr(service_module, "CHECKPOINT_TIMEOUT_S", timeout_s)
+    backup = dict(deployment.stores[0].values)
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    await deployment.stop("s0-0", client)
+    deployment.stores[0].values = backup
+    router = RouterConfig(region="east", address="127.0.0.1:1", admin_address="127.0.0.1:2", worker_count=2)
+    deployment.config = replace(deployment.config, routers={"router": router})
+    deployment.start_servers("s0-0")
+    new_client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
+    deployment.tasks[new_client] = asyncio.create_task(new_client.run())
+    verdicts = []
+    new_client.commit(make_key(b"id"), 1, verdicts.append)
+    await asyncio.sleep(1)
+    deployment.tasks[client] = asyncio.create_task(client.run())
+    await deployment.wait_for_text("s0-0", "/readyz", RECOVERY_COMMAND)
+    assert Verdict.GRANTED not in verdicts
+
+
+@pytest.mark.xfail(reason="known-5", strict=True)
+async def test_id_whose_grant_never_reached_its_worker_can_be_retried(
+    deployment, client, short_timeouts, monkeypatch
+):
+    store = deployment.stores[0]
+
+    async def commit_and_fail(compares, writes):
+        revision = await MemoryStore.commit(store, compares, writes)
+        if any(make_key(b"id").digest in value for value in store.values.values()):
+            store.is_down = True
+            raise StoreUnavailableError("lost reply")
+        return revision
+
+    with monkeypatch.context() as patch:
+        patch.setattr(store, "commit", commit_and_fail)
+        assert await complete_id(client, b"id") is Verdict.UNAVAILABLE
+    assert store.is_down
+    store.is_down = False
+    await wait_for_availability(client, True)
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+
+
 async def test_ids_spread_over_shards_and_each_completes_once(deployment):
     deployment.configure(shard_count=2)
     deployment.start_servers("s0-0", "s1-0")
@@ -289,6 +338,25 @@ async def test_worker_with_another_shard_layout_gets_no_grant(deployment, short_
     deployment.tasks[client] = asyncio.create_task(client.run())
     await deployment.wait_for_text("s0-0", "/status", '"worker_count": 1')
     assert await complete_id(client, b"id") is Verdict.UNAVAILABLE
+
+
+async def test_worker_that_expects_another_shard_does_not_halt_the_server(deployment):
+    deployment.configure(shard_count=2)
+    deployment.start_servers("s0-0", "s1-0")
+    client = await deployment.start_client()
+    first_shard, second_shard = deployment.config.ledger.shards
+    moved_server = first_shard.servers["s0-1"]
+    shards = [replace(first_shard, servers={}), replace(second_shard, servers={"s0-1": moved_server})]
+    config = create_service_config(LedgerConfig(shards), deployment.security)
+    deployment.tasks["s0-1"] = asyncio.create_task(
+        serve_ledger(config, "s0-1", lambda *_: deployment.stores[1])
+    )
+    await deployment.wait_for_text("s0-1", "/status", '"worker_count": 1')
+    await asyncio.sleep(1.5)  # The worker sends a request on each link once a second.
+    assert '"state": "halted"' not in await deployment.call_admin("s0-1", "/status")
+    assert set(await asyncio.gather(*(complete_id(client, b"%d" % n) for n in range(20)))) == {
+        Verdict.GRANTED
+    }
 
 
 async def test_unknown_server_name_lists_the_names(deployment):

@@ -1,9 +1,13 @@
 import asyncio
+import contextlib
+import os
+import shutil
 import sqlite3
 import sys
 
 import pytest
 
+from spotmesh.store import sqlite_database
 from spotmesh.store.base import Put, StoreUnavailableError, WatchInterruptedError, read_value
 from spotmesh.store.sqlite import SqliteStore
 
@@ -63,3 +67,41 @@ async def test_file_that_is_no_database_is_named(tmp_path):
     with pytest.raises(StoreUnavailableError, match=r"store\.db: file is not a database"):
         await read_value(store, "key")
     await store.close()
+
+
+@pytest.mark.parametrize(
+    "fault", ["store.db*", "store.db", "store.db-wal", "store.db-shm", "store.db-*", "truncate"]
+)
+async def test_no_write_is_acknowledged_into_deleted_files(tmp_path, fault):
+    path = tmp_path / "store.db"
+    store = SqliteStore(str(path))
+    await store.commit([], [Put("before", b"1")])
+    assert await read_value(store, "before") == b"1"
+    if fault == "truncate":
+        os.truncate(path, 0)
+    for deleted_path in list(tmp_path.glob(fault)):
+        deleted_path.unlink()
+    with pytest.raises(StoreUnavailableError, match="deleted, replaced or truncated"):
+        await store.commit([], [Put("refused", b"1")])
+    with contextlib.suppress(StoreUnavailableError):
+        await read_value(store, "before")
+    await store.commit([], [Put("after", b"1")])
+    expected_keys = ["after"] if fault in ("store.db*", "store.db") else ["after", "before"]
+    # The copy holds what a crash would leave.
+    copy = SqliteStore(str(shutil.copytree(tmp_path, tmp_path / "copy") / "store.db"))
+    for reader in (store, copy):
+        assert [entry.key for entry in (await reader.read_range("a", "z")).entries] == expected_keys
+        await reader.close()
+
+
+@pytest.mark.xfail(reason="known-24", raises=StoreUnavailableError, strict=True)
+async def test_writer_that_stalls_inside_a_transaction_does_not_block_the_others(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_database, "LOCK_TIMEOUT_S", 0.2)
+    store = SqliteStore(str(tmp_path / "store.db"))
+    await store.commit([], [Put("key", b"1")])
+    with contextlib.closing(sqlite3.connect(tmp_path / "store.db", isolation_level=None)) as stalled:
+        stalled.execute("BEGIN IMMEDIATE")
+        try:
+            assert await store.commit([], [Put("key", b"2")])
+        finally:
+            await store.close()

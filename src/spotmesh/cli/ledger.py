@@ -19,18 +19,29 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
     import asyncio
 
     from spotmesh.ledger.format import LogFormatError
-    from spotmesh.ledger.recovery import recover_log
+    from spotmesh.ledger.recovery import recover_added_shards, recover_log
+    from spotmesh.protocol.ledger import MAX_ID_LEAD_MS
     from spotmesh.store.base import StoreFullError, StoreUnavailableError
     from spotmesh.store.factory import open_store
 
     shards = config.ledger.shards
-    store = open_store(shards[shard_index].store, config.security)
+    stores = [open_store(shard.store, config.security) for shard in shards]
     deadline, is_waiting = time.monotonic() + COMPACTION_TIMEOUT_S, False
     try:
+        for index in (
+            await recover_added_shards(stores, shard_index, int(time.time() * 1000)) if discards_log else ()
+        ):
+            typer.echo(
+                f"Shard {index} takes over IDs of shard {shard_index}, and refuses earlier UUIDv7 IDs too."
+            )
         while True:
             try:
                 header = await recover_log(
-                    store, shard_index, len(shards), int(time.time() * 1000), discards_log=discards_log
+                    stores[shard_index],
+                    shard_index,
+                    len(shards),
+                    int(time.time() * 1000),
+                    discards_log=discards_log,
                 )
                 break
             except StoreUnavailableError as error:
@@ -39,7 +50,7 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
                 if not (discards_log and (is_full or is_waiting)) or time.monotonic() > deadline:
                     raise
                 if not is_waiting:
-                    typer.echo("The store is full. The log is deleted; waiting for the store to compact.")
+                    typer.echo("The store is full; waiting for it to free the space of the discarded log.")
                 is_waiting = True
                 await asyncio.sleep(1)
     except LogFormatError as error:
@@ -50,10 +61,10 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
     except StoreUnavailableError as error:
         exit_with_error(f"the store of ledger shard {shard_index} is unavailable: {error}")
     finally:
-        await store.close()
-    watermark = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(header.watermark_ms / 1000 + 1))
+        await asyncio.gather(*(store.close() for store in stores))
     typer.echo(
-        f"Shard {shard_index} resumes in epoch {header.epoch}. It refuses UUIDv7 IDs from before {watermark}."
+        f"Shard {shard_index} resumes in epoch {header.epoch}. "
+        f"It refuses UUIDv7 IDs dated up to {MAX_ID_LEAD_MS // 1000} s after a server resumes it."
     )
 
 

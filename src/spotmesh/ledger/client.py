@@ -56,8 +56,12 @@ class _ServerLink(Link[Status | Verdicts]):
         self.reason = "not answering"
         self.is_blocked = False
         self.checkpoint = Checkpoint()
+        self.has_matching_layout = False
 
     def send_request(self, request: Request) -> None:
+        if not self.has_matching_layout:
+            # A server of another shard would take this shard's checkpoint for a lost commit, and halt.
+            request.checkpoint = Checkpoint()
         request.wall_time_ms = int(time.time() * 1000)
         self.send(request)
 
@@ -129,6 +133,9 @@ class _ShardClient:
             )
             logger.error("ignoring ledger %s: %s", link.server_name, link.reason)
             return
+        if not link.has_matching_layout:
+            link.has_matching_layout = True
+            link.send_request(Request(self.checkpoint, is_selected=False))
         if status.is_blocked:
             logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked

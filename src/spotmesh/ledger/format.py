@@ -12,9 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotmesh.protocol.ledger import Checkpoint
+from spotmesh.protocol.ledger_checksum import BATCH_KEY_PREFIX, CHECKSUM_MASK, compute_checksum
 
 FORMAT_VERSION = 1
 HEAD_KEY = "ledger/head"
+TRIMS_RECORDED_KEY = "ledger/trims-recorded"
+"""A full store accepts only deletions, so deleting this key is how a trim that the head lacks is recorded."""
 
 Records = NDArray[np.uint64]
 """One row per ID, with these columns. The log stores all but TIME_MS."""
@@ -39,9 +42,10 @@ class Header(msgspec.Struct, frozen=True):
     """0, or the Unix time in ms of the last recovery."""
     position: int = 0
     nonce: int = 0
-    """Random, so that a head never repeats, even after a rollback."""
+    """Half random, so that a head never repeats, even after a rollback, and half the batch's checksum."""
     previous_nonce: int = 0
     writer_id: int = 0
+    """0 in the batch that a recovery writes."""
     first_position: int = 1
     """Batches below this position are trimmed."""
     log_time_ms: int = 0
@@ -56,7 +60,7 @@ class Header(msgspec.Struct, frozen=True):
 
 
 def get_batch_key(position: int) -> str:
-    return f"ledger/batch/{position:016x}"
+    return f"{BATCH_KEY_PREFIX}{position:016x}"
 
 
 def encode_header(header: Header) -> bytes:
@@ -75,6 +79,11 @@ def decode_header(value: bytes) -> Header:
 
 def encode_batch(header: Header, records: Records) -> bytes:
     return encode_header(header) + records[:, :TIME_MS].astype(_WORD, copy=False).tobytes()
+
+
+def add_checksum(header: Header, records: Records) -> Header:
+    checksum = compute_checksum(encode_batch(header, records))
+    return msgspec.structs.replace(header, nonce=header.nonce & ~CHECKSUM_MASK | checksum)
 
 
 def decode_batch(value: bytes) -> tuple[Header, Records]:

@@ -8,13 +8,17 @@
 Any number of processes may append at once, and none of the three steps involves a lease or a clock. They
 assume that the store never loses a commit; where it evidently has, the log halts.
 
-A full store refuses the append that would record a trim, so expired batches are deleted without a record.
-A process that finds the oldest batches missing does not assume that cause: it appends no ID until the first
-batch that it did read has expired, and with it every earlier one.
+A full store refuses the append that would record a trim, so expired batches are deleted together with
+TRIMS_RECORDED_KEY. A process that finds the oldest batches missing for any other cause appends no ID until
+they have expired.
+
+A UUIDv7's time is judged by two wall clocks, this server's and the routers'. Either may be wrong, so the ID
+is accepted if one of them finds it current. Only a recovery stores a clock reading, and needs both to agree.
 """
 
 import logging
 import random
+import statistics
 import time
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -29,8 +33,10 @@ from spotmesh.ledger.format import (
     HEAD_KEY,
     TIME_MS,
     TOKEN,
+    TRIMS_RECORDED_KEY,
     Header,
     Records,
+    add_checksum,
     decode_batch,
     decode_header,
     encode_batch,
@@ -39,10 +45,12 @@ from spotmesh.ledger.format import (
 )
 from spotmesh.ledger.index import Index
 from spotmesh.ledger.retention import MAX_TRIMMED_BATCHES, RetainedBatches
-from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoint, Verdict
+from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID, has_wrong_checksum
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, StoreUnavailableError, read_value
 
-MAX_ID_LEAD_MS = 60_000
+MAX_WATERMARK_LEAD_MS = 15 * 60_000
+"""A recovery's watermark that is further ahead of this server and the routers came from a wrong clock."""
 MAX_BATCH_RECORDS = 65_536
 TAIL_BATCH_COUNT = 32
 PAGE_BYTES = 4 << 20
@@ -83,9 +91,11 @@ class RequestLog:
         self._retention_ms = round(retention_s * 1000)
         self._clock = clock
         self._rng = rng or random.SystemRandom()
-        self._writer_id = self._rng.getrandbits(63) + 1
+        self._writer_id = CHECKSUM_WRITER_ID | self._rng.getrandbits(63) | 1
         self._page_batch_count = TAIL_BATCH_COUNT
         self.conflict_count = 0
+        self._router_clock_offset_s: float | None = None
+        """The routers' wall clock less this process's monotonic clock. None while no router reports one."""
         self._reset(epoch=0)
 
     def _reset(self, epoch: int) -> None:
@@ -98,6 +108,7 @@ class RequestLog:
         self.halt_reason: str | None = None
         self._epoch = epoch
         self._first_undeleted_position = 0
+        self._expired_end_position = 0
         self._log_time_offset_ms = -self._get_monotonic_ms()
 
     @property
@@ -112,10 +123,27 @@ class RequestLog:
 
     def is_awaiting_expiry(self) -> bool:
         """Return whether missing batches may hold retained IDs, so that nothing can be appended yet."""
-        return self.is_prefix_missing and (
-            self.batches.plan_trim(self._get_log_time_ms(), self.get_wall_ms(), self._retention_ms)[0]
-            == self.batches.first_position
+        is_unexplained = self.is_prefix_missing and self._expired_end_position < self.batches.first_position
+        return is_unexplained and not self.batches.has_prefix_expired(
+            self._get_log_time_ms(), self._retention_ms
         )
+
+    @property
+    def is_watermark_provisional(self) -> bool:
+        """Whether the head is a recovery's, whose clock nothing has checked."""
+        return self.head.position > 0 and self.head.writer_id == 0
+
+    def is_awaiting_clocks(self) -> bool:
+        """Return whether the clocks differ too much to replace a provisional watermark."""
+        times_ms = self.get_wall_times_ms()
+        return self.is_watermark_provisional and max(times_ms) - min(times_ms) > MAX_ID_LEAD_MS
+
+    def get_watermark_ms(self) -> int:
+        if not self.is_watermark_provisional:
+            return self.head.watermark_ms
+        checked_ms = compute_loss_watermark_ms(self.head, self.get_latest_wall_ms())
+        is_plausible = self.head.watermark_ms <= checked_ms + MAX_WATERMARK_LEAD_MS
+        return max(checked_ms, self.head.watermark_ms) if is_plausible else checked_ms
 
     def get_idle_s(self) -> float:
         return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
@@ -132,8 +160,12 @@ class RequestLog:
         """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended."""
         tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
         verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
-        is_too_old = (times_ms > 0) & (times_ms < self.head.watermark_ms)
-        verdicts[is_too_old | (times_ms > self.get_wall_ms() + MAX_ID_LEAD_MS)] = Verdict.EXPIRED
+        is_current = np.zeros(len(records), np.bool_)
+        for now_ms in self.get_wall_times_ms():
+            is_current |= (times_ms >= max(0, now_ms - self._retention_ms)) & (
+                times_ms <= now_ms + MAX_ID_LEAD_MS
+            )
+        verdicts[(times_ms > 0) & (~is_current | (times_ms < self.get_watermark_ms()))] = Verdict.EXPIRED
         verdicts[tokens > 0] = Verdict.COMPLETED
         verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
         return verdicts
@@ -171,12 +203,12 @@ class RequestLog:
             await self._persist_halt()
 
     async def _append_batch(self, records: Records) -> bool:
-        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self.get_wall_ms()
-        first_position, watermark_ms = self.batches.plan_trim(log_time_ms, wall_time_ms, self._retention_ms)
-        if self.is_prefix_missing and first_position == self.batches.first_position:
+        if self.is_awaiting_expiry() or self.is_awaiting_clocks():
             return False
-        if head.position == 0:
-            watermark_ms = max(0, wall_time_ms - self._retention_ms)
+        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self.get_latest_wall_ms()
+        first_position, watermark_ms = self.batches.plan_trim(log_time_ms, wall_time_ms, self._retention_ms)
+        if self.is_prefix_missing:
+            watermark_ms = max(watermark_ms, self.batches.get_prefix_watermark_ms())
         header = replace(
             head,
             position=head.position + 1,
@@ -186,14 +218,17 @@ class RequestLog:
             first_position=first_position,
             log_time_ms=log_time_ms,
             max_id_time_ms=int(records[:, TIME_MS].max(initial=head.max_id_time_ms)),
-            watermark_ms=max(head.watermark_ms, watermark_ms),
+            watermark_ms=max(self.get_watermark_ms(), watermark_ms),
         )
+        header = add_checksum(header, records)
         writes: list[Put | Delete] = [
             Put(HEAD_KEY, encode_header(header)),
             Put(get_batch_key(header.position), encode_batch(header, records)),
         ]
         if first_position > head.first_position:
             writes.append(Delete(get_batch_key(head.first_position), get_batch_key(first_position)))
+        if first_position > head.first_position or not self.is_writer:
+            writes.append(Put(TRIMS_RECORDED_KEY, b""))
         compare = Compare(HEAD_KEY, encode_header(head) if head.position else None)
         self.is_current = False
         try:
@@ -210,13 +245,13 @@ class RequestLog:
 
     async def _delete_expired_batches(self, compare: Compare) -> None:
         """Keep the last expired batch, which shows a reader that the deleted ones have expired."""
-        count = self.batches.count_expired(self._get_log_time_ms(), self.get_wall_ms(), self._retention_ms)
+        count = self.batches.count_expired(
+            self._get_log_time_ms(), self.get_latest_wall_ms(), self._retention_ms
+        )
         start = max(self._first_undeleted_position, self.batches.first_position)
         end = min(self.batches.first_position + count - 1, start + MAX_TRIMMED_BATCHES)
-        if start < end:
-            deletion = Delete(get_batch_key(start), get_batch_key(end))
-            if await self._store.commit([compare], [deletion]) is not None:
-                self._first_undeleted_position = end
+        if start < end and await delete_batches(self._store, compare, start, end, Delete(TRIMS_RECORDED_KEY)):
+            self._first_undeleted_position = end
 
     def _apply_batch(self, header: Header, records: Records) -> None:
         self.index.insert(records, header.position, header.log_time_ms)
@@ -228,6 +263,12 @@ class RequestLog:
     def _apply_stored_batches(self, values: Iterable[bytes]) -> None:
         """Apply values up to the first gap."""
         for value in values:
+            if has_wrong_checksum(value):
+                # No halt: other members may hold the batch intact, and other servers may have applied it.
+                raise StoreUnavailableError(
+                    f"batch {self.batches.next_position} has a wrong checksum; restart the store's leader, "
+                    f"or, if no member has an intact copy, run `{RECOVERY_COMMAND} --discard-log`"
+                )
             header, records = decode_batch(value)
             if header.position != self.batches.next_position:
                 return
@@ -260,7 +301,14 @@ class RequestLog:
                 and get_batch_key(position) not in values
                 and not await self._has_batch_before(position)
             ):
-                self.batches.drop_before(decode_header(next(iter(values.values()))).position)
+                first_position = decode_header(next(iter(values.values()))).position
+                # A recovery and releases up to ce442ee do not write the key.
+                if (
+                    stored_head.writer_id > CHECKSUM_WRITER_ID
+                    and await read_value(self._store, TRIMS_RECORDED_KEY) is None
+                ):
+                    self._expired_end_position = first_position
+                self.batches.drop_before(first_position)
             self._apply_stored_batches(values.values())
             if is_complete and self.head == stored_head and stored_head.epoch == self._epoch:
                 self.is_loaded = self.is_current = True
@@ -297,7 +345,7 @@ class RequestLog:
         if stored_head.epoch > self._epoch:
             self._reset(stored_head.epoch)
         elif not stored_head.is_halted:
-            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self.get_wall_ms())
+            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self.get_latest_wall_ms())
             await self._store.commit([Compare(HEAD_KEY, value)], [Put(HEAD_KEY, encode_header(halted_head))])
 
     def _decode_head(self, value: bytes | None) -> Header:
@@ -305,8 +353,21 @@ class RequestLog:
         check_layout(head, self._empty_head.shard_index, self._empty_head.shard_count)
         return head
 
-    def get_wall_ms(self) -> int:
-        return int(self._clock.get_wall_s() * 1000)
+    def get_wall_times_ms(self) -> list[int]:
+        """Return this server's wall time, followed by the routers' if it is known."""
+        times_s = [self._clock.get_wall_s()]
+        if self._router_clock_offset_s is not None:
+            times_s.append(self._clock.get_monotonic_s() + self._router_clock_offset_s)
+        return [int(time_s * 1000) for time_s in times_s]
+
+    def get_latest_wall_ms(self) -> int:
+        return max(self.get_wall_times_ms())
+
+    def set_router_clocks(self, offsets_s: list[float]) -> None:
+        """Use the median of the workers' wall clocks, each given less this process's monotonic clock."""
+        own_offset_s = self._clock.get_wall_s() - self._clock.get_monotonic_s()
+        tie_breaker = [] if len(offsets_s) % 2 else [own_offset_s]
+        self._router_clock_offset_s = statistics.median(offsets_s + tie_breaker) if offsets_s else None
 
     def _get_monotonic_ms(self) -> int:
         return int(self._clock.get_monotonic_s() * 1000)
@@ -315,9 +376,33 @@ class RequestLog:
         return self._get_monotonic_ms() + self._log_time_offset_ms
 
 
+async def delete_batches(store: Store, compare: Compare, start: int, end: int, *deletions: Delete) -> bool:
+    """Delete positions [start, end), lowest first, and apply deletions. Return False if compare fails.
+
+    On a full disk even a deletion needs space, so it is split until the parts fit.
+    """
+    try:
+        return (
+            await store.commit([compare], [Delete(get_batch_key(start), get_batch_key(end)), *deletions])
+            is not None
+        )
+    except StoreFullError:
+        if end - start < 2:
+            raise
+    middle = (start + end) // 2
+    for part in ((start, middle), (middle, end)):
+        if not await delete_batches(store, compare, *part, *deletions):
+            return False
+    return True
+
+
+def compute_loss_watermark_ms(head: Header, wall_time_ms: int) -> int:
+    """Return a watermark above every UUIDv7 that a batch lost before wall_time_ms could have held."""
+    return max(head.max_id_time_ms, wall_time_ms + MAX_ID_LEAD_MS) + 1
+
+
 def halt_head(head: Header, wall_time_ms: int) -> Header:
-    """Return head, halted, with a watermark above every UUIDv7 that a lost batch could have held."""
-    watermark_ms = max(head.watermark_ms, head.max_id_time_ms + 1, wall_time_ms + MAX_ID_LEAD_MS + 1)
+    watermark_ms = max(head.watermark_ms, compute_loss_watermark_ms(head, wall_time_ms))
     return replace(head, is_halted=True, watermark_ms=watermark_ms)
 
 

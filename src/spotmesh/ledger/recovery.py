@@ -1,29 +1,37 @@
 """The operator's way out of a halted log."""
 
 import secrets
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from spotmesh.ledger.format import HEAD_KEY, Header, decode_header, encode_header, get_batch_key
-from spotmesh.ledger.log import check_layout, halt_head
+from spotmesh.ledger.log import check_layout, delete_batches, halt_head
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
 
 
 async def recover_log(
-    store: Store, shard_index: int, shard_count: int, wall_time_ms: int, *, discards_log: bool = False
+    store: Store,
+    shard_index: int,
+    shard_count: int,
+    wall_time_ms: int,
+    *,
+    discards_log: bool = False,
+    max_id_time_ms: int = 0,
 ) -> Header:
     """Start a new epoch, which excuses every checkpoint of the earlier ones, and return its first header.
 
-    UUIDv7 IDs from before the halt stay refused. Other IDs in lost or discarded batches can complete again.
-    On StoreFullError, discards_log has deleted the batches: repeat the call once the store has compacted.
+    UUIDv7 IDs from before the recovery stay refused: the first server to append checks the watermark against
+    its own and the routers' clocks. Other IDs in lost or discarded batches can complete again.
+    max_id_time_ms is the latest UUIDv7 time of another shard whose IDs move to this one.
+    On StoreFullError with discards_log, repeat the call once the store has compacted.
     """
     while True:
         value = await read_value(store, HEAD_KEY)
         head = decode_header(value) if value is not None else Header(shard_index, shard_count)
         if not discards_log:
             check_layout(head, shard_index, shard_count)
-        if not head.is_halted:
-            head = halt_head(head, wall_time_ms)
+        head = halt_head(replace(head, max_id_time_ms=max(head.max_id_time_ms, max_id_time_ms)), wall_time_ms)
         position = head.position + 1
         header = replace(
             head,
@@ -50,5 +58,27 @@ async def recover_log(
                 return header
         except StoreFullError:
             if discards:
-                await store.commit(compares, discards)
+                await delete_batches(store, compares[0], head.first_position, position)
             raise
+
+
+async def recover_added_shards(stores: Sequence[Store], shard_index: int, wall_time_ms: int) -> list[int]:
+    """If stores[shard_index] has another layout, recover the shards that would serve without a recovery.
+
+    An added shard's store shows no sign that it takes over completed IDs. Return the recovered indexes.
+    """
+    head = await _read_head(stores, shard_index)
+    if (head.shard_index, head.shard_count) == (shard_index, len(stores)):
+        return []
+    indexes = []
+    for index, store in enumerate(stores):
+        other_head = await _read_head(stores, index)
+        if (other_head.shard_index, other_head.shard_count) == (index, len(stores)):
+            await recover_log(store, index, len(stores), wall_time_ms, max_id_time_ms=head.max_id_time_ms)
+            indexes.append(index)
+    return indexes
+
+
+async def _read_head(stores: Sequence[Store], shard_index: int) -> Header:
+    value = await read_value(stores[shard_index], HEAD_KEY)
+    return decode_header(value) if value is not None else Header(shard_index, len(stores))

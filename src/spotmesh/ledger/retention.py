@@ -10,6 +10,8 @@ import bisect
 from array import array
 
 from spotmesh.ledger.format import Header
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS
+from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID
 
 MIN_TRIM_INTERVAL_MS = 1000
 MAX_TRIMMED_BATCHES = 1000
@@ -24,6 +26,8 @@ class RetainedBatches:
         self._nonces = array("Q")
         self._log_times_ms = array("Q")
         self._max_id_times_ms = array("Q")
+        self._undated_end_position = 0
+        """Earlier batches may be of 8852ef3, which left a quoted UUIDv7 out of max_id_time_ms."""
 
     def __len__(self) -> int:
         return len(self._nonces)
@@ -40,6 +44,8 @@ class RetainedBatches:
         self._nonces.append(header.nonce)
         self._log_times_ms.append(header.log_time_ms)
         self._max_id_times_ms.append(header.max_id_time_ms)
+        if 0 < header.writer_id <= CHECKSUM_WRITER_ID:
+            self._undated_end_position = self.next_position
 
     def drop_before(self, position: int) -> None:
         if position > self.first_position:
@@ -49,10 +55,23 @@ class RetainedBatches:
 
     def count_expired(self, log_time_ms: int, wall_time_ms: int, retention_ms: int) -> int:
         """Count the first batches whose commit and whose IDs' times are all retention_ms old."""
-        return min(
-            max(0, bisect.bisect_right(self._log_times_ms, log_time_ms - retention_ms) - 1),
-            bisect.bisect_right(self._max_id_times_ms, max(0, wall_time_ms - retention_ms - 1)),
-        )
+        count = self._count_committed_by(log_time_ms - retention_ms)
+        # A UUIDv7 without a recorded time can be dated up to MAX_ID_LEAD_MS after its commit.
+        undated_count = self._count_committed_by(log_time_ms - retention_ms - MAX_ID_LEAD_MS)
+        if self.first_position + undated_count < self._undated_end_position:
+            count = undated_count
+        return min(count, bisect.bisect_right(self._max_id_times_ms, max(0, wall_time_ms - retention_ms - 1)))
+
+    def _count_committed_by(self, log_time_ms: int) -> int:
+        return max(0, bisect.bisect_right(self._log_times_ms, log_time_ms) - 1)
+
+    def has_prefix_expired(self, log_time_ms: int, retention_ms: int) -> bool:
+        """Return whether all batches before first_position were committed retention_ms ago."""
+        return len(self) > 0 and self._log_times_ms[0] + retention_ms <= log_time_ms
+
+    def get_prefix_watermark_ms(self) -> int:
+        """Return a watermark above every UUIDv7 in the batches before first_position."""
+        return self._max_id_times_ms[0] + 1
 
     def plan_trim(self, log_time_ms: int, wall_time_ms: int, retention_ms: int) -> tuple[int, int]:
         """Return the first position to keep, and a watermark above every UUIDv7 in the batches before it.

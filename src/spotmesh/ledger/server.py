@@ -42,7 +42,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     credentials = load_credentials(config.security)
     store = create_store(shard.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES)
     log = RequestLog(store, shard_index, len(config.ledger.shards), config.ledger.retention_s)
-    service = LedgerService(log)
+    service = LedgerService(log, sum(router.worker_count for router in config.routers.values()))
 
     async def get_status(_: web.Request) -> web.Response:
         return web.json_response(

@@ -9,14 +9,13 @@ import collections
 import contextlib
 import itertools
 import logging
-import statistics
 import time
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from spotmesh.ledger.format import Records, build_records
-from spotmesh.ledger.log import MAX_BATCH_RECORDS, MAX_ID_LEAD_MS, RequestLog
+from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
@@ -25,7 +24,15 @@ from spotmesh.ledger.timing import (
     TICK_S,
     Throttle,
 )
-from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, ServerState, Status, Verdict, Verdicts
+from spotmesh.protocol.ledger import (
+    MAX_ID_LEAD_MS,
+    RECOVERY_COMMAND,
+    Checkpoint,
+    ServerState,
+    Status,
+    Verdict,
+    Verdicts,
+)
 from spotmesh.store.base import StoreFullError, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.15
@@ -38,6 +45,8 @@ BURST_STALL_MARGIN_S = 1.5
 """The margin for a batch far above the previous one, which waits for the connection's window to grow."""
 BURST_RECORD_COUNT = 2048
 MAX_LATENCY_SAMPLE_S = 1.0
+CHECKPOINT_TIMEOUT_S = 2.0
+"""A new server waits this long for the checkpoints of all workers, since only one may know of a rollback."""
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
 logger = logging.getLogger(__name__)
@@ -58,7 +67,7 @@ def _split_verdicts(attempts: Attempts, verdicts: bytes) -> Iterator[tuple[Sessi
 
 
 class LedgerService:
-    def __init__(self, log: RequestLog) -> None:
+    def __init__(self, log: RequestLog, worker_count: int) -> None:
         self.log = log
         self.state = ServerState.LOADING
         self.sessions: set[Session] = set()
@@ -75,6 +84,8 @@ class LedgerService:
         self._is_store_full = False
         self._failed_append_head: Checkpoint | None = None
         """Until an append extends this head, successful reads do not show that the store works."""
+        self._worker_count = worker_count
+        self._checkpoint_deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
         self._reason = "loading the log"
         self._is_blocked = False
         self._has_work = asyncio.Event()
@@ -84,6 +95,12 @@ class LedgerService:
         return Session(self.claim_owners, self._handle_session_change)
 
     def get_unready_reason(self) -> str | None:
+        lead_ms = self.log.get_watermark_ms() - self.log.get_latest_wall_ms()
+        if not self._reason and lead_ms > 2 * MAX_ID_LEAD_MS:
+            return (
+                f"the watermark is {lead_ms // 1000} s ahead of the clocks, so current UUIDv7 IDs are "
+                f"refused; correct the clocks, or run `{RECOVERY_COMMAND}` if they are right"
+            )
         return self._reason or None
 
     async def run(self) -> None:
@@ -115,6 +132,7 @@ class LedgerService:
     async def _run_store_step(self) -> bool:
         start_time = time.monotonic()
         self._store_wait_start_time = self._store_wait_start_time or start_time
+        self._update_router_clocks()
         log, was_writer = self.log, self.log.is_writer
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
         unverified = [session.checkpoint for session in self.sessions if not log.contains(session.checkpoint)]
@@ -138,6 +156,10 @@ class LedgerService:
         self.takeover_count += log.is_writer and not was_writer
         return True
 
+    def _update_router_clocks(self) -> None:
+        offsets_s = (session.clock_offset_s for session in self.sessions)
+        self.log.set_router_clocks([offset_s for offset_s in offsets_s if offset_s is not None])
+
     def _record_store_error(self, error: StoreUnavailableError, is_append: bool) -> None:
         self.store_error_count += 1
         if is_append:
@@ -157,13 +179,11 @@ class LedgerService:
                 f"the batches before {self.log.batches.first_position} are missing; this server resumes once "
                 f"ledger.retention_s has passed for them, or after `{RECOVERY_COMMAND} --discard-log`"
             )
-        if self.sessions:
-            offset_s = statistics.median_low([session.clock_offset_s for session in self.sessions])
-            if (time.monotonic() + offset_s) * 1000 - self.log.get_wall_ms() > MAX_ID_LEAD_MS:
-                return (
-                    f"the server's clock is over {MAX_ID_LEAD_MS // 1000} s behind that of most routers, "
-                    "so it would refuse current UUIDv7 IDs"
-                )
+        if self.log.is_awaiting_clocks():
+            return (
+                f"the server's clock and that of most routers differ by over {MAX_ID_LEAD_MS // 1000} s; "
+                "a recovered shard resumes once they agree"
+            )
         return None
 
     def _has_pending_write(self) -> bool:
@@ -175,7 +195,12 @@ class LedgerService:
             is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
             has_commits = any(session.unanswered_commits for session in self.sessions)
             return has_commits or (is_idle_append_due and self._is_selected_by_majority())
-        return self._is_selected_by_majority()
+        return self._is_selected_by_majority() and not self._is_awaiting_checkpoints()
+
+    def _is_awaiting_checkpoints(self) -> bool:
+        # A worker's first request precedes its check of the layout, and so has no checkpoint.
+        checkpoint_count = sum(session.request_count > 1 for session in self.sessions)
+        return checkpoint_count < self._worker_count and time.monotonic() < self._checkpoint_deadline
 
     def _is_selected_by_majority(self) -> bool:
         votes = [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
@@ -209,6 +234,7 @@ class LedgerService:
 
     def _answer_claims(self) -> None:
         """Claims wait while the index may lag: until a takeover, or while their worker knows a later head."""
+        self._update_router_clocks()
         if not self.log.is_writer or self._find_append_obstacle():
             return
         attempts = [

@@ -22,8 +22,9 @@ class Session(Link[Request]):
         """claim_owners maps a key to the token that holds its soft claim. All sessions share it."""
         super().__init__()
         self.checkpoint = Checkpoint()
+        self.request_count = 0
         self.is_selected = False
-        self.clock_offset_s = -time.monotonic()
+        self.clock_offset_s: float | None = None
         """The worker's wall clock less this process's monotonic clock. A delayed message lowers it."""
         self.unanswered_claims: dict[int, bytes] = {}
         self.unanswered_commits: dict[int, bytes] = {}
@@ -36,8 +37,10 @@ class Session(Link[Request]):
 
     def handle_message(self, message: Request) -> None:
         self.checkpoint = message.checkpoint
+        self.request_count += 1
         self.is_selected = message.is_selected
-        self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
+        if message.wall_time_ms:
+            self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
         if message.is_selected:
             self.end_attempts(message.releases)
             self.unanswered_claims.update(message.claims)

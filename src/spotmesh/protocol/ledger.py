@@ -16,6 +16,7 @@ import msgspec
 PROTOCOL_VERSION = 1
 DIGEST_BYTES = 16
 KEY_BYTES = DIGEST_BYTES + 8
+MAX_ID_LEAD_MS = 60_000
 RECOVERY_COMMAND = "spotmesh recover-ledger"
 
 _UUID7 = re.compile(
@@ -35,7 +36,7 @@ class Verdict(enum.IntEnum):
     IN_PROGRESS = 2
     """Another attempt holds the soft claim."""
     EXPIRED = 3
-    """The ID is a UUIDv7 whose time is below the watermark or too far ahead."""
+    """The ID is a UUIDv7 whose time is below the watermark, older than the retention or too far ahead."""
     UNAVAILABLE = 4
     """The outcome is unknown."""
 
@@ -97,7 +98,7 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     claims: dict[Token, EncodedKey] = {}
     commits: dict[Token, EncodedKey] = {}
     wall_time_ms: int = 0
-    """The worker's clock, against which the server checks its own."""
+    """The worker's clock, which the server uses beside its own. 0 if unknown."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):

@@ -57,11 +57,17 @@ class _DatabaseThread:
     def _execute(self, operation: Callable[[Database], T]) -> T:
         if self._database is None:
             self._database = Database(self._database_file, self._change_log_bytes)
-        return operation(self._database)
+        if not self._database.is_replaced():
+            result = operation(self._database)
+            if not self._database.is_replaced():
+                return result
+        self._disconnect()
+        raise StoreUnavailableError(f"{self._database_file}: its files were deleted, replaced or truncated")
 
     def _disconnect(self) -> None:
-        if self._database is not None:
-            self._database.close()
+        database, self._database = self._database, None
+        if database is not None:
+            database.close()
 
 
 class SqliteStore:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import secrets
+import shutil
 import sqlite3
 import time
 from collections.abc import Iterator, Sequence
@@ -23,6 +24,14 @@ from spotmesh.store.base import (
 LOCK_TIMEOUT_S = 3.0
 LOCK_RETRY_INTERVAL_S = 0.002
 CHANGE_OVERHEAD_BYTES = 64
+LOW_SPACE_BYTES = 64 << 20
+"""With less free disk space, each write is checkpointed. A checkpoint that cannot grow the database never
+resets the write-ahead log, and then even deletions fail."""
+RESERVED_BYTES = 2 << 20
+"""The database leaves this much of the disk to the write-ahead log."""
+FULL_CHANGE_LOG_BYTES = 64 << 10
+"""The change log's size limit from the first write that does not fit, until space is no longer low."""
+MAX_PAGE_COUNT = 2**32 - 2
 
 # Keys are BLOBs, so that they sort by their UTF-8 bytes as in etcd and may contain NUL.
 # changes.end_offset is the cumulative size of the change log: it orders the rows and bounds the table.
@@ -41,6 +50,15 @@ _SCHEMA = (
 _Modification = tuple[bytes, bytes | None]
 
 
+def _stat_same_file(path: Path, expected: os.stat_result) -> os.stat_result | None:
+    """Return None if path is missing or names another file."""
+    try:
+        stat = path.stat()
+    except FileNotFoundError:
+        return None
+    return stat if os.path.samestat(stat, expected) else None
+
+
 class Database:
     def __init__(self, database_file: str, change_log_bytes: int) -> None:
         self._change_log_bytes = change_log_bytes
@@ -50,6 +68,10 @@ class Database:
             # mknod opens no descriptor: closing one would release this process's locks on the file.
             with contextlib.suppress(FileExistsError):
                 os.mknod(path, 0o600)
+        self._path = path.resolve()
+        self._wal_path = Path(f"{self._path}-wal")
+        self._file_stat = self._path.stat()
+        self._has_been_full = False
         self._connection = sqlite3.connect(path, timeout=0, isolation_level=None)
         try:
             self._execute("PRAGMA journal_mode = WAL")
@@ -60,12 +82,31 @@ class Database:
                 with self._transaction("IMMEDIATE"):
                     for statement in () if self._has_schema() else _SCHEMA:
                         self._execute(statement)
-        except sqlite3.Error:
-            self.close()
+            self._page_bytes = int(self._execute("PRAGMA page_size").fetchone()[0])
+            self._wal_stats = {item: item.stat() for item in (self._wal_path, Path(f"{self._path}-shm"))}
+        except (sqlite3.Error, OSError):
+            self._connection.close()
             raise
 
     def close(self) -> None:
+        if self.is_replaced() and self._has_database_file():
+            # Only this descriptor still reaches the commits in a deleted write-ahead log.
+            with contextlib.suppress(sqlite3.Error):
+                self._execute("PRAGMA wal_checkpoint(TRUNCATE)")
         self._connection.close()
+
+    def is_replaced(self) -> bool:
+        """Return whether a process that opened the path now would miss this connection's commits."""
+        return not self._has_database_file() or not all(
+            _stat_same_file(path, stat) for path, stat in self._wal_stats.items()
+        )
+
+    def _has_database_file(self) -> bool:
+        stat = _stat_same_file(self._path, self._file_stat)
+        if stat is None or stat.st_size < self._file_stat.st_size:
+            return False
+        self._file_stat = stat
+        return True
 
     def read_range(self, start_key: str, end_key: str, limit: int) -> RangeResult:
         with self._read_transaction():
@@ -92,7 +133,8 @@ class Database:
             return [Change(row[0].decode(), row[1], row[2]) for row in rows], revision
 
     def commit(self, compares: Sequence[Compare], writes: Sequence[Put | Delete]) -> int | None:
-        with self._write_transaction():
+        put_bytes = sum(len(write.key) + len(write.value) for write in writes if isinstance(write, Put))
+        with self._write_transaction(put_bytes):
             for compare in compares:
                 rows = self._execute("SELECT value FROM entries WHERE key = ?", (compare.key.encode(),))
                 if next(rows, (None,))[0] != compare.value:
@@ -141,11 +183,52 @@ class Database:
             yield
 
     @contextlib.contextmanager
-    def _write_transaction(self) -> Iterator[None]:
-        with self._transaction("IMMEDIATE"):
+    def _write_transaction(self, put_bytes: int = 0) -> Iterator[None]:
+        with self._reserve_space(put_bytes), self._transaction("IMMEDIATE"):
             for lease_id in self._find_expired_leases():
                 self._delete_lease(lease_id)
             yield
+
+    @contextlib.contextmanager
+    def _reserve_space(self, put_bytes: int) -> Iterator[None]:
+        """On a nearly full disk, let the database grow only as far as a checkpoint can follow."""
+        free_bytes = shutil.disk_usage(self._path).free
+        if free_bytes >= LOW_SPACE_BYTES:
+            self._has_been_full = False
+            yield
+            return
+        # A value is written to entries and to changes. A deletion may use half of the reserve.
+        wal_bytes = RESERVED_BYTES + 2 * put_bytes if put_bytes else RESERVED_BYTES // 2
+        spare_bytes = free_bytes - max(0, wal_bytes - self._wal_path.stat().st_size)
+        page_count = max(1, (self._path.stat().st_size + spare_bytes) // self._page_bytes)
+        self._execute(f"PRAGMA max_page_count = {page_count}")
+        try:
+            yield
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode == sqlite3.SQLITE_FULL:
+                self._shrink_change_log()
+                self._has_been_full = True
+            raise
+        finally:
+            self._execute(f"PRAGMA max_page_count = {MAX_PAGE_COUNT}")
+            self._try_checkpoint()
+
+    def _try_checkpoint(self) -> None:
+        with contextlib.suppress(sqlite3.OperationalError):
+            self._execute("PRAGMA wal_checkpoint(PASSIVE)")
+
+    def _shrink_change_log(self) -> None:
+        """Trim it to FULL_CHANGE_LOG_BYTES, in transactions that need little of the write-ahead log."""
+        start, end = self._execute("SELECT min(end_offset), max(end_offset) FROM changes").fetchone()
+        for offset in reversed(range((end or 0) - FULL_CHANGE_LOG_BYTES, start or 0, -FULL_CHANGE_LOG_BYTES)):
+            self._try_checkpoint()
+            with self._transaction("IMMEDIATE"):
+                self._trim_changes(offset)
+
+    def _trim_changes(self, end_offset: int) -> None:
+        rows = self._execute("DELETE FROM changes WHERE end_offset < ? RETURNING revision", (end_offset,))
+        if revisions := rows.fetchall():
+            self._execute("UPDATE counters SET compacted_revision = ?", max(revisions))
 
     @contextlib.contextmanager
     def _read_transaction(self) -> Iterator[None]:
@@ -186,17 +269,12 @@ class Database:
         """Record modifications as one new revision, and trim the change log to its size limit."""
         if not modifications:
             return
-        revision, compacted_revision, end_offset = self._execute("SELECT * FROM counters").fetchone()
+        revision, _, end_offset = self._execute("SELECT * FROM counters").fetchone()
         revision += 1
-        trimmed_rows = self._execute(
-            "DELETE FROM changes WHERE end_offset < ? RETURNING revision",
-            (end_offset - self._change_log_bytes,),
+        self._trim_changes(
+            end_offset - (FULL_CHANGE_LOG_BYTES if self._has_been_full else self._change_log_bytes)
         )
-        compacted_revision = max((row[0] for row in trimmed_rows), default=compacted_revision)
         for key, value in modifications:
             end_offset += len(key) + len(value or b"") + CHANGE_OVERHEAD_BYTES
             self._execute("INSERT INTO changes VALUES (?, ?, ?, ?)", (end_offset, revision, key, value))
-        self._execute(
-            "UPDATE counters SET revision = ?, compacted_revision = ?, end_offset = ?",
-            (revision, compacted_revision, end_offset),
-        )
+        self._execute("UPDATE counters SET revision = ?, end_offset = ?", (revision, end_offset))

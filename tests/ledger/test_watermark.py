@@ -1,0 +1,136 @@
+"""No single wrong clock completes a UUIDv7 twice or keeps current ones refused."""
+
+import pytest
+from msgspec.structs import replace
+
+from spotmesh.ledger.format import HEAD_KEY, TIME_MS, decode_batch, encode_batch
+from spotmesh.ledger.recovery import recover_log
+from spotmesh.protocol.ledger import Checkpoint, Verdict
+from tests.support.ledger_model import LogFixture, format_uuid7, make_records, run_now
+
+SKEWS_S = [-8 * 3600, -300, 0, 8 * 3600]
+
+
+@pytest.fixture
+def shard():
+    return LogFixture(retention_s=3600)
+
+
+def recover_shard(shard, skew_s=0):
+    run_now(recover_log(shard.store, 0, 1, int((shard.time.get_wall_s() + skew_s) * 1000)))
+
+
+def start_log(shard, skew_s=0, router_skews_s=()):
+    log = shard.start_log()
+    clock = shard.clocks[log]
+    clock.skew_s = skew_s
+    offset_s = shard.time.get_wall_s() - clock.clock.get_monotonic_s()
+    if router_skews_s:
+        log.set_router_clocks([offset_s + router_skew_s for router_skew_s in router_skews_s])
+    return log
+
+
+def lose_commit(shard):
+    """Return a completed UUIDv7 that the store no longer holds."""
+    backup, request_id = dict(shard.store.values), format_uuid7(shard.time.get_wall_s() + 59)
+    assert shard.commit(shard.start_log(), request_id, 1) is Verdict.GRANTED
+    shard.store.values = backup
+    return request_id
+
+
+def assert_protects_and_resumes(shard, lost_id):
+    log = shard.start_log()
+    assert shard.commit(log, lost_id, 2) is Verdict.EXPIRED
+    shard.time.elapsed_s += 61
+    assert shard.commit(log, lost_id, 3) is Verdict.EXPIRED
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 4) is Verdict.GRANTED
+
+
+@pytest.mark.parametrize("skew_s", SKEWS_S)
+def test_halting_servers_clock_does_not_decide_the_watermark(shard, skew_s):
+    lost_id = lose_commit(shard)
+    run_now(start_log(shard, skew_s).catch_up([Checkpoint(0, 1, 1)]))
+    recover_shard(shard)
+    assert_protects_and_resumes(shard, lost_id)
+
+
+@pytest.mark.parametrize("skew_s", SKEWS_S)
+def test_operators_clock_does_not_decide_the_watermark(shard, skew_s):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, skew_s)
+    assert_protects_and_resumes(shard, lost_id)
+
+
+def test_backup_of_a_halted_log_gets_a_current_watermark(shard):
+    run_now(shard.start_log().catch_up([Checkpoint(0, 1, 1)]))
+    backup = dict(shard.store.values)
+    recover_shard(shard)
+    shard.advance(shard.start_log(), 100)
+    lost_id = lose_commit(shard)
+    shard.store.values = backup
+    recover_shard(shard)
+    assert_protects_and_resumes(shard, lost_id)
+
+
+@pytest.mark.parametrize("skew_s", [-300, 8 * 3600])
+def test_recovered_log_waits_for_a_server_that_agrees_with_the_routers(shard, skew_s):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, skew_s)
+    assert shard.commit(start_log(shard, skew_s, [0]), b"new", 5) is Verdict.UNAVAILABLE
+    assert shard.commit(start_log(shard, 0, [0, skew_s]), b"new", 5) is Verdict.GRANTED
+    assert_protects_and_resumes(shard, lost_id)
+
+
+def test_slow_server_and_routers_keep_the_operators_watermark(shard):
+    lost_id = lose_commit(shard)
+    recover_shard(shard)
+    assert shard.commit(start_log(shard, -300, [-300]), b"new", 5) is Verdict.GRANTED
+    assert_protects_and_resumes(shard, lost_id)
+
+
+def test_first_batch_stores_no_clock_reading(shard):
+    shard.commit(start_log(shard, 8 * 3600), b"first", 1)
+    assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 2) is Verdict.GRANTED
+
+
+def rewrite_as_earlier_release(shard, **fields):
+    for key, value in shard.store.values.items():
+        if key <= HEAD_KEY:
+            header, records = decode_batch(value)
+            shard.store.values[key] = encode_batch(replace(header, writer_id=1, **fields), records)
+
+
+def test_recovery_repairs_a_stored_watermark_that_is_hours_ahead(shard):
+    request_id = format_uuid7(shard.time.get_wall_s())
+    shard.commit(shard.start_log(), b"first", 1)
+    rewrite_as_earlier_release(shard, watermark_ms=int((shard.time.get_wall_s() + 7 * 3600) * 1000))
+    recover_shard(shard)
+    assert_protects_and_resumes(shard, request_id)
+
+
+def test_unused_uuid7_expires_although_nothing_later_was_trimmed(shard):
+    log, request_id = shard.start_log(), format_uuid7(shard.time.get_wall_s())
+    shard.advance(log, 3700, interval_s=100)
+    assert shard.commit(log, request_id, 1) is Verdict.EXPIRED
+
+
+@pytest.mark.parametrize("lead_s", [0, 59])
+def test_uuid7_that_was_stored_without_its_time_never_completes_again(lead_s):
+    shard = LogFixture(retention_s=20)
+    request_id = b'"%b"' % format_uuid7(shard.time.get_wall_s() + lead_s)
+    records = make_records([(request_id, 1)])
+    records[:, TIME_MS] = 0
+    run_now(shard.start_log().commit_records(records))
+    rewrite_as_earlier_release(shard)
+    log, verdicts = shard.start_log(), set()
+    for _ in range(100):
+        verdicts.add(shard.commit(log, request_id, 2))
+        shard.time.elapsed_s += 1
+    assert verdicts == {Verdict.COMPLETED, Verdict.EXPIRED}
+
+
+@pytest.mark.xfail(reason="known-6", strict=True)
+def test_rollback_that_no_process_witnessed_is_detected(shard):
+    shard.commit(shard.start_log(), b"first", 1)
+    lost_id = lose_commit(shard)
+    assert shard.commit(shard.start_log(), lost_id, 2) is not Verdict.GRANTED
