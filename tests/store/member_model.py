@@ -2,9 +2,12 @@
 
 import asyncio
 import copy
+import errno
 import random
 import selectors
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.member.lifecycle import Lifecycle
@@ -14,9 +17,12 @@ from spotmesh.store.member.messages import (
     ClusterView,
     DiskReport,
     EtcdStatus,
+    LogEntry,
     LogPosition,
 )
 from spotmesh.store.member.peers import CALL_TIMEOUT_S
+
+SETTLE_DURATION_S = 60
 
 
 class VirtualTimeLoop(asyncio.SelectorEventLoop):
@@ -39,6 +45,7 @@ class Log:
     cluster_id: int
     entries: list = field(default_factory=list)
     """(term, operation, argument)"""
+    recovery_ids: tuple = ()
 
     @property
     def position(self):
@@ -50,6 +57,8 @@ class Disk:
     generation: int = 0
     logs: dict = field(default_factory=dict)
     is_original: bool = False
+    source_name: str | None = None
+    write_error: str | None = None
 
 
 class Etcd:
@@ -84,7 +93,13 @@ class Etcd:
         self.commit_index = max(self.commit_index, commit_index)
 
     def get_view(self):
-        return ClusterView(self.log.cluster_id, self.term, self.commit_index, tuple(self.members.values()))
+        return ClusterView(
+            self.log.cluster_id,
+            self.term,
+            self.commit_index,
+            tuple(self.members.values()),
+            self.log.recovery_ids,
+        )
 
 
 class World:
@@ -113,6 +128,18 @@ class World:
         task.cancel()
         await asyncio.wait([task])
         assert task.cancelled(), task.exception()
+
+    async def kill_all_members(self):
+        await asyncio.gather(*map(self.kill_member, list(self.lifecycles)))
+
+    async def start_and_settle(self, names):
+        for name in names:
+            self.start_member(name)
+        await asyncio.sleep(SETTLE_DURATION_S)
+
+    def holds_writes(self, name, writes):
+        entries = self.processes[name].log.entries
+        return bool(writes) and all(entries[index : index + 1] == [entry] for _, index, entry in writes)
 
     def copy_disk(self, name):
         return copy.deepcopy(self.disks[name])
@@ -202,6 +229,7 @@ class World:
 class FakeNode:
     def __init__(self, world, name):
         self._world, self._name = world, name
+        self._configured_names = world.names
         self._disk = world.disks[name]
         self._process = None
 
@@ -219,13 +247,39 @@ class FakeNode:
             log and log.cluster_id,
             log and log.position,
             is_original=self._disk.is_original,
+            write_error=self._disk.write_error,
+            recovery_ids=log.recovery_ids if log else (),
+            source_name=self._disk.source_name,
         )
+
+    async def find_write_error(self):
+        return self._disk.write_error
+
+    async def count_snapshot_bytes(self, member_id):
+        return 0
+
+    async def compare_databases(self, names, status):
+        return dict.fromkeys(names, True)
+
+    async def read_entries(self, position):
+        entries = self._disk.logs[self._best_id].entries
+        if Log(0, entries[: position.index]).position != position:
+            return []
+        return [
+            LogEntry(
+                LogPosition(entry[0], index), entry if entry[1] == "write" else (entry[0], "empty", None)
+            )
+            for index, entry in enumerate(entries[position.index :], start=position.index + 1)
+        ]
 
     async def read_last_index(self, member_id):
         return len(self._disk.logs[member_id].entries)
 
-    async def save_generation(self, generation):
+    async def save_generation(self, generation, source_name=None):
         await self._world.delay()
+        if self._disk.write_error:
+            raise OSError(errno.EROFS, self._disk.write_error)
+        self._disk.source_name = source_name
         self._disk.generation = max(self._disk.generation, generation)
         await self._world.delay()
 
@@ -239,13 +293,18 @@ class FakeNode:
     async def start_learner(self, invitation):
         await self.delete_old_logs(self._best_id)
         await self.save_generation(invitation.view.generation)
-        self._disk.logs[invitation.member_id] = Log(invitation.view.cluster_id)
+        self._disk.logs[invitation.member_id] = Log(
+            invitation.view.cluster_id, [], invitation.view.recovery_ids
+        )
         await self._start_process(invitation.member_id)
 
-    async def start_seed(self, generation):
+    async def start_seed(self, generation, copied_entries, is_forced):
         await self._world.delay()
         member_id = self._best_id or self._world.random.getrandbits(63)
         log = self._disk.logs.setdefault(member_id, Log(self._world.random.getrandbits(63)))
+        if is_forced:
+            log.recovery_ids += (self._world.random.getrandbits(63),)
+        log.entries += [entry.data for entry in copied_entries]
         log.entries.append(
             (generation * TERMS_PER_GENERATION, "seed", ClusterMember(member_id, self._name, False))
         )
@@ -270,8 +329,13 @@ class FakeNode:
         if self.get_exit_code() or process.member_id not in process.members:
             raise StoreUnavailableError("etcd does not answer")
         is_learner = process.member_id not in process.voter_ids
+        members = tuple(
+            member if member.name in self._configured_names else replace(member, name=None)
+            for member in process.members.values()
+        )
+        view = replace(process.get_view(), members=members)
         status = EtcdStatus(
-            process.get_view(), bool(process.leader), process.leader is process, is_learner, process.is_gated
+            view, bool(process.leader), process.leader is process, is_learner, process.is_gated
         )
         await self._world.delay()
         return status
@@ -326,6 +390,9 @@ class FakePeers:
     async def request_seed(self, name, proposal):
         return bool(await self._call(name, "handle_seed", proposal))
 
+    async def request_entries(self, name, position):
+        return await self._call(name, "handle_entries", position) or []
+
     async def request_stop(self, name):
         return await self._call(name, "handle_stop", None) is not None
 
@@ -347,3 +414,18 @@ class FakePeers:
             world.lifecycles.get(name) is not lifecycle or ("supervisor", name, self._name) in world.cuts
         )
         return None if is_lost else reply
+
+
+def run_world(seed, operate, member_count=3):
+    """Run the coroutine function operate on a serving store."""
+
+    async def run():
+        world = World(seed, member_count)
+        raft = asyncio.create_task(world.run_raft())
+        await world.start_and_settle(world.names)
+        assert all(map(world.is_serving, world.names))
+        await operate(world)
+        assert not raft.done()
+
+    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+        runner.run(run())

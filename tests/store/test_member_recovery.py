@@ -1,13 +1,12 @@
 """The operator's recovery against the real Lifecycle, in virtual time."""
 
 import asyncio
+import copy
 
 import pytest
 
-from spotmesh.store.member.recovery import RecoveryError, recover_store
-from tests.store.member_model import Disk, FakeNode, FakePeers, VirtualTimeLoop, World
-
-SETTLE_DURATION_S = 60
+from spotmesh.store.member.recovery import RecoveryError, recover_store, wait_for_seed
+from tests.store.member_model import SETTLE_DURATION_S, Disk, FakeNode, FakePeers, run_world
 
 
 class PeersWithoutSeedOrders(FakePeers):
@@ -33,21 +32,6 @@ async def lose_two_disks(world):
         world.start_member(name)
     await asyncio.sleep(SETTLE_DURATION_S)
     assert not world.processes
-
-
-def run_world(seed, operate):
-    async def run():
-        world = World(seed, member_count=3)
-        raft = asyncio.create_task(world.run_raft())
-        for name in world.names:
-            world.start_member(name)
-        await asyncio.sleep(SETTLE_DURATION_S)
-        assert all(map(world.is_serving, world.names))
-        await operate(world)
-        assert not raft.done()
-
-    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
-        runner.run(run())
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -94,21 +78,131 @@ def test_member_whose_etcd_fails_to_start_does_not_seed_ahead_of_the_operator(se
     start_seed = FakeNode.start_seed
 
     async def operate(world):
-        failed_names = []
+        forced_names = []
 
-        async def start_seed_and_exit(node, generation):
-            view = await start_seed(node, generation)
-            failed_names[:] = failed_names or world.processes
-            world.processes.pop(failed_names[0], None)
+        async def start_seed_and_exit(node, generation, copied_entries, is_forced):
+            view = await start_seed(node, generation, copied_entries, is_forced)
+            if is_forced:
+                forced_names.extend(world.processes)
+            else:
+                world.processes.clear()
             return view
 
         world.processes.clear()
         monkeypatch.setattr(FakeNode, "start_seed", start_seed_and_exit)
         await asyncio.sleep(SETTLE_DURATION_S)
         assert not any(map(world.is_serving, world.names))
-        source_name = next(name for name in world.names if name not in failed_names)
+        source_name = world.names[seed]
         await recover_store(FakePeersWithDelayedSeedOrders(world, "operator"), world.names, source_name)
         await asyncio.sleep(SETTLE_DURATION_S)
+        assert forced_names == [source_name]
         assert all(map(world.is_serving, world.names))
 
     run_world(seed, operate)
+
+
+async def restore_backups(world, backups, names):
+    """Return the writes that the restored store acknowledged."""
+    await world.kill_all_members()
+    world.disks |= {name: copy.deepcopy(backups[name]) for name in names}
+    await world.start_and_settle(names)
+    world.acknowledged.clear()
+    peers = FakePeers(world, "operator")
+    await wait_for_seed(peers, await recover_store(peers, world.names, None))
+    assert any(map(world.is_serving, names))
+    await asyncio.sleep(5)
+    await world.kill_all_members()
+    return list(world.acknowledged)
+
+
+@pytest.mark.parametrize("restart_count", [0, 1, 3])
+def test_member_that_returns_after_a_recovery_does_not_undo_it(restart_count):
+    async def operate(world):
+        backups = copy.deepcopy(world.disks)
+        for _ in range(restart_count):
+            await world.kill_all_members()
+            await world.start_and_settle(world.names)
+        writes = await restore_backups(world, backups, world.names[1:])
+        await world.start_and_settle(world.names)
+        assert all(world.holds_writes(name, writes) for name in world.names)
+
+    run_world(0, operate)
+
+
+def test_disks_of_two_recoveries_from_one_backup_wait_for_the_operator():
+    async def operate(world):
+        backups = copy.deepcopy(world.disks)
+        await restore_backups(world, backups, world.names[:2])
+        writes = await restore_backups(world, backups, world.names[1:])
+        await world.start_and_settle(world.names)
+        assert not world.processes
+        peers = FakePeers(world, "operator")
+        with pytest.raises(RecoveryError, match="different recoveries; select one with --source"):
+            await recover_store(peers, world.names, None)
+        await recover_store(peers, world.names, world.names[2])
+        await asyncio.sleep(SETTLE_DURATION_S)
+        await world.kill_all_members()
+        await world.start_and_settle(world.names)
+        assert all(world.holds_writes(name, writes) for name in world.names)
+
+    run_world(0, operate)
+
+
+@pytest.mark.parametrize("do_members_restart", [False, True])
+def test_members_do_not_replace_the_source_of_an_interrupted_recovery(do_members_restart):
+    async def operate(world):
+        source_name, *other_names = world.names
+        backup = world.copy_disk(source_name)
+        await asyncio.sleep(10)
+        await world.kill_all_members()
+        discarded_writes, world.disks[source_name] = world.acknowledged[-1:], backup
+        world.cuts = {("supervisor", name, source_name) for name in other_names}
+        await world.start_and_settle(world.names)
+        with pytest.raises(asyncio.CancelledError):
+            await recover_store(PeersWithoutSeedOrders(world, "operator"), world.names, source_name)
+        world.cuts.clear()
+        if do_members_restart:
+            await world.kill_all_members()
+        await world.start_and_settle(world.names if do_members_restart else [])
+        assert not world.processes
+        assert (
+            f"--source {source_name}` has not finished"
+            in world.lifecycles[other_names[0]].get_unready_reason()
+        )
+        await recover_store(FakePeers(world, "operator"), world.names, source_name)
+        await asyncio.sleep(SETTLE_DURATION_S)
+        await world.kill_all_members()
+        await world.start_and_settle(world.names)
+        assert all(map(world.is_serving, world.names))
+        assert not world.holds_writes(source_name, discarded_writes)
+
+    run_world(0, operate)
+
+
+def test_recovery_from_a_source_that_cannot_start_is_an_error(monkeypatch):
+    async def fail_to_start(*_):
+        raise OSError("Input/output error")
+
+    async def operate(world):
+        await lose_two_disks(world)
+        monkeypatch.setattr(FakeNode, "start_seed", fail_to_start)
+        peers = FakePeers(world, "operator")
+        with pytest.raises(RecoveryError, match="failed to start on member-0"):
+            await wait_for_seed(peers, await recover_store(peers, world.names, None))
+
+    run_world(0, operate)
+
+
+def test_aborted_recovery_does_not_delay_a_later_restart():
+    async def operate(world):
+        await world.kill_member(world.names[2])
+        await asyncio.sleep(10)
+        await world.kill_all_members()
+        await world.start_and_settle(world.names[:2])
+        await asyncio.gather(*map(FakePeers(world, "operator").request_stop, world.names))
+        await asyncio.sleep(SETTLE_DURATION_S)
+        world.start_member(world.names[2])
+        await asyncio.sleep(3)
+        assert world.processes
+
+    run_world(0, operate)

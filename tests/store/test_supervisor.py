@@ -14,7 +14,6 @@ import pytest
 
 from spotmesh.config.base import ConfigError
 from spotmesh.runtime.admin import call_admin
-from spotmesh.runtime.credentials import load_credentials
 from spotmesh.store.base import Compare, Delete, Put, StoreUnavailableError, read_value
 from spotmesh.store.factory import open_store
 from spotmesh.store.member.decision import Seed
@@ -22,12 +21,7 @@ from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.recovery import RecoveryError, recover_store
 from spotmesh.store.member.supervisor import supervise_member
 from tests.support.documents import load_test_config
-from tests.support.store_members import SupervisedCluster, wait_until
-
-
-def open_peers(cluster, peers_class=Peers, **security_fields):
-    security = msgspec.structs.replace(cluster.security, **security_fields)
-    return contextlib.aclosing(peers_class(cluster.config, load_credentials(security)))
+from tests.support.store_members import SupervisedCluster, commit_with_retries, open_peers, wait_until
 
 
 async def run_recovery_command(cluster, *flags):
@@ -41,14 +35,6 @@ async def run_recovery_command(cluster, *flags):
     )
     output, _ = await process.communicate()
     return process.returncode, output.decode()
-
-
-async def commit_with_retries(store, *writes):
-    async def try_commit():
-        with contextlib.suppress(StoreUnavailableError):
-            return await store.commit([], writes)
-
-    return await wait_until(try_commit)
 
 
 async def test_etcd_dies_with_its_supervisor_and_a_single_member_restarts(tmp_path):
@@ -101,6 +87,17 @@ async def test_tls_admits_nodes_and_refuses_replicas_and_plaintext(tmp_path):
                 await recover_store(peers, cluster.names, None)
 
 
+@pytest.mark.xfail(reason="known-37", strict=True)
+async def test_member_without_tls_refuses_a_local_process_that_lacks_the_cluster_token(tmp_path):
+    async with SupervisedCluster(tmp_path, 1) as cluster:
+        store = open_store(cluster.config, msgspec.structs.replace(cluster.security, cluster_token_file=""))
+        try:
+            with pytest.raises(TimeoutError):
+                await commit_with_retries(store, Put("key", b"value"))
+        finally:
+            await store.close()
+
+
 async def test_untested_etcd_version_is_refused_by_name(tmp_path):
     executable = tmp_path / "etcd"
     executable.write_text("#!/bin/sh\necho 'etcd Version: 3.3.25'\n")
@@ -148,7 +145,7 @@ async def test_operator_recovers_a_store_that_failed_closed(tmp_path, fault):
         assert "add --accept-data-loss" in output
         exit_code, output = await run_recovery_command(cluster, "--accept-data-loss")
         assert exit_code == 0
-        assert f"{survivor} is starting generation 2" in output
+        assert f"{survivor} is starting generation 1000000;" in output
         if fault == "absent member":
             await cluster.wait_until_ready(survivor, first)
             cluster.start_members(second)
@@ -175,7 +172,7 @@ async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path, keeps_l
         await cluster.wait_for_unready_reason(survivor, "are empty")
         source_name = survivor if keeps_log else others[0]
         async with open_peers(cluster, PeersWithDelayedSeedOrders) as peers:
-            assert await recover_store(peers, cluster.names, source_name) == Seed(source_name, 2)
+            assert await recover_store(peers, cluster.names, source_name) == Seed(source_name, 1_000_000)
         await cluster.wait_until_ready()
         assert await read_value(cluster.store, "key") == (b"value" if keeps_log else None)
 

@@ -17,9 +17,12 @@ from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.certificates import create_authority
+from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.process import run_process
+from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.factory import open_store
+from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.supervisor import supervise_member
 from tests.support.etcd import create_etcd_config
 
@@ -32,6 +35,19 @@ async def wait_until(condition, timeout_s=90):
         while not (result := await condition()):
             await asyncio.sleep(0.05)
     return result
+
+
+async def commit_with_retries(store, *writes):
+    async def try_commit():
+        with contextlib.suppress(StoreUnavailableError):
+            return await store.commit([], writes)
+
+    return await wait_until(try_commit)
+
+
+def open_peers(cluster, peers_class=Peers, **security_fields):
+    security = msgspec.structs.replace(cluster.security, **security_fields)
+    return contextlib.aclosing(peers_class(cluster.config, load_credentials(security)))
 
 
 class SupervisedCluster:
@@ -66,12 +82,14 @@ class SupervisedCluster:
     def get_member_config(self, name):
         return self.config
 
-    def start_members(self, *names):
+    def start_members(self, *names, command_prefix=()):
         for name in names:
             arguments = msgspec.json.encode([self.get_member_config(name), self.security, name])
             with (self.directory / f"{name}.log").open("ab") as log_file:
                 self.processes[name] = subprocess.Popen(
-                    bind_command_to_parent([sys.executable, "-m", __name__, arguments.decode()]),
+                    bind_command_to_parent(
+                        [*command_prefix, sys.executable, "-m", __name__, arguments.decode()]
+                    ),
                     cwd=REPOSITORY_DIRECTORY,
                     stdout=log_file,
                     stderr=log_file,

@@ -35,6 +35,7 @@ def run_recovery(
         check_recovery_is_possible,
         describe_reports,
         recover_store,
+        wait_for_seed,
     )
     from spotmesh.store.member.supervisor import find_store_config
 
@@ -53,6 +54,8 @@ def run_recovery(
             typer.echo(
                 f"{seed.name} is starting generation {seed.generation}; the other members will join it."
             )
+            await wait_for_seed(peers, seed)
+            typer.echo("The store has a quorum.")
 
     try:
         asyncio.run(report_and_recover())

@@ -5,18 +5,18 @@ same generation. There are two ways to start etcd:
 
 - Join: the leader's supervisor removes the old ID and invites the member as a learner with a new ID.
 - Seed: all members are stopped, and the one with the most advanced log starts the next generation as
-  its only voter. Clients are kept out until a second voter holds that log.
+  its only voter. Clients are kept out until a second voter holds that log. If that member's disk has a
+  fault, another member seeds after it has copied the entries that it lacks.
 
 So every acknowledged entry is on at least two disks, and Raft's election restriction shows that the most
 advanced of all logs contains it as long as one of those disks is intact. No decision reads a clock;
 timeouts only stop a process, which is always safe.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from spotmesh.store.member.messages import (
-    TERMS_PER_GENERATION,
     ClusterMember,
     ClusterView,
     DiskReport,
@@ -25,6 +25,7 @@ from spotmesh.store.member.messages import (
     LogPosition,
     Report,
 )
+from spotmesh.store.member.verification import find_disk_faults
 
 MIN_VOTER_COUNT = 2
 
@@ -42,6 +43,8 @@ class Wait:
 class Seed:
     name: str
     generation: int
+    log_source: str | None = None
+    """The member whose further log entries the seed must copy first."""
 
 
 @dataclass(frozen=True)
@@ -76,12 +79,53 @@ def is_first_start(disks: Mapping[str, DiskReport]) -> bool:
     return not any(disk.position or disk.is_damaged for disk in disks.values())
 
 
-def select_seed(disks: Mapping[str, DiskReport]) -> Seed:
-    """Return the member with the most advanced log, and a generation above every one that was used."""
-    positions = {name: disks[name].position or LogPosition(0, 0) for name in sorted(disks)}
-    name = max(positions, key=positions.__getitem__)
-    generations = [disk.generation for disk in disks.values()]
-    return Seed(name, max(*generations, positions[name].term // TERMS_PER_GENERATION) + 1)
+def get_position(disk: DiskReport) -> LogPosition:
+    return disk.position or LogPosition(0, 0)
+
+
+def find_most_advanced(disks: Mapping[str, DiskReport]) -> str:
+    return max(sorted(disks), key=lambda name: (get_position(disks[name]), not disks[name].is_damaged))
+
+
+def get_last_generation(disks: Mapping[str, DiskReport]) -> int:
+    return max(max(disk.generation, get_position(disk).generation) for disk in disks.values())
+
+
+def find_history_conflict(disks: Mapping[str, DiskReport]) -> str | None:
+    """Return why positions do not show which log holds the acknowledged writes."""
+    if len({disk.cluster_id for disk in disks.values() if disk.position}) > 1:
+        return "the members' disks belong to different clusters"
+    newest_name = find_most_advanced(disks)
+    for name, disk in sorted(disks.items()):
+        if disks[newest_name].recovery_ids[: len(disk.recovery_ids)] != disk.recovery_ids:
+            return f"the disks of {name} and {newest_name} come from different recoveries"
+    return None
+
+
+def find_candidates(
+    disks: Mapping[str, DiskReport], excluded_names: Collection[str]
+) -> dict[str, DiskReport]:
+    """Return the other disks whose logs have the history of the most advanced one."""
+    newest = disks[find_most_advanced(disks)]
+    return {
+        name: disk
+        for name, disk in disks.items()
+        if name not in excluded_names
+        and (disk.cluster_id, disk.recovery_ids) == (newest.cluster_id, newest.recovery_ids)
+    }
+
+
+def select_seed(disks: Mapping[str, DiskReport]) -> Seed | None:
+    """Return the member that starts from the most advanced log, and a generation above all that were used."""
+    newest_name, candidates = find_most_advanced(disks), find_candidates(disks, find_disk_faults(disks))
+    if not candidates:
+        return None
+    min_rank = min(disk.failure_rank for disk in candidates.values())
+    name = find_most_advanced(
+        {key: disk for key, disk in candidates.items() if disk.failure_rank == min_rank}
+    )
+    log_source = None if disks[name].position == disks[newest_name].position else newest_name
+    return Seed(name, get_last_generation(disks) + 1, log_source)
 
 
 def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitation | Seed | Wait:
@@ -96,16 +140,21 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
     disks = get_disks(reports)
     if running := [key for key in names if key not in disks]:
         return Wait(f"waiting for {', '.join(running)} to elect a leader or stop")
-    cluster_ids = {disk.cluster_id for disk in disks.values() if disk.position}
-    if len(cluster_ids) > 1:
-        return Wait("the members' disks belong to different clusters", True)
+    if conflict := find_history_conflict(disks):
+        return Wait(conflict, True)
+    started_generation = get_position(disks[find_most_advanced(disks)]).generation
+    for disk in disks.values():
+        if disk.source_name and disk.generation == get_last_generation(disks) > started_generation:
+            return Wait(f"`recover-store --source {disk.source_name}` has not finished", True)
     lost = [
         key for key in names if disks[key].is_damaged or not (disks[key].position or disks[key].is_original)
     ]
     if len(lost) >= get_quorum_size(len(names)) and not is_first_start(disks):
         return Wait(f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost", True)
     seed = select_seed(disks)
-    return seed if seed.name == name else Wait(f"waiting for {seed.name}, which has the most advanced log")
+    if seed is None:
+        return Wait("no member with the current log has a sound disk", True)
+    return seed if seed.name == name else Wait(f"waiting for {seed.name} to start from the most advanced log")
 
 
 def find_stop_reason(member_id: int, view: ClusterView, has_leader: bool, reports: Reports) -> str | None:
@@ -132,11 +181,13 @@ def plan_membership(
     reports: Reports,
     invitation: Invitation | None,
     failed_names: Collection[str],
+    invited_names: Sequence[str],
 ) -> OpenGate | Remove | Invite | Promote | None:
     """Decide the leader's next change. reports must have been requested after status was read.
 
     Members are replaced one at a time: etcd allows one learner, and each removal shrinks the quorum.
-    failed_names are the supervisors that have been unreachable for some time.
+    failed_names are the supervisors that have been unreachable for some time. invited_names have not voted
+    since their last invitation, earliest first; they wait for the other stopped members.
     """
     view = status.view
     if status.is_gated and len(view.voters) >= min(MIN_VOTER_COUNT, len(names)):
@@ -154,12 +205,22 @@ def plan_membership(
             learner.member_id,
         )
         return None if is_invited else Remove(learner.member_id)
-    stopped_names = list(get_disks(reports))
+    stopped_names = [name for name, disk in get_disks(reports).items() if not disk.write_error]
     voter_ids = {voter.name: voter.member_id for voter in view.voters}
-    for name in stopped_names:
-        if name not in voter_ids:
-            return Invite(name)
-    return Remove(voter_ids[stopped_names[0]]) if stopped_names else None
+    # A voter that has left the configuration goes once the configured ones are a quorum without it.
+    required_count = max(get_quorum_size(len(view.voters) - 1), min(MIN_VOTER_COUNT, len(names)))
+    if None in voter_ids and len(get_running_voters(view, reports)) >= required_count:
+        return Remove(voter_ids[None])
+    if not stopped_names:
+        return None
+    ranks = {name: rank for rank, name in enumerate(invited_names, start=1)}
+    name = min(stopped_names, key=lambda key: (ranks.get(key, 0), key in voter_ids))
+    return Remove(voter_ids[name]) if name in voter_ids else Invite(name)
+
+
+def get_running_voters(view: ClusterView, reports: Reports) -> list[ClusterMember]:
+    running_ids = {report.member_id for report in reports.values()}
+    return [voter for voter in view.voters if voter.member_id in running_ids]
 
 
 def _is_retired(member: ClusterMember, reports: Reports) -> bool:

@@ -1,8 +1,10 @@
 """A member's data directory. All calls block.
 
-    generation-N    an empty file; N is the highest generation that the member promised or joined
+    generation-N    N is the highest generation that the member promised or joined; the file is empty, or
+                    holds DiskReport.source_name
     original        an empty file, from the store's first start until this member first votes
-    etcd-ID/        etcd's own data directory for one member ID
+    etcd-ID/        etcd's own data directory for one member ID, with an empty file recovery-INDEX-ID
+                    for each of DiskReport.recovery_ids
 
 The directory of the previous ID stays until the new ID is a voter, so a rejoin never reduces the number
 of disks that hold an entry.
@@ -13,14 +15,19 @@ import logging
 import os
 import secrets
 import shutil
+import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 from aetcd import rpc
+from msgspec.structs import replace
 
 from spotmesh.store.etcd_endpoint import GATE_ALARM_ID
 from spotmesh.store.member import wal
-from spotmesh.store.member.messages import TERMS_PER_GENERATION, DiskReport, Invitation
+from spotmesh.store.member.database import DamagedDatabaseError, read_database
+from spotmesh.store.member.messages import TERMS_PER_GENERATION, DiskReport, Invitation, LogEntry, LogPosition
+from spotmesh.store.member.process import SNAPSHOT_ENTRY_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -33,12 +40,19 @@ def _sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
+def _save_recovery_ids(directory: Path, recovery_ids: Sequence[int]) -> None:
+    for index, recovery_id in enumerate(recovery_ids):
+        (directory / f"recovery-{index:08x}-{recovery_id:016x}").touch()
+    _sync_directory(directory)
+
+
 class DataDirectory:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._temporary_path = path / "temporary"
         self._original_path = path / "original"
         self._best_log: wal.Log | None = None
+        self._applied_index = 0
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         _sync_directory(path.parent)
         self.lock_descriptor = os.open(path, os.O_RDONLY)
@@ -69,11 +83,53 @@ class DataDirectory:
                 is_damaged = True
         usable_logs = [log for log in logs if log.position.index and not log.is_member_removed]
         log = self._best_log = max(usable_logs, key=lambda log: log.position, default=None)
-        generation, is_original = self._read_generation(), self._original_path.exists()
+        generation = self._read_generation()
+        generation_path = self._path / f"generation-{generation}"
+        report = DiskReport(
+            generation,
+            is_original=self._original_path.exists(),
+            write_error=self.find_write_error(),
+            source_name=generation_path.read_text(errors="replace") or None if generation else None,
+        )
+        self._applied_index = 0
         if log is None:
-            is_damaged = is_damaged or any(log.is_member_removed for log in logs)
-            return DiskReport(generation, is_damaged=is_damaged, is_original=is_original)
-        return DiskReport(generation, log.cluster_id, log.position, is_original=is_original)
+            return replace(report, is_damaged=is_damaged or any(log.is_member_removed for log in logs))
+        recovery_ids = self.read_recovery_ids(log.member_id)
+        report = replace(report, cluster_id=log.cluster_id, position=log.position, recovery_ids=recovery_ids)
+        try:
+            database = read_database(self.get_etcd_directory(log.member_id) / "member/snap/db")
+        except DamagedDatabaseError as error:
+            return replace(report, is_damaged=True, database_error=str(error))
+        if database and database.position.index > log.position.index:
+            self._applied_index = database.position.index
+            position = LogPosition(max(log.position.term, database.position.term), database.position.index)
+            report = replace(report, position=position, is_damaged=True)
+        return replace(report, database=database)
+
+    def find_write_error(self) -> str | None:
+        try:
+            with tempfile.TemporaryFile(buffering=0, dir=self._path) as file:
+                file.write(b"\0")
+                os.fsync(file)
+        except OSError as error:
+            return error.strerror
+        return None
+
+    def read_recovery_ids(self, member_id: int) -> tuple[int, ...]:
+        paths = sorted(self.get_etcd_directory(member_id).glob("recovery-*"))
+        return tuple(int(path.name[-16:], 16) for path in paths)
+
+    def read_entries(self, position: LogPosition) -> list[LogEntry]:
+        return wal.read_entries(self._best_log, position) if self._best_log else []
+
+    def count_snapshot_bytes(self, member_id: int) -> int:
+        """May run beside etcd. Includes a database that is still arriving."""
+        try:
+            return sum(
+                path.stat().st_size for path in self.get_etcd_directory(member_id).glob("member/snap/*")
+            )
+        except OSError:
+            return 0
 
     def read_last_index(self, member_id: int) -> int:
         """May run beside etcd. Returns 0 if the log is unreadable."""
@@ -82,10 +138,13 @@ class DataDirectory:
         except (wal.DamagedLogError, OSError):
             return 0
 
-    def save_generation(self, generation: int) -> None:
+    def save_generation(self, generation: int, source_name: str | None = None) -> None:
         if generation > self._read_generation():
             old_paths = list(self._path.glob("generation-*"))
-            (self._path / f"generation-{generation}").touch()
+            with (self._path / f"generation-{generation}").open("wb", buffering=0) as file:
+                if source_name:
+                    file.write(source_name.encode())
+                    os.fsync(file)
             _sync_directory(self._path)
             for path in old_paths:
                 path.unlink()
@@ -107,17 +166,32 @@ class DataDirectory:
             log.member_id if log and log.cluster_id == invitation.view.cluster_id else 0
         )
         self.save_generation(invitation.view.generation)
-        self._create_member(invitation.member_id, invitation.view.cluster_id)
+        for path in self._path.glob("generation-*"):
+            path.write_bytes(b"")
+        self._create_member(invitation.member_id, invitation.view.cluster_id, invitation.view.recovery_ids)
 
-    def prepare_seed(self, generation: int, name: str, peer_url: str) -> wal.Log:
+    def prepare_seed(
+        self,
+        generation: int,
+        name: str,
+        peer_url: str,
+        copied_entries: Sequence[LogEntry] = (),
+        is_forced: bool = False,
+    ) -> wal.Log:
         """Extend the most advanced log, or a new one, for a start with --force-new-cluster.
 
         That flag discards entries above the recorded commit index, although a quorum may have acknowledged
         them. So the whole log is marked as committed first.
         """
         log = self._best_log or self._create_member(secrets.randbits(63) + 1, secrets.randbits(63) + 1)
+        if is_forced:
+            recovery_ids = (*self.read_recovery_ids(log.member_id), secrets.randbits(63))
+            _save_recovery_ids(self.get_etcd_directory(log.member_id), recovery_ids)
+        if self._applied_index > log.position.index:
+            log = self._pad_log(log, generation * TERMS_PER_GENERATION)
+        elif copied_entries:
+            log = wal.append_entries(log, copied_entries)
         member = {"id": log.member_id, "name": name, "peerURLs": [peer_url]}
-        alarm = rpc.AlarmRequest(action=rpc.AlarmRequest.ACTIVATE, memberID=GATE_ALARM_ID, alarm=rpc.CORRUPT)
         # etcd skips each change that does not apply. Together they make this member a voter at peer_url,
         # whether it was absent, a learner, or a voter at another address.
         changes = [
@@ -125,7 +199,11 @@ class DataDirectory:
             (wal.ADD_NODE, member | {"isPromote": True}),
             (wal.UPDATE_NODE, member),
         ]
-        entries = [(wal.NORMAL_ENTRY, wal.AlarmCommand(request_id=1, data=alarm.SerializeToString()))]
+        entries = []
+        # etcd ignores the activation of an alarm that is listed, even if it no longer enforces that alarm.
+        for action in (rpc.AlarmRequest.DEACTIVATE, rpc.AlarmRequest.ACTIVATE):
+            alarm = rpc.AlarmRequest(action=action, memberID=GATE_ALARM_ID, alarm=rpc.CORRUPT)
+            entries.append((wal.NORMAL_ENTRY, wal.AlarmCommand(request_id=1, data=alarm.SerializeToString())))
         for change_type, context in changes:
             data = msgspec.json.encode(context)
             change = wal.ConfChange(request_id=1, type=change_type, member_id=log.member_id, data=data)
@@ -142,6 +220,23 @@ class DataDirectory:
                 _sync_directory(self._path)
         self._delete_temporary()
 
+    def _pad_log(self, log: wal.Log, term: int) -> wal.Log:
+        """Extend a log that ends before its database, because etcd skips entries up to the applied index.
+
+        The surplus makes etcd take a snapshot, so learners copy the database instead of replaying the log.
+        """
+        paths = self.get_etcd_directory(log.member_id).glob("member/snap/*-*.snap")
+        snapshots = [LogPosition(*(int(part, 16) for part in path.stem.split("-"))) for path in paths]
+        # etcd may have purged the files of the snapshots that the log still records.
+        snapshot = max(
+            (item for item in snapshots if log.position.index < item.index <= self._applied_index),
+            default=None,
+        )
+        indexes = range((snapshot or log.position).index + 1, self._applied_index + SNAPSHOT_ENTRY_COUNT + 2)
+        return wal.append_entries(
+            log, (LogEntry(LogPosition(term, index), b"") for index in indexes), snapshot
+        )
+
     def _read_generation(self) -> int:
         suffixes = [path.name.removeprefix("generation-") for path in self._path.glob("generation-*")]
         return max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
@@ -150,12 +245,13 @@ class DataDirectory:
         if self._temporary_path.exists():
             shutil.rmtree(self._temporary_path)
 
-    def _create_member(self, member_id: int, cluster_id: int) -> wal.Log:
+    def _create_member(self, member_id: int, cluster_id: int, recovery_ids: Sequence[int] = ()) -> wal.Log:
         self._delete_temporary()
         directories = [self._temporary_path / name for name in ("", "member", "member/snap", "member/wal")]
         for directory in directories:
             directory.mkdir(mode=0o700)
         wal.create_log(directories[-1], member_id, cluster_id)
+        _save_recovery_ids(self._temporary_path, recovery_ids)
         for directory in directories:
             _sync_directory(directory)
         directory = self._temporary_path.rename(self.get_etcd_directory(member_id))

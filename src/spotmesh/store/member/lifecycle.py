@@ -8,15 +8,26 @@ import collections
 import contextlib
 import logging
 import secrets
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.member import decision
-from spotmesh.store.member.messages import ClusterView, EtcdStatus, Invitation, Proposal, Report
+from spotmesh.store.member.membership import Membership, UnfitLeaderError
+from spotmesh.store.member.messages import (
+    ClusterView,
+    EtcdStatus,
+    Invitation,
+    LogEntry,
+    LogPosition,
+    Proposal,
+    Report,
+)
 from spotmesh.store.member.node import Node
 from spotmesh.store.member.peers import Peers
+from spotmesh.store.member.verification import describe_disk_faults
 
 logger = logging.getLogger(__name__)
 
@@ -34,13 +45,24 @@ RECOVERY_ADVICE = "if that is permanent, run `spotmesh recover-store --config FI
 
 
 async def collect_promises(
-    peers: Peers, reports: decision.Reports, generation: int, is_first_start: bool = False
+    peers: Peers,
+    reports: decision.Reports,
+    generation: int,
+    is_first_start: bool = False,
+    source_name: str | None = None,
 ) -> bool:
     """Return whether every member promised the generation, and so has stayed stopped since its report."""
     proposals = {
-        name: Proposal(report.incarnation, generation, is_first_start) for name, report in reports.items()
+        name: Proposal(report.incarnation, generation, is_first_start, source_name)
+        for name, report in reports.items()
     }
     return all(await asyncio.gather(*(peers.request_promise(*item) for item in proposals.items())))
+
+
+class _SeedOrder(NamedTuple):
+    generation: int
+    copied_entries: Sequence[LogEntry] = ()
+    is_forced: bool = False
 
 
 class Lifecycle:
@@ -53,7 +75,13 @@ class Lifecycle:
         self._node = node
         self._peers = peers
         self._wait_reason = "reading the disk"
-        self._start_order: Proposal | Invitation | None = None
+        self._membership = Membership(name, names, node)
+        self._start_order: _SeedOrder | Invitation | None = None
+        self._has_joined = False
+        self._start_error: str | None = None
+        self._failure_rank = 0
+        self._max_failure_rank = 0
+        self._running_ids: set[int | None] = set()
         self._is_stop_requested = False
         self._remaining_hold_passes = 0
         self._stopped_lock = asyncio.Lock()
@@ -63,19 +91,39 @@ class Lifecycle:
         try:
             while True:
                 self.report = replace(self.report, disk=await self._node.read_disk())
-                reason = await self._supervise_etcd(
-                    await self._start_etcd(await self._wait_for_start_order())
-                )
-                has_failed_to_start = self._node.get_exit_code() is not None and self.report.status is None
-                self._set_wait_reason(f"etcd stopped: {reason}", logging.WARNING)
-                await self._node.stop()
-                self.report = Report(secrets.token_hex(8))
-                if has_failed_to_start:
-                    advice = RECOVERY_ADVICE.format(name=self._name)
-                    self._set_wait_reason(f"etcd failed to start ({reason}); {advice}", logging.ERROR)
-                    await asyncio.sleep(RESTART_DELAY_S)
+                self._update_disk_report(start_error=self._start_error, failure_rank=self._failure_rank)
+                await self._run_etcd(await self._wait_for_start_order())
         finally:
             await self._node.stop(SHUTDOWN_GRACE_PERIOD_S)
+
+    async def _run_etcd(self, order: _SeedOrder | Invitation) -> None:
+        try:
+            view = await self._start_etcd(order)
+        except OSError as error:
+            reason, has_failed = str(error), True
+        else:
+            reason, has_failed = await self._supervise_etcd(view)
+        self._set_wait_reason(f"etcd stopped: {reason}", logging.WARNING)
+        await self._node.stop()
+        self._membership.handle_stop()
+        self.report = Report(secrets.token_hex(8), failed_generation=self.report.failed_generation)
+        if has_failed and not self._has_joined:
+            if isinstance(order, _SeedOrder):
+                self.report = replace(self.report, failed_generation=order.generation)
+            await self._record_failed_start(reason, is_seed=isinstance(order, _SeedOrder))
+
+    async def _record_failed_start(self, reason: str, is_seed: bool) -> None:
+        self._start_error = f"etcd failed to start ({reason})"
+        advice = RECOVERY_ADVICE.format(name=self._name)
+        self._set_wait_reason(f"{self._start_error}; {advice}", logging.ERROR)
+        await asyncio.sleep(RESTART_DELAY_S)
+        if is_seed:
+            self._failure_rank = self._max_failure_rank + 1
+        self._update_disk_report(start_error=self._start_error, failure_rank=self._failure_rank)
+
+    def _update_disk_report(self, **fields: object) -> None:
+        if self.report.disk:
+            self.report = replace(self.report, disk=replace(self.report.disk, **fields))
 
     def get_unready_reason(self) -> str | None:
         status = self.report.status
@@ -104,28 +152,40 @@ class Lifecycle:
                 return False
             if proposal.generation <= disk.generation:
                 return False
-            if proposal.is_first_start:
-                await self._node.set_original(True)
-                disk = replace(disk, is_original=True)
-            await self._node.save_generation(proposal.generation)
-            self.report = replace(self.report, disk=replace(disk, generation=proposal.generation))
+            try:
+                if proposal.is_first_start:
+                    await self._node.set_original(True)
+                    self._update_disk_report(is_original=True)
+                await self._node.save_generation(proposal.generation, proposal.source_name)
+            except OSError as error:
+                # The promise then lasts as long as this process, like that of a disk that is later lost.
+                self._update_disk_report(write_error=error.strerror)
+            self._update_disk_report(generation=proposal.generation, source_name=proposal.source_name)
             return True
 
     async def handle_seed(self, proposal: Proposal) -> bool:
-        """Accept the order to seed a generation that the other members have promised."""
-        async with self._stopped_lock:
-            disk = self.report.disk
-            if not disk or proposal != Proposal(self.report.incarnation, disk.generation):
-                return False
-            self._leave_stopped_state(proposal)
-            return True
+        """Accept an operator's order to seed a generation that the reachable members have promised."""
+        return await self._accept_seed_order(
+            proposal.incarnation, _SeedOrder(proposal.generation, is_forced=True)
+        )
+
+    async def handle_entries(self, position: LogPosition) -> list[LogEntry]:
+        return await self._node.read_entries(position) if self.report.disk else []
 
     async def handle_stop(self, _: None) -> bool:
         self._remaining_hold_passes = OPERATOR_HOLD_PASSES
         self._is_stop_requested = self.report.member_id is not None
         return self._is_stop_requested
 
-    def _leave_stopped_state(self, order: Proposal | Invitation) -> None:
+    async def _accept_seed_order(self, incarnation: str, order: _SeedOrder) -> bool:
+        async with self._stopped_lock:
+            disk = self.report.disk
+            if not disk or (incarnation, order.generation) != (self.report.incarnation, disk.generation):
+                return False
+            self._leave_stopped_state(order)
+            return True
+
+    def _leave_stopped_state(self, order: _SeedOrder | Invitation) -> None:
         self._start_order, self._remaining_hold_passes = order, 0
         self.report = replace(self.report, disk=None)
 
@@ -135,37 +195,59 @@ class Lifecycle:
         self._wait_reason = reason
 
     async def _collect_reports(self) -> decision.Reports:
-        return {**await self._peers.collect_reports(self._peer_names), self._name: self.report}
+        reports = {**await self._peers.collect_reports(self._peer_names), self._name: self.report}
+        self._running_ids = {report.member_id for report in reports.values()}
+        for disk in decision.get_disks(reports).values():
+            self._max_failure_rank = max(self._max_failure_rank, disk.failure_rank)
+        return reports
 
-    async def _wait_for_start_order(self) -> Proposal | Invitation:
+    async def _wait_for_start_order(self) -> _SeedOrder | Invitation:
         while self._start_order is None:
+            if self.report.disk and self.report.disk.write_error:
+                self._update_disk_report(write_error=await self._node.find_write_error())
             reports = await self._collect_reports()
+            self._remaining_hold_passes = max(0, self._remaining_hold_passes - 1)
             interval_s = FAST_INTERVAL_S
             match decision.plan_start(self._name, self._names, reports):
                 case Invitation() as invitation:
                     async with self._stopped_lock:
                         self._leave_stopped_state(self._start_order or invitation)
                 case decision.Seed() if self._remaining_hold_passes:
-                    self._remaining_hold_passes -= 1
                     self._set_wait_reason("an operator is recovering the store")
-                case decision.Seed(generation=generation):
-                    is_first_start = decision.is_first_start(decision.get_disks(reports))
-                    if await collect_promises(self._peers, reports, generation, is_first_start):
-                        await self.handle_seed(Proposal(self.report.incarnation, generation))
-                case decision.Wait(reason, may_need_operator=True):
-                    self._set_wait_reason(
-                        f"{reason}; {RECOVERY_ADVICE.format(name=self._name)}", logging.WARNING
-                    )
-                    interval_s = POLL_INTERVAL_S
-                case decision.Wait(reason):
-                    self._set_wait_reason(reason)
+                case decision.Seed() as seed:
+                    await self._propose_seed(seed, reports)
+                case decision.Wait(reason, may_need_operator):
+                    for name, fault in describe_disk_faults(decision.get_disks(reports)).items():
+                        reason += f"; {name}: {fault}"
+                    if may_need_operator:
+                        reason += f"; {RECOVERY_ADVICE.format(name=self._name)}"
+                        interval_s = POLL_INTERVAL_S
+                    self._set_wait_reason(reason, logging.WARNING if may_need_operator else logging.INFO)
             if self._start_order is None:
                 await asyncio.sleep(interval_s)
         order, self._start_order = self._start_order, None
         return order
 
-    async def _start_etcd(self, order: Proposal | Invitation) -> ClusterView:
-        self._is_stop_requested = False
+    async def _propose_seed(self, seed: decision.Seed, reports: decision.Reports) -> None:
+        """The promises also show that the log's source has stayed stopped during the copy."""
+        disks = decision.get_disks(reports)
+        entries: list[LogEntry] = []
+        position = decision.get_position(disks[self._name])
+        while seed.log_source and position != disks[seed.log_source].position:
+            if not (page := await self._peers.request_entries(seed.log_source, position)):
+                await self._record_failed_start(
+                    f"cannot copy the later log entries of {seed.log_source}", is_seed=True
+                )
+                return
+            entries += page
+            position = page[-1].position
+        if await collect_promises(self._peers, reports, seed.generation, decision.is_first_start(disks)):
+            for name, fault in describe_disk_faults(disks).items():
+                logger.warning("%s: %s", name, fault)
+            await self._accept_seed_order(self.report.incarnation, _SeedOrder(seed.generation, entries))
+
+    async def _start_etcd(self, order: _SeedOrder | Invitation) -> ClusterView:
+        self._is_stop_requested = self._has_joined = False
         if isinstance(order, Invitation):
             self._set_wait_reason(f"joining as learner {order.member_id:x}")
             self.start_counts["learner"] += 1
@@ -174,20 +256,26 @@ class Lifecycle:
         else:
             self._set_wait_reason(f"starting generation {order.generation} as its first voter")
             self.start_counts["seed"] += 1
-            view = await self._node.start_seed(order.generation)
+            view = await self._node.start_seed(*order)
             member_id = view.members[0].member_id
         self.report = replace(self.report, member_id=member_id)
         return view
 
-    async def _supervise_etcd(self, view: ClusterView) -> str:
-        """Return the reason to stop etcd."""
+    async def _supervise_etcd(self, view: ClusterView) -> tuple[str, bool]:
+        """Return the reason to stop etcd, and whether that is this member's failure."""
         member_id = self.report.member_id
         assert member_id is not None
         async with asyncio.TaskGroup() as group:
             maintenance = group.create_task(self._maintain_etcd(member_id, view.applied_index))
-            reason = await self._coordinate_members(member_id, view)
+            try:
+                result = (
+                    await self._coordinate_members(member_id, view),
+                    self._node.get_exit_code() is not None,
+                )
+            except UnfitLeaderError as error:
+                result = str(error), True
             maintenance.cancel()
-        return reason
+        return result
 
     async def _refresh_status(self) -> EtcdStatus | None:
         try:
@@ -201,27 +289,33 @@ class Lifecycle:
         """Keep the report current, also while _coordinate_members waits for a slow peer."""
         # The disk is read because a learner that catches up from a snapshot answers no call for over 6 s:
         # it waits to apply its own first proposal, which that snapshot already contains.
-        while await self._node.read_last_index(member_id) < start_index:
+        while (index := await self._node.read_last_index(member_id)) < start_index:
+            progress = index + await self._node.count_snapshot_bytes(member_id)
+            self.report = replace(self.report, progress=progress)
             await asyncio.sleep(FAST_INTERVAL_S)
         self.report = replace(self.report, is_caught_up=True)
-        has_old_logs = True
         while True:
             status = await self._refresh_status()
             if status and not status.is_learner and not status.is_gated:
-                if has_old_logs:
+                if not self._has_joined:
                     logger.info("%s: voting as member %x", self._name, member_id)
                     await self._node.set_original(False)
                     await self._node.delete_old_logs(member_id)
-                    has_old_logs = False
+                    self._has_joined, self._start_error, self._failure_rank = True, None, 0
                 if status.has_space_alarm:
+                    other_ids = {member.member_id for member in status.view.members} - {member_id}
+                    # A member that is down cannot clear its alarm, and rejoins with a new database.
+                    if status.is_leader:
+                        other_ids &= self._running_ids
                     with contextlib.suppress(StoreUnavailableError):
-                        await self._node.reclaim_space(member_id, status)
-            await asyncio.sleep(FAST_INTERVAL_S if has_old_logs else POLL_INTERVAL_S)
+                        await self._node.reclaim_space(status, other_ids)
+            await asyncio.sleep(POLL_INTERVAL_S if self._has_joined else FAST_INTERVAL_S)
 
     async def _coordinate_members(self, member_id: int, view: ClusterView) -> str:
         unreachable_passes: collections.Counter[str] = collections.Counter()
         leaderless_passes = 0
         has_voted = False
+        interval_s = 0.0
         while (exit_code := self._node.get_exit_code()) is None:
             if self._is_stop_requested:
                 return "an operator is recovering the store"
@@ -254,32 +348,8 @@ class Lifecycle:
                 failed = [
                     name for name, count in unreachable_passes.items() if count > MAX_UNREACHABLE_PASSES
                 ]
-                is_changing = await self._change_membership(status, reports, failed)
-            await asyncio.sleep(FAST_INTERVAL_S if is_changing else POLL_INTERVAL_S)
+                is_changing = await self._membership.apply_next_change(status, reports, failed, interval_s)
+                self.report = replace(self.report, invitation=self._membership.invitation)
+            interval_s = FAST_INTERVAL_S if is_changing else POLL_INTERVAL_S
+            await asyncio.sleep(interval_s)
         return f"exit code {exit_code}"
-
-    async def _change_membership(
-        self, status: EtcdStatus, reports: decision.Reports, failed_names: Collection[str]
-    ) -> bool:
-        """Make at most one change. Return whether another is likely to follow."""
-        action = decision.plan_membership(self._names, status, reports, self.report.invitation, failed_names)
-        if action is None:
-            return len(status.view.voters) < len(status.view.members)
-        try:
-            match action:
-                case decision.OpenGate():
-                    await self._node.open_gate()
-                case decision.Remove(member_id):
-                    await self._node.remove_member(member_id)
-                case decision.Promote(member_id):
-                    await self._node.promote_learner(member_id)
-                case decision.Invite(name):
-                    member_id = await self._node.add_learner(name)
-                    view = (await self._node.get_status()).view
-                    invitation = Invitation(reports[name].incarnation, member_id, view)
-                    self.report = replace(self.report, invitation=invitation)
-        except StoreUnavailableError as error:
-            logger.warning("%s: %s failed: %s", self._name, action, error)
-            return False
-        logger.info("%s: applied %s", self._name, action)
-        return True

@@ -4,11 +4,32 @@ import msgspec
 
 TERMS_PER_GENERATION = 10**9
 """Generation g starts at Raft term g times this, so that (term, index) orders logs across recoveries."""
+GENERATIONS_PER_RECOVERY = 10**6
+"""`recover-store` starts at the next multiple of this, above the generations of the members that it lacks."""
 
 
 class LogPosition(msgspec.Struct, frozen=True, order=True):
     term: int
     index: int
+
+    @property
+    def generation(self) -> int:
+        return self.term // TERMS_PER_GENERATION
+
+
+class LogEntry(msgspec.Struct, frozen=True):
+    position: LogPosition
+    data: bytes
+
+
+class DatabaseReport(msgspec.Struct, frozen=True):
+    position: LogPosition
+    """The last applied entry. etcd 3.4 records no term."""
+    revision: int
+    digests: dict[int, int]
+    """For some revisions, a checksum of all keys and values at that revision."""
+    has_wrong_checksum: bool = False
+    """A value contradicts the checksum that it carries."""
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -18,9 +39,20 @@ class DiskReport(msgspec.Struct, frozen=True):
     position: LogPosition | None = None
     """The last log entry, committed or not; None without a usable log."""
     is_damaged: bool = False
-    """The disk has a log, but no usable one."""
+    """The disk has a log, but no usable one, or one that ends before its database, or a database_error."""
     is_original: bool = False
     """The disk took part in the store's first start and has not voted yet, so it has no log to lose."""
+    database: DatabaseReport | None = None
+    database_error: str | None = None
+    write_error: str | None = None
+    recovery_ids: tuple[int, ...] = ()
+    """A random number for each `recover-store` in the log's history, oldest first."""
+    source_name: str | None = None
+    """The `recover-store --source` to which generation was promised."""
+    start_error: str | None = None
+    """Why etcd's last start failed, unless the member has voted since."""
+    failure_rank: int = 0
+    """0, or highest for the member that failed last as a seed."""
 
 
 class ClusterMember(msgspec.Struct, frozen=True):
@@ -37,6 +69,7 @@ class ClusterView(msgspec.Struct, frozen=True):
     term: int
     applied_index: int
     members: tuple[ClusterMember, ...]
+    recovery_ids: tuple[int, ...] = ()
 
     @property
     def generation(self) -> int:
@@ -71,7 +104,7 @@ class Report(msgspec.Struct, frozen=True):
     incarnation: str
     """Random; replaced whenever the supervisor starts or its etcd stops."""
     disk: DiskReport | None = None
-    """Present only while etcd is stopped, and only promises change it within an incarnation."""
+    """Present only while etcd is stopped. Its log and database do not change within an incarnation."""
     member_id: int | None = None
     """The ID under which etcd runs."""
     status: EtcdStatus | None = None
@@ -79,6 +112,10 @@ class Report(msgspec.Struct, frozen=True):
     is_caught_up: bool = False
     """The log under member_id has every entry that was committed before the member's invitation."""
     invitation: Invitation | None = None
+    progress: int = 0
+    """Changes while a learner receives entries or a database."""
+    failed_generation: int = 0
+    """The last generation that this supervisor failed to seed."""
 
     @property
     def is_leader(self) -> bool:
@@ -91,3 +128,4 @@ class Proposal(msgspec.Struct, frozen=True):
     incarnation: str
     generation: int
     is_first_start: bool = False
+    source_name: str | None = None

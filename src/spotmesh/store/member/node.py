@@ -1,9 +1,10 @@
 """The supervisor's operations on its own machine: the disk, the etcd process and its API."""
 
 import asyncio
+import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -22,6 +23,8 @@ from spotmesh.store.member.messages import (
     DiskReport,
     EtcdStatus,
     Invitation,
+    LogEntry,
+    LogPosition,
 )
 from spotmesh.store.member.process import EtcdProcess, build_command, get_url
 
@@ -32,6 +35,9 @@ T = TypeVar("T")
 CALL_TIMEOUT_S = 2.0
 DEFRAGMENT_TIMEOUT_S = 300.0
 MIN_DEFRAGMENT_INTERVAL_S = 5.0
+MIN_HASHED_BYTES_PER_S = 20e6
+HASH_ATTEMPT_COUNT = 4
+HASH_RETRY_INTERVAL_S = 0.15
 MAX_QUOTA_SHARE = 0.9
 """A NOSPACE alarm is cleared once the database file is below this share of the quota."""
 
@@ -41,6 +47,11 @@ async def _call(method: Any, request: Any, timeout_s: float = CALL_TIMEOUT_S) ->
         return await method(request, timeout=timeout_s)
     except grpc.aio.AioRpcError as error:
         raise StoreUnavailableError(error.details()) from None
+
+
+def _get_hash_revision(response: Any) -> int:
+    """For a compacted revision etcd returns a hash from before the compaction, so ask for the latest, 0."""
+    return int(response.header.revision) if response.header.revision > response.compact_revision else 0
 
 
 class Node:
@@ -56,6 +67,7 @@ class Node:
         self._peer_urls = {key: get_url(member.peer_address, tls) for key, member in config.members.items()}
         self._credentials = load_channel_credentials(tls)
         self._process: EtcdProcess | None = None
+        self._recovery_ids: tuple[int, ...] = ()
         self._next_defragment_at = 0.0
         # One thread, so that an operation whose caller was cancelled ends before the next one starts.
         self._disk_executor = ThreadPoolExecutor(1, thread_name_prefix="disk")
@@ -66,8 +78,17 @@ class Node:
     async def read_last_index(self, member_id: int) -> int:
         return await self._access_disk(self._disk.read_last_index, member_id)
 
-    async def save_generation(self, generation: int) -> None:
-        await self._access_disk(self._disk.save_generation, generation)
+    async def count_snapshot_bytes(self, member_id: int) -> int:
+        return await self._access_disk(self._disk.count_snapshot_bytes, member_id)
+
+    async def read_entries(self, position: LogPosition) -> list[LogEntry]:
+        return await self._access_disk(self._disk.read_entries, position)
+
+    async def find_write_error(self) -> str | None:
+        return await self._access_disk(self._disk.find_write_error)
+
+    async def save_generation(self, generation: int, source_name: str | None) -> None:
+        await self._access_disk(self._disk.save_generation, generation, source_name)
 
     async def set_original(self, is_original: bool) -> None:
         await self._access_disk(self._disk.set_original, is_original)
@@ -77,12 +98,18 @@ class Node:
 
     async def start_learner(self, invitation: Invitation) -> None:
         await self._access_disk(self._disk.prepare_learner, invitation)
+        self._recovery_ids = invitation.view.recovery_ids
         self._start_process(invitation.member_id)
 
-    async def start_seed(self, generation: int) -> ClusterView:
+    async def start_seed(
+        self, generation: int, copied_entries: Sequence[LogEntry], is_forced: bool
+    ) -> ClusterView:
         """Return the new cluster, whose only member is this one."""
         peer_url = self._peer_urls[self._name]
-        log = await self._access_disk(self._disk.prepare_seed, generation, self._name, peer_url)
+        log = await self._access_disk(
+            self._disk.prepare_seed, generation, self._name, peer_url, copied_entries, is_forced
+        )
+        self._recovery_ids = await self._access_disk(self._disk.read_recovery_ids, log.member_id)
         self._start_process(log.member_id, "--force-new-cluster")
         member = ClusterMember(log.member_id, self._name, is_learner=False)
         return ClusterView(log.cluster_id, generation * TERMS_PER_GENERATION, log.position.index, (member,))
@@ -106,6 +133,7 @@ class Node:
             status.raftTerm,
             status.raftAppliedIndex,
             tuple(map(self._decode_member, members)),
+            self._recovery_ids,
         )
         return EtcdStatus(
             view,
@@ -129,22 +157,68 @@ class Node:
         await _call(self._endpoint.cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member_id))
 
     async def open_gate(self) -> None:
-        await self._clear_alarm(GATE_ALARM_ID, rpc.CORRUPT)
+        """Also clear the NOSPACE alarms, which etcd raises again if they still apply.
 
-    async def reclaim_space(self, member_id: int, status: EtcdStatus) -> None:
-        """Handle a NOSPACE alarm, which outlasts its cause: compaction does not shrink the file."""
+        Clearing one type of alarm makes a running etcd stop enforcing the other type. A member that joined
+        later would enforce it, and so reject writes that the others apply.
+        """
+        await self._clear_space_alarms()
+        await self._clear_alarm(GATE_ALARM_ID, rpc.CORRUPT)
+        await self._clear_space_alarms()  # A refused write can raise one between the two calls above.
+
+    async def compare_databases(self, names: Collection[str], status: EtcdStatus) -> dict[str, bool]:
+        """Return, for each named member that answers, whether it holds the same data as this one."""
+        timeout_s = CALL_TIMEOUT_S + status.database_bytes / MIN_HASHED_BYTES_PER_S
+        matches: dict[str, bool] = {}
+        for _ in range(HASH_ATTEMPT_COUNT):
+            expected = await _call(self._endpoint.maintenance.HashKV, rpc.HashKVRequest(), timeout_s)
+            pending_names = [name for name in names if name not in matches]
+            responses = await asyncio.gather(
+                *(self._fetch_hash(name, expected, timeout_s) for name in pending_names)
+            )
+            names = [name for name, response in zip(pending_names, responses, strict=True) if response]
+            for name, response in zip(names, filter(None, responses), strict=True):
+                is_same_revision = (
+                    _get_hash_revision(expected) or response.header.revision == expected.header.revision
+                )
+                if is_same_revision and response.compact_revision == expected.compact_revision:
+                    matches[name] = response.hash == expected.hash
+            if matches.keys() >= set(names):
+                break
+        return matches
+
+    async def reclaim_space(self, status: EtcdStatus, other_ids: Collection[int]) -> None:
+        """Handle a NOSPACE alarm, which outlasts its cause: compaction does not shrink the file.
+
+        The members with other_ids clear their own alarms.
+        """
         limit_bytes = MAX_QUOTA_SHARE * self._config.quota_bytes
         if status.database_bytes >= limit_bytes:
             # etcd updates used_database_bytes only when it writes, so a high value may be out of date.
             if status.used_database_bytes < limit_bytes or time.monotonic() > self._next_defragment_at:
                 await self._defragment_database()
             return
-        other_ids = {member.member_id for member in status.view.members} - {member_id}
+        await self._clear_space_alarms(other_ids)
+
+    async def _fetch_hash(self, name: str, expected: Any, timeout_s: float) -> Any:
+        """Return the member's hash for the revision of expected, or None if it does not reach that."""
+        endpoint = Endpoint(self._config.members[name].client_address, self._credentials)
+        request = rpc.HashKVRequest(revision=_get_hash_revision(expected))
+        with contextlib.suppress(TimeoutError):
+            async with endpoint.channel, asyncio.timeout(timeout_s):
+                for _ in range(HASH_ATTEMPT_COUNT):
+                    with contextlib.suppress(StoreUnavailableError):
+                        return await _call(endpoint.maintenance.HashKV, request, timeout_s)
+                    await asyncio.sleep(HASH_RETRY_INTERVAL_S)
+        logger.warning("%s gave no hash of its database at revision %d", name, expected.header.revision)
+        return None
+
+    async def _clear_space_alarms(self, kept_ids: Collection[int] = ()) -> None:
         response = await _call(
             self._endpoint.maintenance.Alarm, rpc.AlarmRequest(action=rpc.AlarmRequest.GET)
         )
         for alarm in response.alarms:
-            if alarm.alarm == rpc.NOSPACE and alarm.memberID not in other_ids:
+            if alarm.alarm == rpc.NOSPACE and alarm.memberID not in kept_ids:
                 await self._clear_alarm(alarm.memberID, rpc.NOSPACE)
 
     async def _access_disk(self, operation: Callable[..., T], *arguments: object) -> T:

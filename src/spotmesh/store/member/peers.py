@@ -17,16 +17,19 @@ from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import require_tls_outside_loopback
 from spotmesh.runtime.sockets import explain_listen_error
-from spotmesh.store.member.messages import Proposal, Report
+from spotmesh.store.member.messages import LogEntry, LogPosition, Proposal, Report
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Handlers = Mapping[str, Callable[[Any], Awaitable[object]]]
-"""By call name. A handler receives the call's Proposal, or None."""
+"""By call name. A handler receives the call's body, of the type in _BODY_TYPES, or None."""
 
 CALL_TIMEOUT_S = 1.5
 """Covers the TCP and TLS handshakes and one call at a round trip of 230 ms."""
+ENTRIES_TIMEOUT_S = 30.0
+
+_BODY_TYPES: dict[str, Any] = {"promise": Proposal, "seed": Proposal, "entries": LogPosition}
 
 
 def _get_authorization(credentials: Credentials) -> str:
@@ -41,7 +44,6 @@ class Peers:
         self._context = credentials.client_context
         self._session = aiohttp.ClientSession(
             headers={"Authorization": _get_authorization(credentials)},
-            timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S),
             raise_for_status=True,
         )
 
@@ -69,13 +71,20 @@ class Peers:
         """Return whether the supervisor received the request."""
         return await self._call(name, "stop", None, bool) is not None
 
-    async def _call(self, name: str, call_name: str, body: Proposal | None, reply_type: type[T]) -> T | None:
+    async def request_entries(self, name: str, position: LogPosition) -> list[LogEntry]:
+        """Return some of the entries that follow position in a stopped member's log."""
+        return await self._call(name, "entries", position, list[LogEntry], ENTRIES_TIMEOUT_S) or []
+
+    async def _call(
+        self, name: str, call_name: str, body: object, reply_type: type[T], timeout_s: float = CALL_TIMEOUT_S
+    ) -> T | None:
         # The path names the receiver, so a wrong address cannot make one member report for two.
         url = f"{'https' if self._context else 'http'}://{self._addresses[name]}/{name}/{call_name}"
         try:
             async with self._session.post(
                 url,
                 data=msgspec.json.encode(body),
+                timeout=aiohttp.ClientTimeout(total=timeout_s),
                 ssl=self._context or True,
                 server_hostname=STORE_ACCESS_NAME if self._context else None,
             ) as response:
@@ -108,7 +117,7 @@ async def serve_peers(
         if call_name not in handlers:
             raise web.HTTPNotFound
         try:
-            body_type: Any = Proposal if call_name in ("promise", "seed") else None
+            body_type: Any = _BODY_TYPES.get(call_name)
             body = msgspec.json.decode(await request.read(), type=body_type)
         except msgspec.DecodeError as error:
             raise web.HTTPBadRequest(text=str(error)) from None

@@ -5,18 +5,22 @@ from collections.abc import Collection
 
 from spotmesh.store.member import decision
 from spotmesh.store.member.lifecycle import POLL_INTERVAL_S, collect_promises
-from spotmesh.store.member.messages import Proposal
+from spotmesh.store.member.messages import GENERATIONS_PER_RECOVERY, Proposal
 from spotmesh.store.member.peers import Peers
+from spotmesh.store.member.verification import describe_disk_faults, find_suspect_databases
 
 RECOVERY_TIMEOUT_S = 30.0
+START_TIMEOUT_S = 600.0
+"""The second member copies the whole database before the store accepts writes."""
 
 
 class RecoveryError(Exception):
-    """The recovery did not start. The message names the cause."""
+    """The store does not accept writes yet. The message names the cause."""
 
 
 def describe_reports(names: Collection[str], reports: decision.Reports) -> list[str]:
-    return [f"{name}: {_describe_member(name, reports)}" for name in names]
+    faults = {name: f"; {fault}" for name, fault in describe_disk_faults(decision.get_disks(reports)).items()}
+    return [f"{name}: {_describe_member(name, reports)}{faults.get(name, '')}" for name in names]
 
 
 def _describe_member(name: str, reports: decision.Reports) -> str:
@@ -45,7 +49,7 @@ async def recover_store(peers: Peers, names: Collection[str], source_name: str |
                 is_stop_confirmed = all(await asyncio.gather(*map(peers.request_stop, reports)))
                 if is_stop_confirmed and len(decision.get_disks(reports)) == len(reports):
                     seed = _select_source(reports, source_name)
-                    if await collect_promises(peers, reports, seed.generation):
+                    if await collect_promises(peers, reports, seed.generation, source_name=source_name):
                         proposal = Proposal(reports[seed.name].incarnation, seed.generation)
                         if await peers.request_seed(seed.name, proposal):
                             return seed
@@ -56,25 +60,55 @@ async def recover_store(peers: Peers, names: Collection[str], source_name: str |
         ) from None
 
 
+async def wait_for_seed(peers: Peers, seed: decision.Seed) -> None:
+    """Return once the seed and a second voter have committed the entry that admits clients."""
+    try:
+        async with asyncio.timeout(START_TIMEOUT_S):
+            while True:
+                report = (await peers.collect_reports([seed.name])).get(seed.name)
+                if report and (status := report.status) and status.has_leader and not status.is_gated:
+                    return
+                if report and report.failed_generation >= seed.generation:
+                    raise RecoveryError(
+                        f"etcd failed to start on {seed.name}; read its log, or try another --source"
+                    )
+                await asyncio.sleep(POLL_INTERVAL_S)
+    except TimeoutError:
+        raise RecoveryError(
+            f"the store accepts no writes after {START_TIMEOUT_S} s; each member's /readyz gives the cause"
+        ) from None
+
+
 def check_recovery_is_possible(names: Collection[str], reports: decision.Reports) -> None:
     for name, report in reports.items():
-        if report.is_leader:
+        if report.status and report.is_leader and not report.status.is_gated:
             raise RecoveryError(f"{name} leads a quorum, so the store needs no recovery")
     required_count = min(decision.MIN_VOTER_COUNT, len(names))
-    if len(reports) < required_count:
+    usable_count = sum(not (report.disk and report.disk.write_error) for report in reports.values())
+    if usable_count < required_count:
         raise RecoveryError(
-            f"{len(reports)} supervisors are reachable and {required_count} are required; "
+            f"{usable_count} reachable members have a writable disk, and {required_count} are required; "
             "start `spotmesh store` for another member, with an empty disk if necessary"
         )
 
 
 def _select_source(reports: decision.Reports, source_name: str | None) -> decision.Seed:
     disks = decision.get_disks(reports)
-    seed = decision.select_seed(disks)
-    if source_name is None:
-        if len({disk.cluster_id for disk in disks.values() if disk.position}) > 1:
-            raise RecoveryError("the disks belong to different clusters; select one with --source")
-        return seed
-    if source_name not in disks:
-        raise RecoveryError(f"source {source_name!r} is not a reachable member of this store")
-    return decision.Seed(source_name, seed.generation)
+    generation = (
+        decision.get_last_generation(disks) // GENERATIONS_PER_RECOVERY + 1
+    ) * GENERATIONS_PER_RECOVERY
+    unusable_names = {name for name, disk in disks.items() if disk.write_error or disk.database_error}
+    if source_name is not None:
+        if source_name not in disks:
+            raise RecoveryError(f"source {source_name!r} is not a reachable member of this store")
+        if source_name in unusable_names:
+            raise RecoveryError(
+                f"source {source_name!r} cannot start: {describe_disk_faults(disks)[source_name]}"
+            )
+        return decision.Seed(source_name, generation)
+    if conflict := decision.find_history_conflict(disks):
+        raise RecoveryError(f"{conflict}; select one with --source")
+    unusable_names.update(find_suspect_databases(disks))
+    if not (candidates := decision.find_candidates(disks, unusable_names)):
+        raise RecoveryError("no member with the current log has a sound disk; select one with --source")
+    return decision.Seed(decision.find_most_advanced(candidates), generation)

@@ -55,6 +55,7 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
             "promise": lifecycle.handle_promise,
             "seed": lifecycle.handle_seed,
             "stop": lifecycle.handle_stop,
+            "entries": lifecycle.handle_entries,
         }
 
         async def get_status(_: web.Request) -> web.Response:

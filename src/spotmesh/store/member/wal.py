@@ -4,6 +4,8 @@ A log is a sequence of segment files. A frame is a 64-bit length and a protobuf 
 Each record's CRC-32C continues that of the record before it.
 """
 
+import bisect
+import itertools
 import os
 import struct
 from collections.abc import Iterable, Iterator
@@ -15,11 +17,13 @@ import google_crc32c
 from google.protobuf import descriptor_pb2, message_factory
 from google.protobuf.message import DecodeError
 
-from spotmesh.store.member.messages import LogPosition
+from spotmesh.store.member.messages import LogEntry, LogPosition
 
 METADATA_RECORD, ENTRY_RECORD, STATE_RECORD, CRC_RECORD, SNAPSHOT_RECORD = range(1, 6)
 NORMAL_ENTRY, CONF_CHANGE_ENTRY = range(2)
 ADD_NODE, REMOVE_NODE, UPDATE_NODE = range(3)
+
+MAX_READ_BYTES = 8 << 20
 
 _FIRST_SEGMENT_NAME = f"{0:016x}-{0:016x}.wal"
 _FRAME_HEADER = struct.Struct("<Q")
@@ -153,6 +157,34 @@ def read_log(directory: Path) -> Log:
     )
 
 
+def read_entries(log: Log, position: LogPosition) -> list[LogEntry]:
+    """Return about MAX_READ_BYTES of the entries that follow position, or none if the log lacks position.
+
+    Membership changes become empty entries, because a seed replaces the membership anyway.
+    """
+    paths = sorted(log.last_segment.parent.glob("*.wal"))
+    start = bisect.bisect_right(paths, position.index, key=lambda path: int(path.stem[-16:], 16))
+    entries: list[LogEntry] = []
+    has_position, crc = False, 0
+    for record, _ in itertools.chain.from_iterable(map(_iterate_records, paths[max(0, start - 1) :])):
+        if record.type == CRC_RECORD and record.crc != crc:  # The previous segment is damaged.
+            has_position = False
+        elif record.type == SNAPSHOT_RECORD:
+            snapshot = Snapshot.FromString(record.data)
+            has_position |= LogPosition(snapshot.term, snapshot.index) == position
+        elif record.type == ENTRY_RECORD:
+            entry = Entry.FromString(record.data)
+            offset = entry.index - position.index - 1
+            if offset < 0:
+                entries, has_position = [], LogPosition(entry.term, entry.index) == position
+            elif offset <= len(entries):
+                data = entry.data if entry.type == NORMAL_ENTRY else b""
+                entries[offset:] = [LogEntry(LogPosition(entry.term, entry.index), data)]
+        crc = record.crc
+    end_offsets = list(itertools.accumulate(len(entry.data) for entry in entries))
+    return entries[: bisect.bisect_left(end_offsets, MAX_READ_BYTES) + 1] if has_position else []
+
+
 def _write_records(path: Path, offset: int, crc: int, records: Iterable[tuple[int, Any]]) -> None:
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
         # The truncation is durable first, so that no old frame can follow the new ones after a power loss.
@@ -178,6 +210,16 @@ def create_log(directory: Path, member_id: int, cluster_id: int) -> None:
         (SNAPSHOT_RECORD, Snapshot(index=0, term=0)),
     ]
     _write_records(directory / _FIRST_SEGMENT_NAME, 0, 0, records)
+
+
+def append_entries(log: Log, entries: Iterable[LogEntry], snapshot: LogPosition | None = None) -> Log:
+    """Append uncommitted entries, which follow snapshot if it is given. Return the extended log."""
+    records = [(SNAPSHOT_RECORD, Snapshot(index=snapshot.index, term=snapshot.term))] if snapshot else []
+    for item in entries:
+        entry = Entry(type=NORMAL_ENTRY, term=item.position.term, index=item.position.index, data=item.data)
+        records.append((ENTRY_RECORD, entry))
+    _write_records(log.last_segment, log.end_offset, log.end_crc, records)
+    return read_log(log.last_segment.parent)
 
 
 def commit_entries(log: Log, term: int, entries: Iterable[tuple[int, Any]]) -> None:

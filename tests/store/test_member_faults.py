@@ -1,0 +1,94 @@
+"""One unfit member does not keep the store down. The real Lifecycle, in virtual time."""
+
+import asyncio
+
+import pytest
+
+from tests.store.member_model import SETTLE_DURATION_S, Disk, FakeNode, run_world
+
+
+async def stop_with_writes_on_one_disk(world):
+    """Roll back all disks but the first. Return the acknowledged writes."""
+    backups = {name: world.copy_disk(name) for name in world.names[1:]}
+    await asyncio.sleep(10)
+    writes = list(world.acknowledged)
+    await asyncio.sleep(2)
+    await world.kill_all_members()
+    world.disks |= backups
+    return writes
+
+
+def assert_others_serve(world, writes):
+    assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in world.names[1:])
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_log_of_a_read_only_disk_is_copied_and_its_member_is_named(member_count):
+    async def operate(world):
+        writes, name = await stop_with_writes_on_one_disk(world), world.names[0]
+        world.disks[name].write_error = "Read-only file system"
+        await world.start_and_settle(world.names)
+        assert_others_serve(world, writes)
+        assert "Read-only file system" in world.lifecycles[name].get_unready_reason()
+        world.disks[name].write_error = None
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert world.is_serving(name)
+
+    run_world(0, operate, member_count)
+
+
+def make_etcd_exit(world, monkeypatch, name):
+    start_process = FakeNode._start_process
+
+    async def start_and_exit(node, member_id):
+        await start_process(node, member_id)
+        world.processes.pop(name, None)
+
+    monkeypatch.setattr(FakeNode, "_start_process", start_and_exit)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_member_whose_etcd_exits_is_passed_over(member_count, monkeypatch):
+    async def operate(world):
+        writes = await stop_with_writes_on_one_disk(world)
+        make_etcd_exit(world, monkeypatch, world.names[0])
+        await world.start_and_settle(world.names)
+        assert_others_serve(world, writes)
+        assert world.lifecycles[world.names[0]].start_counts["seed"] == 1
+
+    run_world(0, operate, member_count)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("isolated_index", range(3))
+def test_store_restarts_without_a_member_whose_peer_port_is_unreachable(seed, isolated_index):
+    async def operate(world):
+        writes, isolated_name = await stop_with_writes_on_one_disk(world), world.names[isolated_index]
+        other_names = [name for name in world.names if name != isolated_name]
+        world.cuts = {("raft", isolated_name, name) for name in other_names}
+        await world.start_and_settle(world.names)
+        await asyncio.sleep(3 * SETTLE_DURATION_S)
+        assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in other_names)
+        world.cuts.clear()
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert world.is_serving(isolated_name)
+
+    run_world(seed, operate)
+
+
+def test_member_that_left_the_configuration_stops_counting_as_a_voter():
+    async def operate(world):
+        await world.kill_member(world.names[-1])
+        world.names = [*world.names[:-1], "replacement"]
+        world.disks["replacement"] = Disk()
+        for name in world.names[:-1]:
+            await world.kill_member(name)
+            await world.start_and_settle([name])
+        await world.start_and_settle(["replacement"])
+        for name in world.names[:2]:
+            await world.kill_member(name)
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert all(map(world.is_serving, world.names[2:]))
+        assert world.violation is None
+
+    run_world(0, operate, member_count=5)
