@@ -11,7 +11,7 @@ of 24 streams was often refused.
 
 ## Fix
 
-Any refusal on a full fleet starts the reservation while clients compete, and it follows each admission. Its size is 4
+Any refusal on a full fleet starts the reservation while clients compete, and it follows each admission. Its size is 6
 streams plus what the light clients hold, at most the former two standard deviations, so one occasional client does not idle
 a third of a small fleet. See [history-2](bug-history-2-fair-share-across-routers.md) for the rest.
 
@@ -22,8 +22,8 @@ tests/router/test_small_fleet_fairness.py. In simulated time, over 6 seeds:
 
 | Workers | Light key refused: ce442ee | After | Streams in use: ce442ee | After |
 | --- | --- | --- | --- | --- |
-| 1 | 12 to 24% | 4 to 9% | 21.8 | 21.1 |
-| 4 | 46 to 55% | 4 to 14% | 25.0 | 22.3 |
+| 1 | 12 to 24% | 5 to 9% | 21.8 | 20.7 |
+| 4 | 46 to 55% | 6 to 11% | 25.0 | 21.8 |
 
 Refusals cannot reach 0 without cutting admitted answers: a burst of the light key can exceed any reserve that leaves most of
 24 streams in use.

@@ -257,3 +257,15 @@ def test_wait_returns_to_zero_after_any_order_of_events(driver, seed):
     for key in pending + running:
         driver.capacity.release_stream(key, driver.now)
     assert (driver.get_wait_s(), driver.capacity.stream_count) == (0, 0)
+
+
+@pytest.mark.xfail(reason="known-18", strict=True)
+def test_hits_restore_the_retention_after_one_miss_of_a_fresh_prompt(driver):
+    prompts = [create_prompt(seed, 250) for seed in range(200)]
+    for cached_token_count in (0, 250):
+        for prompt in prompts:
+            driver.serve(prompt, cached_token_count)
+    driver.serve(prompts[-1], 0)
+    for prompt in prompts[:10]:
+        driver.serve(prompt, 250)
+    assert driver.predict_prefill_s(prompts[10]) < 0.1

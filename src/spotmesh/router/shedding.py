@@ -29,7 +29,7 @@ OVERDUE_LIMIT_FACTOR = 0.25
 """A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
 RESERVATION_INCREASE = 0.3
 """Pressure per refusal for capacity. It is large because each worker may see few of them."""
-MIN_RESERVED_STREAMS = 4
+MIN_RESERVED_STREAMS = 6
 MEMORY_S = 20.0
 """A few stream durations. A light tenant is expected back for this long, and longer demand is no surge."""
 

@@ -1,0 +1,55 @@
+"""A request is refused within 200 ms or served, although far agents can reject it."""
+
+import random
+
+import pytest
+
+from tests.support.simulated_data_plane import count_outcomes, simulate_data_plane
+
+
+def list_late_refusals(attempts):
+    return [each.duration_s for each in attempts if each.outcome != "complete" and each.duration_s > 0.2]
+
+
+def test_sudden_flood_through_near_and_far_workers_is_refused_in_time(tmp_path):
+    with simulate_data_plane(
+        tmp_path, 3, longest_round_trip_s=0.23, rated_streams=20, tokens_per_s=1
+    ) as plane:
+        workers = [plane.add_worker([round_trip_s]) for round_trip_s in [0.002, 0.08, 0.23] * 3]
+        attempts = plane.schedule_load(
+            600, 5, lambda: plane.send_request(random.choice(workers), max_tokens=random.randint(1, 8))
+        )
+        plane.loop.run_for(20)
+    assert count_outcomes(attempts)["complete"] >= 60
+    assert not list_late_refusals(attempts)
+
+
+def test_request_that_is_too_old_to_refuse_waits_for_a_free_stream(tmp_path):
+    with simulate_data_plane(tmp_path, 1, longest_round_trip_s=0.23, rated_streams=4) as plane:
+        near_worker, far_worker = plane.add_worker(), plane.add_worker([0.23])
+        plane.send_request(near_worker, choice_count=6, max_tokens=60)
+        attempt = plane.send_request(far_worker)
+        plane.loop.run_for(3)
+    assert attempt.outcome == "complete"
+    assert attempt.ttft_s < plane.config.ttft_target_s
+
+
+@pytest.mark.xfail(reason="known-17", strict=True)
+def test_far_request_is_refused_in_time_if_a_long_prompt_takes_the_last_queue_first(tmp_path):
+    with simulate_data_plane(tmp_path, 1, longest_round_trip_s=0.23, prefill_tokens_per_s=1000) as plane:
+        near_worker, far_worker = plane.add_worker(), plane.add_worker([0.23])
+        attempts = [plane.send_request(far_worker), plane.send_request(near_worker, 5000)]
+        plane.loop.run_for(10)
+    assert not list_late_refusals(attempts)
+
+
+@pytest.mark.xfail(reason="runs-1", strict=True)
+def test_admitted_request_survives_its_replicas_death_while_all_queues_are_long(tmp_path):
+    with simulate_data_plane(tmp_path, 2, prefill_tokens_per_s=1000) as plane:
+        worker = plane.add_worker([0.002, 0.05])
+        plane.send_request(worker, 4000)
+        attempt = plane.send_request(worker, 500)
+        plane.loop.run_for(0.3)
+        plane.kill_replica(plane.replicas[1])
+        plane.loop.run_for(10)
+    assert attempt.outcome == "complete"
