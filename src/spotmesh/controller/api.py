@@ -13,6 +13,7 @@ from spotmesh.controller.settings import (
     restore_settings,
     store_change,
 )
+from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
 from spotmesh.protocol.status import OperatorSettings, ServiceStatus, SettingsChange
 from spotmesh.store.base import Store, StoreUnavailableError
 
@@ -28,6 +29,10 @@ def create_routes(
         if not observer.has_agent_reports():
             raise web.HTTPServiceUnavailable(text="the controller is starting\n")
         return _create_json_response(get_status())
+
+    async def serve_replicas(_: web.Request) -> web.Response:
+        entries = map(create_replica_entry, observer.mirror.records.values())
+        return _create_json_response(list(filter(None, entries)))
 
     async def serve_settings(_: web.Request) -> web.Response:
         return await respond_with_settings(restore_settings(store, observer.mirror.settings))
@@ -64,6 +69,7 @@ def create_routes(
 
     return [
         web.get("/status", serve_status),
+        web.get(REPLICAS_PATH, serve_replicas),
         create_history_route(history),
         web.get("/settings", serve_settings),
         web.post("/settings", change_settings),

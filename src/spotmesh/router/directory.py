@@ -1,25 +1,24 @@
 """Follows the slot records, from which a router learns the agents' addresses."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
+from spotmesh.config.security import SecurityConfig
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, GeographyDemand, decode_geography_demand
+from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
+from spotmesh.protocol.replicas import ReplicaEntry as ReplicaEntry
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
+from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
 
 RETRY_INTERVAL_S = 0.5
+PEER_POLL_INTERVAL_S = 2.0
 
 logger = logging.getLogger(__name__)
-
-
-class ReplicaEntry(msgspec.Struct, frozen=True, array_like=True):
-    slot_id: str
-    region: str
-    address: str
-    has_notice: bool = False
 
 
 class DirectoryUpdate(msgspec.Struct, tag=True):
@@ -37,6 +36,7 @@ class Directory:
         self.is_current = False
         self.is_loaded = False
         self._demand: GeographyDemand | None = None
+        self._has_read_store = False
         self._store = store
         self._on_update = on_update
 
@@ -45,16 +45,44 @@ class Directory:
         return DirectoryUpdate(list(self.entries.values()), [], self._demand)
 
     async def follow_store(self) -> None:
+        # No error may reach the TaskGroup: one that coincides with a cancellation would replace it.
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._retry_slots())
+            tasks.create_task(self._retry_demand())
+
+    async def follow_peers(self, admin_addresses: Sequence[str], security: SecurityConfig) -> None:
+        """Until the store's first answer, copy the entries of the first peer that knows any."""
+
+        async def fetch_entries(address: str) -> list[ReplicaEntry]:
+            try:
+                reply = await call_admin(address, security, REPLICAS_PATH)
+                return msgspec.json.decode(reply, type=list[ReplicaEntry])
+            except (AdminError, msgspec.DecodeError):
+                return []
+
+        await asyncio.sleep(PEER_POLL_INTERVAL_S)
+        while not self._has_read_store:
+            entries = next(filter(None, await asyncio.gather(*map(fetch_entries, admin_addresses))), None)
+            if entries and not self._has_read_store:
+                if not self.is_loaded:
+                    logger.warning("serving from a peer's replicas; the control store has not answered")
+                self._apply_entries(dict.fromkeys(self.entries) | {each.slot_id: each for each in entries})
+            await asyncio.sleep(PEER_POLL_INTERVAL_S)
+
+    async def _retry_slots(self) -> None:
         while True:
             try:
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._follow_slots())
-                    tasks.create_task(self._follow_demand())
-            except* StoreUnavailableError as errors:
+                await self._follow_slots()
+            except StoreUnavailableError as error:
                 if self.is_current:
-                    cause = errors.exceptions[0]
-                    logger.warning("serving from the known replicas; the control store failed: %s", cause)
+                    logger.warning("serving from the known replicas; the control store failed: %s", error)
                 self.is_current = False
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _retry_demand(self) -> None:
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await self._follow_demand()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _follow_slots(self) -> None:
@@ -62,7 +90,7 @@ class Directory:
         result = await self._store.read_range(SLOT_PREFIX, end_key)
         values: dict[str, bytes | None] = {SLOT_PREFIX + slot_id: None for slot_id in self.entries}
         self._apply_values(values | {entry.key: entry.value for entry in result.entries})
-        self.is_current = True
+        self.is_current = self._has_read_store = True
         async for changes in self._store.watch_range(SLOT_PREFIX, end_key, result.revision):
             self._apply_values({change.key: change.value for change in changes})
 
@@ -85,7 +113,7 @@ class Directory:
             self._on_update(DirectoryUpdate([], [], self._demand))
 
     def _apply_values(self, values: dict[str, bytes | None]) -> None:
-        update = DirectoryUpdate([], [], self._demand)
+        entries: dict[str, ReplicaEntry | None] = {}
         for key, value in values.items():
             slot_id = key.removeprefix(SLOT_PREFIX)
             try:
@@ -93,9 +121,13 @@ class Directory:
             except ValueError as error:
                 logger.error("ignoring slot record %s: %s", slot_id, error)
                 continue
-            if record is not None and record.state == "ready" and record.address:
-                has_notice = record.notice_deadline is not None
-                entry = ReplicaEntry(slot_id, record.offering.region, record.address, has_notice)
+            entries[slot_id] = None if record is None else create_replica_entry(record)
+        self._apply_entries(entries)
+
+    def _apply_entries(self, entries: dict[str, ReplicaEntry | None]) -> None:
+        update = DirectoryUpdate([], [], self._demand)
+        for slot_id, entry in entries.items():
+            if entry is not None:
                 if self.entries.get(slot_id) != entry:
                     self.entries[slot_id] = entry
                     update.added.append(entry)

@@ -15,6 +15,7 @@ from prometheus_client import Metric
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.replicas import REPLICAS_PATH
 from spotmesh.protocol.status import RouterStatus
 from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.api_keys import KeysFile, load_api_keys, watch_keys_file
@@ -78,6 +79,7 @@ class Supervisor:
         self._check_worker_cpus()
         async with asyncio.TaskGroup() as tasks:
             background = [tasks.create_task(self._directory.follow_store())]
+            background.append(tasks.create_task(self._follow_peers()))
             background.append(tasks.create_task(self._report_demand()))
             background.append(tasks.create_task(self._reload_api_keys()))
             for controller in self._config.controllers.values():
@@ -98,6 +100,15 @@ class Supervisor:
                     task.cancel()
         await self._store.close()
 
+    async def _follow_peers(self) -> None:
+        """This router's own address is included, because a predecessor may share it."""
+        addresses = [controller.admin_address for controller in self._config.controllers.values()]
+        addresses += [router.admin_address for router in self._config.routers.values()]
+        await self._directory.follow_peers(addresses, self._config.security)
+
+    async def _list_replicas(self, _: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(list(self._directory.entries.values())))
+
     async def _serve_operators(self) -> None:
         """Serve the admin and weight ports through a drain, until a successor shares them."""
         async with contextlib.AsyncExitStack() as stack:
@@ -107,7 +118,10 @@ class Supervisor:
                     self._config.security,
                     get_unready_reason=self._get_unready_reason,
                     collect_metrics=self._collect_metrics,
-                    routes=[web.get("/status", self._get_status)],
+                    routes=[
+                        web.get("/status", self._get_status),
+                        web.get(REPLICAS_PATH, self._list_replicas),
+                    ],
                     reuse_port=True,
                     client_port_tls=self._router.tls,
                 )

@@ -1,0 +1,23 @@
+"""What a router needs to know of a ready replica."""
+
+import msgspec
+
+from spotmesh.protocol.slots import SlotRecord
+
+REPLICAS_PATH = "/replicas"
+"""Here the admin endpoints of controllers and routers list the entries that they know."""
+
+
+class ReplicaEntry(msgspec.Struct, frozen=True, array_like=True):
+    slot_id: str
+    region: str
+    address: str
+    has_notice: bool = False
+
+
+def create_replica_entry(record: SlotRecord) -> ReplicaEntry | None:
+    """Return None unless the replica is ready."""
+    if record.state != "ready" or not record.address:
+        return None
+    has_notice = record.notice_deadline is not None
+    return ReplicaEntry(record.slot_id, record.offering.region, record.address, has_notice)
