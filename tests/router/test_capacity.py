@@ -8,6 +8,7 @@ import pytest
 from spotmesh.router import cost_meter
 from spotmesh.router.capacity import CapacityModel
 from spotmesh.router.cost_meter import CostMeter, Costs
+from spotmesh.router.poll_pacer import POLL_INTERVAL_S
 from spotmesh.router.send_queue import SendTimes
 
 TICK_S = 0.1
@@ -183,3 +184,37 @@ def test_max_flush_interval_of_zero_disables_batching_but_not_the_limit(monkeypa
     worker = SimulatedWorker(monkeypatch, smooth_interval_s=0)
     assert worker.run(60, SATURATING_RATE) > 0.5
     assert worker.model.flush_interval_s == 0 and max(worker.gaps_s) < MAX_GAP_S
+
+
+def test_flush_interval_recovers_within_a_second_of_a_long_tick(worker):
+    worker.run(30, PEAK_RATE)
+    worker.run(TICK_S, PEAK_RATE, stall_s=1)
+    assert worker.run(1, PEAK_RATE) == 0
+    assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
+
+
+@pytest.mark.xfail(reason="known-48: they reach 73 ms", strict=True)
+def test_overload_without_batching_keeps_gaps_within_two_token_intervals(monkeypatch):
+    worker = SimulatedWorker(monkeypatch, smooth_interval_s=0)
+    worker.run(60, SATURATING_RATE)
+    assert max(worker.gaps_s) < 2 * TOKEN_INTERVAL_S
+
+
+@pytest.mark.xfail(reason="known-9", strict=True)
+def test_starved_worker_keeps_gaps_within_a_second(worker):
+    worker.run(30, PEAK_RATE)
+    worker.run(30, PEAK_RATE, cpu_share=0.12)
+    assert max(worker.gaps_s) <= 1
+
+
+@pytest.mark.xfail(reason="known-22", strict=True)
+def test_surge_below_the_rated_load_keeps_streams_smooth(worker):
+    worker.run(60, PEAK_RATE / 4, cost_factor=3)
+    worker.run(60, 1.2 * PEAK_RATE, cost_factor=3)
+    assert max(worker.gaps_s) <= MAX_GAP_S
+
+
+@pytest.mark.parametrize("cost_factor", [1, 1.55])
+def test_worker_with_room_leaves_100_ms_of_a_gap_for_stalls(worker, cost_factor):
+    worker.run(60, PEAK_RATE, cost_factor=cost_factor)
+    assert max(worker.gaps_s) + TOKEN_INTERVAL_S + POLL_INTERVAL_S <= MAX_GAP_S - 0.1

@@ -53,7 +53,7 @@ def test_every_replica_is_in_a_cell_and_cells_grow_with_demand(tmp_path, seed):
     rng, config = random.Random(seed), create_global_config(tmp_path)
     entries = rng.sample(create_entries(2000), rng.randint(1, 1500))
     demand = {name: rng.uniform(0.2, 1) * len(entries) for name in GEOGRAPHIES}
-    all_slot_ids = set()
+    all_slot_ids, share_counts = set(), Counter()
     for name in GEOGRAPHIES:
         slot_ids = compute_slot_ids(Cell(config, f"{name}-0"), entries, demand)
         assert slot_ids == compute_slot_ids(Cell(config, f"{name}-0"), entries[::-1], demand)
@@ -61,6 +61,9 @@ def test_every_replica_is_in_a_cell_and_cells_grow_with_demand(tmp_path, seed):
         share_count = len(entries) * demand[name] / sum(demand.values())
         expected_count = min(len(entries), max(MIN_CELL_REPLICAS, share_count + MIN_SHARED_REPLICAS))
         assert expected_count - 0.01 <= len(slot_ids) <= expected_count + 4
+        share_counts.update(Cell(config, f"{name}-0").compute_plan(entries, demand).share_slot_ids)
+    # Only a replica at the border between two shares is in both.
+    assert len(share_counts) == len(entries) and share_counts.total() < len(entries) + len(GEOGRAPHIES)
     assert all_slot_ids == {entry.slot_id for entry in entries}
 
 
@@ -82,11 +85,15 @@ def test_loss_of_one_replica_changes_few_members(tmp_path):
 
 def test_links_are_bounded_at_2000_replicas(tmp_path):
     config, entries = create_global_config(tmp_path, routers_per_geography=8), create_entries(2000)
-    link_counts = Counter()
+    link_counts, share_link_count = Counter(), 0
     for name, router in config.routers.items():
         slot_ids = compute_slot_ids(Cell(config, name), entries, scale_shares(1800))
         assert len(slot_ids) < 360 + MIN_SHARED_REPLICAS
         link_counts.update(dict.fromkeys(slot_ids, router.worker_count))
+        plan = Cell(config, name).compute_plan(entries, scale_shares(1800))
+        share_link_count += len(plan.share_slot_ids) * router.worker_count
+        assert len(slot_ids - plan.share_slot_ids) == MIN_SHARED_REPLICAS
+    assert share_link_count / len(entries) < 1.01 * MAX_CELL_WORKERS
     assert len(link_counts) == len(entries)
     assert sum(link_counts.values()) / len(entries) < 1.1 * MAX_CELL_WORKERS
 

@@ -24,6 +24,8 @@ BUSY_LOAD = 0.75
 """Below this a worker has room: its demand may grow by a third before it reaches its limit."""
 MAX_FLUSH_INTERVAL_S = 1.0
 """Of a slow worker. It delays an answer's end by half of the 2 s that a good request may lose."""
+MAX_USUAL_GAP_S = 0.135
+"""The flush interval plus a token interval. With a poll's delay, it leaves 100 of 250 ms for stalls."""
 _HALF_RESERVE = (1 - MAX_UTILIZATION) / 2
 RATED_STREAMS = 3000
 """The least baseline, and the load that docs/scaling.md sizes a worker for. A worker that starts on a slow
@@ -143,8 +145,8 @@ class CapacityModel:
         """Lengthen the interval at once, and shorten it in steps, as the effect of each is measured."""
         current_s, smooth_s, step_s = self.flush_interval_s, self.smooth_interval_s, self._token_interval_s
         # Sends are merged from half of the full load, since agents and clients also pay for each one.
-        # The last smooth step leaves the least of a gap for stalls, so it waits for a higher utilization.
-        last_step_s = (max(1, round(smooth_s / step_s)) - 1) * step_s
+        # The last smooth steps leave less of a gap for stalls, so they wait for a higher utilization.
+        last_step_s = (max(1, min(round(smooth_s / step_s), int(MAX_USUAL_GAP_S / step_s))) - 1) * step_s
         required_s = max(
             min(last_step_s, self._find_interval_s(costs, MAX_UTILIZATION / 2)),
             min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION + _HALF_RESERVE)),
