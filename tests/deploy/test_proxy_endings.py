@@ -5,6 +5,7 @@ import contextlib
 import json
 import re
 import shutil
+import signal
 import ssl
 import subprocess
 
@@ -33,7 +34,7 @@ def prepare_nginx(directory, address, router_address):
     directives = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1]
     paths = "".join(f"{name}_temp_path tmp;" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (directory / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid nginx.pid; events {{}} http {{ access_log off; {paths}"
+        f"daemon off; pid nginx.pid; events {{}} http {{ access_log off; {paths}"
         f"server {{ listen {address} ssl; ssl_certificate api.pem; ssl_certificate_key api.pem;"
         f"location / {{ proxy_pass http://{router_address}; {directives} }} }} }}"
     )
@@ -42,7 +43,7 @@ def prepare_nginx(directory, address, router_address):
 
 @pytest.fixture(params=[pytest.param(name, marks=pytest.mark.external) for name in ("haproxy", "nginx")])
 async def proxy(request, tmp_path):
-    """Yield the data plane, a session for the proxy, and the proxy's URL."""
+    """Yield the data plane, a session for the proxy, and the proxy's URL and process."""
     if request.param == "nginx" and not shutil.which("nginx"):
         pytest.skip("requires nginx")
     authority, address = create_authority(tmp_path), reserve_address()
@@ -57,14 +58,14 @@ async def proxy(request, tmp_path):
     ):
         command = bind_command_to_parent(prepare_proxy(tmp_path, address, plane.address))
         with subprocess.Popen(command) as process, contextlib.ExitStack() as stack:
-            stack.callback(process.kill)
+            stack.callback(process.terminate)
             async with asyncio.timeout(30):
                 while True:
                     with contextlib.suppress(aiohttp.ClientError):
                         async with session.get("/readyz", raise_for_status=True):
                             break
                     await asyncio.sleep(0.05)
-            yield plane, session, url
+            yield plane, session, url, process
 
 
 async def start_curl(directory, url, *, is_streaming):
@@ -77,7 +78,7 @@ async def start_curl(directory, url, *, is_streaming):
 
 
 async def test_client_that_offers_http2_sees_the_cut_of_a_stream(tmp_path, proxy):
-    plane, _, url = proxy
+    plane, _, url, _ = proxy
     curl = await start_curl(tmp_path, url, is_streaming=True)
     await curl.stdout.readuntil(b"data: ")
     for connection in list(plane.worker._api.connections):
@@ -87,7 +88,7 @@ async def test_client_that_offers_http2_sees_the_cut_of_a_stream(tmp_path, proxy
 
 
 async def test_disconnect_cancels_a_request_without_streaming(tmp_path, proxy):
-    plane, _, url = proxy
+    plane, _, url, _ = proxy
     curl = await start_curl(tmp_path, url, is_streaming=False)
     await wait_until(lambda: plane.worker.dispatcher.streams)
     curl.kill()
@@ -97,11 +98,23 @@ async def test_disconnect_cancels_a_request_without_streaming(tmp_path, proxy):
 
 async def test_busy_connection_never_gets_connection_close(proxy):
     """After that header, Node's fetch takes a cut stream for a whole one."""
-    _, session, _ = proxy
+    _, session, _, _ = proxy
     for _ in range(1100):
         async with session.get("/healthz") as response:
             await response.read()
             assert response.headers.get("Connection") != "close"
+
+
+async def test_reload_adds_no_connection_close(request, proxy):
+    plane, session, _, process = proxy
+    if is_nginx := "nginx" in request.node.name:
+        request.applymarker(pytest.mark.xfail(reason="clients-lead-nginx: nginx has no setting for it"))
+    body = {"model": MODEL, "prompt": "a", "max_tokens": 100}
+    call = asyncio.ensure_future(session.post("/v1/completions", json=body))
+    await wait_until(lambda: plane.worker.dispatcher.streams or call.done())
+    process.send_signal(signal.SIGHUP if is_nginx else signal.SIGUSR1)
+    async with await call as response:
+        assert response.ok and response.headers.get("Connection") != "close"
 
 
 def test_haproxy_waits_for_four_attempts_at_the_longest_answer():

@@ -402,3 +402,23 @@ async def test_half_closed_client_that_waited_for_its_accept_gets_a_refusal():
         time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)
         reply = await asyncio.to_thread(client.recv, 4096)
     assert reply.startswith(b"HTTP/1.1 503") and b"Retry-After" in reply
+
+
+@pytest.mark.xfail(reason="known-21: handshakes are served in order")
+async def test_response_does_not_wait_for_a_storm_of_handshakes(tls_contexts):
+    client_tls, client_context = tls_contexts
+    outgoing = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        client_context.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="127.0.0.1").do_handshake()
+    client_hello = outgoing.read()
+    # 300 handshakes of 2 ms stand for ten times as many at their usual cost.
+    client_tls.default_context.sni_callback = client_tls.p256_context.sni_callback = lambda *_: time.sleep(
+        0.002
+    )
+    with start_router(1, client_tls) as router:
+        for _ in range(300):
+            router.connect().sendall(client_hello)
+        started_at = time.monotonic()
+        await exchange_over_tls(router, client_context, b"/path")
+        elapsed_s = time.monotonic() - started_at
+    assert elapsed_s < 0.2

@@ -228,7 +228,7 @@ async def test_stream_resumes_outside_the_region_in_which_its_replica_died(tmp_p
         name: region | {"geography": geography, "provider": "market"}
         for name, geography in (("r", "g"), ("other", "far"))
     }
-    settings = {"regions": regions, "round_trip_ms": {"g": {"far": 65}}, "replica": {"first_token_s": 0.4}}
+    settings = {"regions": regions, "round_trip_ms": {"g": {"far": 65}}, "replica": {"first_token_s": 0.2}}
     async with start_data_plane(tmp_path, 2, **settings) as plane:
         await plane.add_replica(region="other")
         stream = await plane.open_stream(max_tokens=100)

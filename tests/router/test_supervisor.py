@@ -13,6 +13,7 @@ import pytest
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.protocol.control import ControllerInput
 from spotmesh.router.supervisor import REPORT_INTERVAL_S, serve_router
+from spotmesh.router.worker_pool import _WorkerLink
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
@@ -209,3 +210,25 @@ async def test_copy_that_starts_or_drains_leaves_the_weight_port_to_another(tmp_
             router.cancel()
             await poll_until(lambda: get_status_code(config), None)
             assert await read_weights() == {b"ready"}
+
+
+@pytest.mark.parametrize(
+    "max_silent_intervals", [2, pytest.param(None, marks=pytest.mark.xfail(reason="known-8: it takes 60 s"))]
+)
+async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, max_silent_intervals):
+    config = create_config(tmp_path)
+    async with run_router(config):
+        pid = await wait_for_worker_pid(config)
+        reader, writer = await asyncio.open_connection(*split_address(config.routers["router"].address))
+        writer.write(b"GET /healthz HTTP/1.1\r\n\r\n")
+        await reader.readuntil(b"}")
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            with monkeypatch.context() as patch:
+                if max_silent_intervals:
+                    patch.setattr(_WorkerLink, "max_silent_intervals", max_silent_intervals)
+                assert await asyncio.wait_for(reader.read(), 30 if max_silent_intervals else 6) == b""
+        finally:
+            writer.close()
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)

@@ -6,10 +6,11 @@ clients keep retrying. On a starved worker one iteration then takes seconds (jou
 
 import asyncio
 import functools
+import itertools
 import select
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 TIME_SLICE_S = 0.01
 """Of CPU time for reads, before sends and timers get a turn. It is 100 ms on a tenth of a core."""
@@ -65,17 +66,17 @@ class ClientPoller:
         self.batch_count += 1
         _run_slice(source(), TIME_SLICE_S)
 
-    def defer(self, callback: Callable[[], object]) -> None:
-        """Run callback later, a few per iteration of the event loop, so that new requests go first."""
+    def defer_waiting(self, accepts: Sequence[Callable[[], object]]) -> None:
+        """Run accepts, and read the readable sockets, a few per iteration, so that new requests go first.
+
+        Both are taken newest first, since only those can still be answered in time.
+        """
+        self._extend_backlog(dict(self._epoll.poll(0, len(self._callbacks) + 1)))
+        reads = [functools.partial(self._read_suspended, descriptor) for descriptor in self._backlog]
         if not self._deferred:
             self._loop.call_soon(self._run_deferred)
-        self._deferred.append(callback)
-
-    def defer_readable(self) -> None:
-        """Read the sockets that are readable now through defer()."""
-        self._extend_backlog(dict(self._epoll.poll(0, len(self._callbacks) + 1)))
-        for descriptor in self._backlog:
-            self.defer(functools.partial(self._read_suspended, descriptor))
+        for pair in itertools.zip_longest(reversed(reads), reversed(accepts)):
+            self._deferred.extend(filter(None, pair))
         self._backlog.clear()
         self._arrived_at = None
 

@@ -18,6 +18,7 @@ _TCP_INFO = struct.Struct("=B119xQ16xI")
 """tcpi_state, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
 _TCP_CLOSE = 7
 _TCP_CLOSE_WAIT = 8
+_KEEP_ALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 2, socket.TCP_KEEPINTVL: 1, socket.TCP_KEEPCNT: 120}
 _LINGER_RESET = struct.pack("ii", 1, 0)
 
 
@@ -117,6 +118,17 @@ class ClientSocket:
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         state, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
         return state == _TCP_CLOSE, bool(self.unsent or queued_size), acknowledged_size
+
+    def is_unreachable(self) -> bool:
+        """Return whether the client has left data or a probe unacknowledged until TCP's timeout."""
+        _, _, retransmit_count, probe_count = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+        return retransmit_count > 0 or probe_count > 1
+
+    def set_probing(self, is_enabled: bool) -> None:
+        """TCP keep-alives let is_unreachable() judge a client to which nothing is sent."""
+        for option, value in _KEEP_ALIVE_OPTIONS.items() if is_enabled else ():
+            self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_enabled)
 
     def has_received_fin(self) -> bool:
         return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_CLOSE_WAIT

@@ -71,6 +71,7 @@ class HttpConnection(RequestReader):
         "_request",
         "deadline",
         "last_request_id",
+        "on_caught_up",
         "on_hang_up",
         "on_stalled",
     )
@@ -82,6 +83,7 @@ class HttpConnection(RequestReader):
         self.on_hang_up: Callable[[], None] | None = None
         self.on_stalled: Callable[[], None] | None = None
         """Must end the response with an error: the client has stopped reading."""
+        self.on_caught_up: Callable[[], None] | None = None
         self._application = application
         self._request: HttpRequest | None = None
         """The request being answered."""
@@ -102,6 +104,15 @@ class HttpConnection(RequestReader):
     def request_reconnect(self) -> None:
         """Announce a close in the current response, and leave it to the client."""
         self._asks_to_reconnect = True
+
+    def is_behind(self) -> bool:
+        """Return whether further output would not reach the client now."""
+        return bool(self.unsent) or self.is_unreachable()
+
+    def call_when_caught_up(self, callback: Callable[[], None]) -> None:
+        """Unless the client stalls or hangs up first."""
+        self.on_caught_up = callback
+        self._start_polling()
 
     def close_after_response(self) -> None:
         self._keeps_alive = False
@@ -229,9 +240,12 @@ class HttpConnection(RequestReader):
         if self.is_closed:
             return
         is_reset, has_output, acknowledged_size = self.read_tcp_info()
+        if (on_caught_up := self.on_caught_up) and not is_reset and not self.is_behind():
+            self.on_caught_up = None
+            on_caught_up()
         if is_reset:
             self.close()
-        elif has_output:
+        elif has_output or self.on_caught_up:
             self._check_slow_reader(acknowledged_size)
         elif self._has_eof and (self._request is not None or self._queue):
             # The client has read everything, so its time without progress starts again.
@@ -278,7 +292,7 @@ class HttpConnection(RequestReader):
         if (request := self._request) is not None:
             request.release_memory()
             self.last_request_id = request.request_id
-        self._request = self.on_hang_up = self.on_stalled = None
+        self._request = self.on_hang_up = self.on_stalled = self.on_caught_up = None
 
     def _reset_deadline(self) -> None:
         if self._progress:

@@ -21,8 +21,14 @@ from spotmesh.router.stream import Stream
 
 AGENT_LINK_TIMEOUT_S = ReplicaLink.heartbeat_interval_s * (ReplicaLink.max_silent_intervals + 1)
 """By this time an agent has closed the link of a silent worker."""
+MIN_PAUSE_S = 1.0
+"""A worker that is merely short of CPU time handles a frame or a tick more often than this."""
 KEEP_ALIVE_INTERVAL_S = 1.5
 """A silent stream gets a comment after one to three of these intervals, and then after each."""
+
+
+def _count_standard_sequences(stream: Stream) -> int:
+    return 0 if stream.request.is_flex else stream.request.choice_count
 
 
 class Dispatcher:
@@ -40,7 +46,10 @@ class Dispatcher:
         self.flex_stream_count = 0
         self.flush_interval_s = 0.0
         self.on_pause: Callable[[], object] = lambda: None
-        """Called first when this process continues after a long pause."""
+        """Called when this process continues after a pause that has cost it its links."""
+        self.on_wake_up: Callable[[], object] = lambda: None
+        """Called first, after any pause."""
+        self._checked_at = math.inf
         self._pause_deadline = math.inf
         self._keep_alive_at = 0.0
         self._young_streams: OrderedDict[Stream, None] = OrderedDict()
@@ -53,7 +62,7 @@ class Dispatcher:
         if stream.request.is_streaming:
             self._young_streams[stream] = None
         self.flex_stream_count += stream.request.is_flex
-        self.admission.shedder.add_stream(stream.tenant, stream.request.choice_count)
+        self.admission.shedder.add_stream(stream.tenant, _count_standard_sequences(stream))
         self.resumer.record_admission()
         self.balancer.handle_admission(stream)
         link.start_stream(stream)
@@ -65,7 +74,7 @@ class Dispatcher:
         self.streams.remove(stream)
         self._young_streams.pop(stream, None)
         self.flex_stream_count -= stream.request.is_flex
-        self.admission.shedder.remove_stream(stream.tenant, stream.request.choice_count)
+        self.admission.shedder.remove_stream(stream.tenant, _count_standard_sequences(stream))
         self.resumer.discard_stream(stream)
         self.balancer.handle_end(stream)
 
@@ -100,7 +109,11 @@ class Dispatcher:
 
         Their stale frames would delay new requests, and streams would move from one dead link to the next.
         """
-        if time.monotonic() > self._pause_deadline:
+        now = time.monotonic()
+        if now - self._checked_at > MIN_PAUSE_S or now > self._pause_deadline:
+            self.on_wake_up()
+        self._checked_at = time.monotonic()
+        if now > self._pause_deadline:
             self._pause_deadline = math.inf
             self.on_pause()
             for link in self.links:

@@ -20,8 +20,8 @@ from spotmesh.router.tls_handshake import ClientTls
 from spotmesh.runtime.buffers import RECEIVE_BUFFER
 from spotmesh.runtime.sockets import disable_pacing
 
-ACCEPT_QUEUE_LENGTH = 1024
-"""About 200 ms of work. After a pause, more stale requests would delay every new one."""
+ACCEPT_QUEUE_LENGTH = 4096
+"""Linux's default maximum. While the queue is full, as after a pause, a new client loses a second."""
 HANDOFF_QUEUE_BYTES = 16 << 10
 """About 40 connections, or two time slices. A worker that falls behind gets no more."""
 MIN_ABANDONED_AGE_MS = 1000
@@ -108,11 +108,11 @@ class Listener:
         self._group.close()
 
     def defer_waiting_clients(self) -> None:
-        """After a long pause, serve new requests before those that waited, which are late in any case."""
-        self._poller.defer_readable()
+        """After a pause, serve new requests before those that waited, which are late in any case."""
         # A full accept queue would drop a new client's SYN, which costs it a second.
-        for accepted in self._accept_sockets(self._own):
-            self._poller.defer(partial(self._serve_accepted, accepted))
+        self._poller.defer_waiting(
+            [partial(self._serve_accepted, each) for each in self._accept_sockets(self._own)]
+        )
 
     def _accept_sockets(self, sibling: Sibling) -> Iterator[socket.socket]:
         for _ in range(0 if self._is_closed else ACCEPT_QUEUE_LENGTH + 1):

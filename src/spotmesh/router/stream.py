@@ -10,6 +10,7 @@ import contextlib
 import enum
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Protocol
 
 from spotmesh.ledger.client import LedgerClient
@@ -182,6 +183,8 @@ class Stream:
     def claim(self, key: RequestKey) -> None:
         self._key = key
         self._is_claim_pending = True
+        if not self.request.is_streaming:
+            self._connection.set_probing(True)
         self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
 
     def attach(self, link: StreamLink, stream_id: int) -> None:
@@ -267,8 +270,13 @@ class Stream:
         totals["cached_prompt_tokens"] += finish.cached_tokens or 0
         if self._key is None:
             self._handle_commit_verdict(Verdict.GRANTED)
+        elif self._connection.is_behind():
+            # A commit uses up the ID, so it waits for the client, whose retry may meanwhile go elsewhere.
+            if is_released := self._connection.is_unreachable():
+                self._owner.ledger.release(self._key, self._token)
+            self._connection.call_when_caught_up(partial(self._request_grant, self._key, is_released))
         else:
-            self._owner.ledger.commit(self._key, self._token, self._handle_commit_verdict)
+            self._request_grant(self._key)
 
     def reject(self, response: Response) -> None:
         """Pass on the error with which the engine blamed the request."""
@@ -354,6 +362,13 @@ class Stream:
         else:
             self.count_event("duplicates")
             self.fail(errors.VERDICT_ERRORS[verdict])
+
+    def _request_grant(self, key: RequestKey, is_released: bool = False) -> None:
+        if is_released:
+            self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
+        if not self.request.is_streaming:
+            self._connection.set_probing(False)
+        self._owner.ledger.commit(key, self._token, self._handle_commit_verdict)
 
     def _handle_commit_verdict(self, verdict: Verdict) -> None:
         if verdict is not Verdict.GRANTED:

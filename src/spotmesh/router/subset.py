@@ -142,9 +142,7 @@ class LinkSubset:
         if self._verifies_floor and self._is_near_floor():
             size = max(size, self._floor * 9 / 8)
         now, eligible_count, pinned_ready_count = time.monotonic(), 0, 0
-        pending_counts = Counter(
-            each.failure_count > 0 for each in self._ranking if each.link and not each.link.revision
-        )
+        due_candidates: list[_Candidate] = []
         sample: list[bool] = []
         regions: set[str] = set()
         for candidate in self._ranking:
@@ -164,14 +162,12 @@ class LinkSubset:
                     link.close()
             elif eligible_count >= size and not is_first_in_region:
                 continue
-            elif (
-                now >= candidate.retry_at and pending_counts[candidate.failure_count > 0] < MAX_PENDING_DIALS
-            ):
-                pending_counts[candidate.failure_count > 0] += 1
-                self._dial_candidate(candidate)
+            elif now >= candidate.retry_at:
+                due_candidates.append(candidate)
             if is_eligible:
                 eligible_count += 1
                 regions.add(candidate.entry.region)
+        self._dial_candidates(due_candidates)
         listed_count = sum(each.is_listed and not each.is_pinned for each in self._ranking)
         self._sampled_replica_count = pinned_ready_count + listed_count * sum(sample) // max(1, len(sample))
 
@@ -223,6 +219,20 @@ class LinkSubset:
             size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))
         self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE)
         return self._size
+
+    def _dial_candidates(self, due: list[_Candidate]) -> None:
+        """Regions share the retries, and replicas take turns, since a dial to a silent one takes seconds."""
+        pending = [each for each in self._ranking if each.link and not each.link.revision]
+        retry_counts = Counter(each.entry.region for each in pending if each.failure_count)
+        free_count = max(0, MAX_PENDING_DIALS - len(pending) + retry_counts.total())
+        for candidate in [each for each in due if not each.failure_count][:free_count]:
+            self._dial_candidate(candidate)
+        retries = {each for each in due if each.failure_count}
+        while retries and retry_counts.total() < MAX_PENDING_DIALS:
+            candidate = min(retries, key=lambda each: (retry_counts[each.entry.region], each.retry_at))
+            retries.remove(candidate)
+            retry_counts[candidate.entry.region] += 1
+            self._dial_candidate(candidate)
 
     def _dial_candidate(self, candidate: _Candidate) -> None:
         candidate.link = ReplicaLink(self._dispatcher, candidate.entry, candidate.round_trip_s)

@@ -13,6 +13,7 @@ import msgspec
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
+from spotmesh.protocol.control import HUNG_SPEED
 from spotmesh.router import errors, health
 from spotmesh.router.api import Api
 from spotmesh.router.cost_meter import TICK_INTERVAL_S
@@ -95,6 +96,7 @@ class Worker:
                 self._group, self._index, self._admission.poller, self._tls, self._api
             )
             self.dispatcher.on_pause = partial(self._handle_pause, listener)
+            self.dispatcher.on_wake_up = listener.defer_waiting_clients
             try:
                 done, _ = await asyncio.wait(
                     [*background, supervisor_closed], return_when=asyncio.FIRST_COMPLETED
@@ -156,7 +158,6 @@ class Worker:
 
     def _handle_pause(self, listener: Listener) -> None:
         """The links are about to be closed, so siblings should take the requests until new ones are open."""
-        listener.defer_waiting_clients()
         listener.run_tick(math.inf, 0.0)
 
     def _adapt_to_load(self) -> None:
@@ -176,7 +177,9 @@ class Worker:
         ready_links = [
             link
             for link in dispatcher.links
-            if link.is_ready and link.health.silent_s < health.SILENCE_EVACUATION_S
+            if link.is_ready
+            and link.health.silent_s < health.SILENCE_EVACUATION_S
+            and link.load.speed >= HUNG_SPEED
         ]
         self._supervisor.send(
             WorkerReport(

@@ -1,0 +1,113 @@
+"""A part of the network fails silently, and the rest of the service must go on."""
+
+import asyncio
+import contextlib
+import ctypes
+import socket
+import struct
+import time
+from unittest.mock import Mock
+
+import pytest
+
+from spotmesh.config.base import split_address
+from spotmesh.router import subset
+from spotmesh.router.directory import Directory, DirectoryUpdate, ReplicaEntry
+from spotmesh.router.stream import State
+from spotmesh.store.base import StoreUnavailableError
+from tests.support.data_plane import format_request, start_data_plane, wait_until
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+BPF_RETURN = 6
+
+
+@contextlib.contextmanager
+def drop_incoming_packets(client):
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    client.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+    yield
+    client.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+
+
+@pytest.mark.parametrize(("is_streaming", "retries"), [(True, True), (True, False), (False, True)])
+async def test_id_of_an_unreachable_client_completes_once_it_retries_or_returns(
+    tmp_path, is_streaming, retries
+):
+    def format_attempt(token_count):
+        body = {"prompt": "a", "max_tokens": token_count, "stream": is_streaming}
+        return format_request(body, headers="Idempotency-Key: id\r\n")
+
+    async with start_data_plane(tmp_path) as plane:
+        reader, writer = await plane.connect()
+        with contextlib.closing(writer):
+            writer.write(format_attempt(250 if is_streaming else 500))
+            (stream,) = await wait_until(lambda: plane.worker.dispatcher.streams)
+            await asyncio.sleep(0.1)
+            with drop_incoming_packets(writer.get_extra_info("socket")):
+                await wait_until(lambda: stream.state in (State.COMMITTING, State.ENDED))
+                replies = [await plane.exchange(format_attempt(1))] if retries else []
+            replies.append(await asyncio.wait_for(reader.read(), 60))
+    assert [b'"finish_reason":"length"' in reply for reply in replies] == [True] + [False] * retries
+
+
+async def test_silent_replicas_do_not_keep_a_healthy_one_from_being_dialed(tmp_path, monkeypatch):
+    open_link = subset.open_link
+
+    async def open_or_time_out(address, *arguments):
+        if address != "silent":
+            return await open_link(address, *arguments)
+        await asyncio.sleep(0.3)
+        raise TimeoutError
+
+    monkeypatch.setattr(subset, "open_link", open_or_time_out)
+    monkeypatch.setattr(subset, "RETRY_DELAY_RANGE_S", (0.01, 0.01))
+    async with start_data_plane(tmp_path) as plane:
+        link_subset, links = plane.worker._subset, plane.worker.dispatcher.links
+        link_subset._candidates["slot-0"].rank = float("inf")
+        link_subset.apply_update(
+            DirectoryUpdate([ReplicaEntry(f"{i}", "r", "silent") for i in range(60)], [])
+        )
+        await wait_until(lambda: sum(each.failure_count > 0 for each in link_subset._ranking) == 60)
+        next(iter(links)).close()
+        await wait_until(lambda: links, 15)
+
+
+async def test_hung_replica_is_not_reported_as_ready(tmp_path, monkeypatch):
+    monkeypatch.setattr("spotmesh.agent.probe.IDLE_PROBE_INTERVAL_S", 0.3)
+    async with start_data_plane(tmp_path, 2) as plane:
+        await wait_until(lambda: plane.supervisor.report.ready_replica_count == 2)
+        plane.replicas[0].replica.engine.set_speed(0)
+        await wait_until(lambda: plane.supervisor.report.ready_replica_count == 1, 15)
+
+
+async def test_request_after_a_short_pause_goes_before_those_that_waited(tmp_path):
+    def send_probe(name):
+        client = stack.enter_context(socket.create_connection(split_address(plane.address)))
+        client.sendall(b"GET /healthz?%b HTTP/1.1\r\n\r\n" % name)
+
+    async with start_data_plane(tmp_path) as plane:
+        plane.worker._api.check_head = check_head = Mock(wraps=plane.worker._api.check_head)
+        with contextlib.ExitStack() as stack:
+            for _ in range(300):
+                send_probe(b"old")
+            time.sleep(1.2)
+            send_probe(b"new")
+            plane.worker.dispatcher.check_pause()
+            await wait_until(lambda: check_head.call_count == 301)
+    assert [call.args[1].target for call in check_head.call_args_list].index(b"/healthz?new") < 100
+
+
+async def test_directory_stops_if_the_store_fails_at_the_same_moment():
+    failure = asyncio.Event()
+
+    async def read_range(*_):
+        await failure.wait()
+        task.cancel()
+        raise StoreUnavailableError
+
+    task = asyncio.create_task(Directory(Mock(read_range=read_range), Mock()).follow_store())
+    await asyncio.sleep(0.01)
+    failure.set()
+    failure.clear()
+    await asyncio.wait([task], timeout=5)
+    assert not task.cancel()
