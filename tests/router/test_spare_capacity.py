@@ -1,8 +1,10 @@
 """No estimate or reservation refuses a request that an idle replica could serve in time."""
 
+import random
+
 import pytest
 
-from tests.support.simulated_data_plane import count_outcomes, simulate_data_plane
+from tests.support.simulated_data_plane import compute_refused_share, count_outcomes, simulate_data_plane
 
 
 @pytest.mark.parametrize("has_reuse", [False, True])
@@ -89,3 +91,26 @@ def test_burst_of_a_sole_tenant_gets_every_rated_stream(tmp_path):
         attempts = plane.send_requests(80, 0, lambda: plane.send_request(worker, max_tokens=50))
         plane.loop.run_for(3)
     assert count_outcomes(attempts) == {"complete": 80}
+
+
+@pytest.mark.xfail(reason="known-1", strict=True)
+def test_loss_of_replicas_refuses_no_more_cached_conversations_than_short_prompts(tmp_path):
+    def measure_refused_share(prompt_token_count):
+        (directory := tmp_path / str(prompt_token_count)).mkdir()
+        with simulate_data_plane(directory, 8, tokens_per_s=5, prefill_tokens_per_s=2000) as plane:
+            worker = plane.add_worker(has_reuse=True)
+
+            def send_turn():
+                fields = {
+                    "prompt_cache_key": str(random.randrange(300)),
+                    "max_tokens": random.randint(10, 32),
+                }
+                return plane.send_request(worker, prompt_token_count, **fields)
+
+            attempts = plane.schedule_load(29, 120, send_turn)
+            for replica in plane.replicas[:2]:
+                plane.loop.call_later(60, plane.kill_replica, replica)
+            plane.loop.run_for(120)
+        return compute_refused_share(attempts[len(attempts) * 3 // 4 :])
+
+    assert measure_refused_share(1000) < 1.5 * measure_refused_share(10)

@@ -29,6 +29,8 @@ from spotmesh.sim.engine import SleepingEngine
 from tests.support.control_plane.loop import SimulatedLoop
 from tests.support.data_plane import MODEL, create_config
 
+CACHE_TOKENS = 100_000
+
 
 class DiscardingConnection:
     send = None
@@ -85,7 +87,7 @@ class SimulatedDataPlane:
         """Call before add_worker()."""
         for index in range(len(self.replicas), len(self.replicas) + count):
             identity = MachineIdentity(f"slot-{index}", f"machine-{index}", Offering("r", "a", "spot"), "1")
-            engine = SleepingEngine(self.config.replica, self._directory / identity.slot_id, 0)
+            engine = SleepingEngine(self.config.replica, self._directory / identity.slot_id, 0, CACHE_TOKENS)
             replica = Replica(self.config, identity, engine)
             self.loop.create_task(engine.wait_until_ready())
             replica.is_engine_ready = True
@@ -148,7 +150,9 @@ class SimulatedDataPlane:
         return attempts
 
     def _create_request(self, prompt_token_count, api_key_id, fields):
-        content = str(next(self._serial_numbers)).ljust(4 * prompt_token_count, "x")
+        content = fields.get("prompt_cache_key", str(next(self._serial_numbers))).ljust(
+            4 * prompt_token_count, "x"
+        )
         body = {"model": MODEL, "messages": [{"role": "user", "content": content}], "stream": True}
         body = msgspec.json.encode(body | {"max_tokens": 1} | fields)
         return parse_request("chat", body, MODEL, self.config.limits.max_tokens, ApiKey(api_key_id))
