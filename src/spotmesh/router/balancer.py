@@ -128,19 +128,18 @@ class Balancer:
         can_refuse = elapsed_s <= REFUSAL_DEADLINE_S
         if request.affinity_key and not request.is_flex and elapsed_s > FAR_DELAY_S:
             # Without credit, another far replica could reject it too, and no time would be left to queue.
-            return self._choose_with_slack(
-                stream, self._list_timely_links(request, elapsed_s) if can_refuse else self.links
+            links = (
+                self._list_timely_links(request, elapsed_s) if can_refuse else self._list_short_queues(stream)
             )
+            return self._choose_with_slack(stream, links)
         link = self._choose_for_admission(request, elapsed_s, stream.failed_link)
-        return link if link or can_refuse else self._choose_with_slack(stream, self.links)
+        return (
+            link if link or can_refuse else self._choose_with_slack(stream, self._list_short_queues(stream))
+        )
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the targets, and so go before new requests. Evictable ones do not."""
-        links = self.links
-        if not stream.is_resume:
-            # It was rejected when a refusal would have been late, and may wait for the rest of the target.
-            wait_s = stream.admitted_at + self._bounds.max_total_wait_s - time.monotonic()
-            links = [link for link in links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
+        links = self.links if stream.is_resume else self._list_short_queues(stream)
         if stream.is_evictable:
             links = [
                 link
@@ -250,6 +249,11 @@ class Balancer:
             for link in self.links
             if link.load.has_prefill_room(request.prompt_token_count, delay_s - link.round_trip_s)
         ]
+
+    def _list_short_queues(self, stream: Stream) -> list[ReplicaLink]:
+        """Return the links on which a request that is too old to refuse would start within the target."""
+        wait_s = stream.admitted_at + self._bounds.max_total_wait_s - time.monotonic()
+        return [link for link in self.links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
 
     def _choose_with_slack(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
         request, bounds = stream.request, self._bounds
