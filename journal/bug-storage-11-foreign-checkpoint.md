@@ -6,8 +6,7 @@
 
 **Cause.** A worker sent its checkpoint before it had checked the server's shard, and afterwards even if that was wrong.
 
-**Fix.** A worker sends an empty checkpoint until the server's layout matches. One shard's outage still refuses all IDs,
-on purpose: that keeps an added shard from serving until the old one has been recovered.
+**Fix.** A worker sends an empty checkpoint until the server's layout matches.
 
 **Test.** `tests/ledger/test_service.py`, `test_worker_that_expects_another_shard_does_not_halt_the_server`. It fails at
 ce442ee.

@@ -12,3 +12,7 @@ the log before the database.
 
 **Test.** `tests/store/test_disk_faults.py`, `test_store_recovers_from_a_log_that_ends_before_its_database`. It fails at
 ce442ee.
+
+**Failed attempt.** With padding alone, the original script still failed. The database lacked the last batch, so the
+running ledger rightly halted. The intact entries beyond the damage are now kept too: each record's CRC continues the
+previous record's, so reading can resume after any readable frame.

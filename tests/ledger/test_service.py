@@ -359,6 +359,23 @@ async def test_worker_that_expects_another_shard_does_not_halt_the_server(deploy
     }
 
 
+async def test_shard_is_available_alone_only_after_the_other_has_confirmed_the_layout(
+    deployment, short_timeouts
+):
+    deployment.configure(shard_count=2)
+    keys = {key.get_shard_index(2): key for key in (make_key(b"%d" % n) for n in range(20))}
+    deployment.start_servers("s1-0")
+    client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
+    deployment.tasks[client] = asyncio.create_task(client.run())
+    await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
+    assert not client.is_available_for(keys[1])
+    deployment.start_servers("s0-0")
+    await wait_for_availability(client, True)
+    await deployment.stop("s0-0")
+    await wait_until(lambda: asyncio.sleep(0, not client.is_available_for(keys[0])))
+    await wait_until(lambda: asyncio.sleep(0, client.is_available_for(keys[1])))
+
+
 async def test_unknown_server_name_lists_the_names(deployment):
     with pytest.raises(ConfigError, match="s0-0, s0-1"):
         await serve_ledger(deployment.config, "other")

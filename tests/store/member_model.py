@@ -347,6 +347,9 @@ class FakeNode:
             raise StoreUnavailableError("too many learners")
         return member.member_id
 
+    async def add_placeholder(self):
+        await self._propose_entry("add", ClusterMember(self._world.random.getrandbits(63), None, False))
+
     async def promote_learner(self, member_id):
         await self._propose_entry("promote", member_id)
 

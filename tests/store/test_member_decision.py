@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from spotmesh.store.member.decision import Seed, Wait, plan_start
 from spotmesh.store.member.messages import TERMS_PER_GENERATION, DiskReport, LogPosition, Report
@@ -24,6 +25,10 @@ def plan_for_all(disks):
         ([create_disk(1, 2, 9), create_disk(1, 2, 10), EMPTY], Seed("b", 2)),
         ([create_disk(1, 2, 99), create_disk(1, 3, 10), DAMAGED], Seed("b", 2)),
         ([create_disk(1, 50, 99), create_disk(1, 50, 99), create_disk(2, 0, 10)], Seed("c", 3)),
+        (
+            [create_disk(1, 2, 10), replace(create_disk(1, 2, 9), etcd_series="3.4"), create_disk(1, 2, 10)],
+            Seed("b", 2, log_source="a"),
+        ),
         # A crash during the first start: the others promised a generation but never joined.
         (
             [DiskReport(4, is_original=True), create_disk(1, 1, 5), DiskReport(1, is_original=True)],

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ from spotmesh.store.member.messages import (
     ClusterView,
     DiskReport,
     Invitation,
+    LogEntry,
     LogPosition,
 )
 from tests.support.etcd import EtcdCluster
@@ -111,3 +113,30 @@ def test_second_supervisor_cannot_lock_the_directory(disk, tmp_path):
     assert disk.try_lock()
     with contextlib.closing(DataDirectory(tmp_path)) as second_disk:
         assert not second_disk.try_lock()
+
+
+def test_copy_of_a_members_directory_is_neither_used_nor_deleted(disk):
+    log = disk.prepare_seed(1, "member", "http://127.0.0.1:1")
+    expected, directory = disk.read_report(), disk.get_etcd_directory(log.member_id)
+    copy = shutil.copytree(directory, directory.with_suffix(".bak"))
+    append_entry(copy / "member/wal", TERMS_PER_GENERATION)
+    assert disk.read_report() == expected
+    disk.delete_other_members(0)
+    assert copy.exists() and not directory.exists()
+
+
+@pytest.mark.parametrize(("first_index", "expected_indexes"), [(15, range(15, 21)), (10, []), (21, [])])
+def test_entries_beyond_a_damaged_one_are_salvaged_only_without_a_gap(
+    tmp_path, first_index, expected_indexes
+):
+    wal.create_log(tmp_path, member_id=7, cluster_id=9)
+    entries = [LogEntry(LogPosition(1, index), b"entry %d" % index) for index in range(1, 21)]
+    path = wal.append_entries(wal.read_log(tmp_path), entries).last_segment
+    assert wal.read_entries(wal.read_log(tmp_path), LogPosition(1, 5)) == entries[5:]
+    assert wal.read_entries(wal.read_log(tmp_path), LogPosition(2, 5)) == []
+    content = path.read_bytes()
+    offset = content.index(b"entry 10")
+    path.write_bytes(content[:offset] + b"\xff" * 30 + content[offset + 30 :] + bytes(1000))
+    assert wal.salvage_entries(wal.read_log(tmp_path), first_index) == [
+        b"entry %d" % index for index in expected_indexes
+    ]

@@ -92,3 +92,50 @@ def test_member_that_left_the_configuration_stops_counting_as_a_voter():
         assert world.violation is None
 
     run_world(0, operate, member_count=5)
+
+
+def test_disks_that_return_to_a_store_that_formed_without_them_are_kept():
+    async def operate(world):
+        await world.kill_all_members()
+        disks, writes = world.disks, list(world.acknowledged)
+        world.disks = {name: Disk() for name in world.names}
+        await world.start_and_settle(world.names)
+        for name in world.names:
+            await world.kill_member(name)
+            world.disks[name] = disks[name]
+            await world.start_and_settle([name])
+        assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in world.names)
+
+    run_world(0, operate)
+
+
+@pytest.mark.parametrize("do_all_restart", [False, True])
+def test_writes_need_a_majority_of_the_configured_members(monkeypatch, do_all_restart):
+    start_learner, failing_names = FakeNode.start_learner, set()
+
+    async def start_or_exit(node, invitation):
+        await start_learner(node, invitation)
+        for name in failing_names:
+            node._world.processes.pop(name, None)
+
+    async def operate(world):
+        monkeypatch.setattr(FakeNode, "start_learner", start_or_exit)
+        for name in world.names[3:]:
+            failing_names.add(name)
+            await world.kill_member(name)
+            await world.start_and_settle([name])
+        if do_all_restart:
+            await world.kill_all_members()
+            await world.start_and_settle(world.names)
+        assert all(map(world.is_serving, world.names[:3]))
+        await world.kill_member(world.names[2])
+        await asyncio.sleep(1)
+        writes = list(world.acknowledged)
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert world.acknowledged == writes
+        failing_names.clear()
+        await world.start_and_settle(world.names[2:3])
+        assert all(map(world.is_serving, world.names))
+        assert len(world.processes[world.names[0]].voter_ids) == 5
+
+    run_world(0, operate, member_count=5)

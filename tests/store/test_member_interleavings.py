@@ -95,7 +95,7 @@ def test_a_thousand_more_interleavings(first_seed):
 
 
 def test_model_detects_a_store_that_serves_from_one_disk(monkeypatch):
-    monkeypatch.setattr(decision, "MIN_VOTER_COUNT", 1)
+    monkeypatch.setattr(decision, "get_min_voter_count", lambda _: 1)
     assert any("write" in (find_violation(seed) or "") for seed in range(100))
 
 

@@ -38,7 +38,9 @@ async def lose_two_disks(world):
 def test_interrupted_recovery_leaves_the_store_stopped_and_can_be_repeated(seed):
     async def operate(world):
         await lose_two_disks(world)
-        source_name = world.names[1]
+        with pytest.raises(RecoveryError, match="has no log"):
+            await recover_store(FakePeers(world, "operator"), world.names, world.names[1])
+        source_name = world.names[0]
         with pytest.raises(asyncio.CancelledError):
             await recover_store(PeersWithoutSeedOrders(world, "operator"), world.names, source_name)
         await asyncio.sleep(SETTLE_DURATION_S)
@@ -204,5 +206,15 @@ def test_aborted_recovery_does_not_delay_a_later_restart():
         world.start_member(world.names[2])
         await asyncio.sleep(3)
         assert world.processes
+
+    run_world(0, operate)
+
+
+@pytest.mark.xfail(reason="known-23", strict=True)
+def test_majority_restarts_unattended_while_one_member_stays_down():
+    async def operate(world):
+        await world.kill_all_members()
+        await world.start_and_settle(world.names[1:])
+        assert all(map(world.is_serving, world.names[1:]))
 
     run_world(0, operate)

@@ -105,3 +105,15 @@ async def test_writer_that_stalls_inside_a_transaction_does_not_block_the_others
             assert await store.commit([], [Put("key", b"2")])
         finally:
             await store.close()
+
+
+async def test_database_restored_from_an_sql_dump_opens(tmp_path):
+    store = SqliteStore(str(tmp_path / "store.db"))
+    await store.commit([], [Put("key", b"1")])
+    await store.close()
+    source, target = (sqlite3.connect(tmp_path / name) for name in ("store.db", "restored.db"))
+    with contextlib.closing(source), contextlib.closing(target):
+        target.executescript("\n".join(source.iterdump()))
+    store = SqliteStore(str(tmp_path / "restored.db"))
+    assert await read_value(store, "key") == b"1"
+    await store.close()

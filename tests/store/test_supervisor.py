@@ -107,6 +107,13 @@ async def test_untested_etcd_version_is_refused_by_name(tmp_path):
         await supervise_member(cluster.config, cluster.security, cluster.names[0])
 
 
+async def test_restored_etcd_snapshot_is_not_taken_for_an_empty_disk(tmp_path):
+    cluster = SupervisedCluster(tmp_path)
+    os.makedirs(f"{cluster.config.members[cluster.names[0]].data_directory}/member/snap")
+    with pytest.raises(ConfigError, match="etcdctl snapshot restore"):
+        await asyncio.wait_for(supervise_member(cluster.config, cluster.security, cluster.names[0]), 30)
+
+
 async def test_missing_executable_is_named(tmp_path):
     cluster = SupervisedCluster(tmp_path, executable="no-such-etcd")
     with pytest.raises(ConfigError, match="no-such-etcd"):
@@ -160,8 +167,7 @@ class PeersWithDelayedSeedOrders(Peers):
 
 
 @pytest.mark.scenario
-@pytest.mark.parametrize("keeps_log", [True, False])
-async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path, keeps_log):
+async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path):
     async with SupervisedCluster(tmp_path) as cluster:
         await commit_with_retries(cluster.store, Put("key", b"value"))
         survivor, *others = cluster.names
@@ -170,11 +176,10 @@ async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path, keeps_l
             cluster.replace_disk(name, "empty")
         cluster.start_members(*others)
         await cluster.wait_for_unready_reason(survivor, "are empty")
-        source_name = survivor if keeps_log else others[0]
         async with open_peers(cluster, PeersWithDelayedSeedOrders) as peers:
-            assert await recover_store(peers, cluster.names, source_name) == Seed(source_name, 1_000_000)
+            assert await recover_store(peers, cluster.names, survivor) == Seed(survivor, 1_000_000)
         await cluster.wait_until_ready()
-        assert await read_value(cluster.store, "key") == (b"value" if keeps_log else None)
+        assert await read_value(cluster.store, "key") == b"value"
 
 
 @pytest.mark.scenario

@@ -62,6 +62,8 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
         exit_with_error(f"the store of ledger shard {shard_index} is unavailable: {error}")
     finally:
         await asyncio.gather(*(store.close() for store in stores))
+    if header.position == 1 and not discards_log:
+        typer.echo(f"Warning: the store of shard {shard_index} held no log, so no earlier ID is known.")
     typer.echo(
         f"Shard {shard_index} resumes in epoch {header.epoch}. "
         f"It refuses UUIDv7 IDs dated up to {MAX_ID_LEAD_MS // 1000} s after a server resumes it."

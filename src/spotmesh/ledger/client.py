@@ -91,6 +91,8 @@ class _ShardClient:
         self.links: dict[str, _ServerLink | None] = dict.fromkeys(self.servers)
         self.checkpoint = Checkpoint()
         self.is_available = False
+        self.is_layout_confirmed = False
+        """A server with this worker's layout has found that layout in its store."""
         self._layout = (shard_index, len(config.shards))
         self._selected: _ServerLink | None = None
         self._tick_count = 0
@@ -136,6 +138,7 @@ class _ShardClient:
         if not link.has_matching_layout:
             link.has_matching_layout = True
             link.send_request(Request(self.checkpoint, is_selected=False))
+        self.is_layout_confirmed |= status.state is not ServerState.LOADING
         if status.is_blocked:
             logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
@@ -238,6 +241,13 @@ class LedgerClient:
         False at once if all servers of a shard are blocked, as by a full store.
         """
         return all(shard.is_available for shard in self._shards)
+
+    def is_available_for(self, key: RequestKey) -> bool:
+        """Like is_available, for the shard of key.
+
+        Each other shard must have answered once: an added shard is protected only by the old ones' recovery.
+        """
+        return self._get_shard(key).is_available and all(shard.is_layout_confirmed for shard in self._shards)
 
     @property
     def unavailable_reason(self) -> str | None:

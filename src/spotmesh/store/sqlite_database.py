@@ -237,7 +237,8 @@ class Database:
             yield
 
     def _has_schema(self) -> bool:
-        return bool(self._execute("PRAGMA user_version").fetchone()[0])
+        # A database that was restored from an SQL dump has no user_version.
+        return bool(self._execute("SELECT 1 FROM sqlite_master WHERE name = 'counters'").fetchall())
 
     def _get_revision(self) -> int:
         return int(self._execute("SELECT revision FROM counters").fetchone()[0])

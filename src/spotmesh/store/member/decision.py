@@ -5,18 +5,20 @@ same generation. There are two ways to start etcd:
 
 - Join: the leader's supervisor removes the old ID and invites the member as a learner with a new ID.
 - Seed: all members are stopped, and the one with the most advanced log starts the next generation as
-  its only voter. Clients are kept out until a second voter holds that log. If that member's disk has a
+  its only voter. Clients are kept out until a majority holds that log. If that member's disk has a
   fault, another member seeds after it has copied the entries that it lacks.
 
-So every acknowledged entry is on at least two disks, and Raft's election restriction shows that the most
-advanced of all logs contains it as long as one of those disks is intact. No decision reads a clock;
-timeouts only stop a process, which is always safe.
+There are always enough voters that their quorum is a majority of the configured members; a *placeholder*, a
+voter that never runs, fills in where necessary. So every acknowledged entry is on a majority of the disks,
+and Raft's election restriction shows that the most advanced of all logs contains it as long as one of those
+disks is intact. No decision reads a clock; timeouts only stop a process, which is always safe.
 """
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from spotmesh.store.member.messages import (
+    GENERATIONS_PER_RECOVERY,
     ClusterMember,
     ClusterView,
     DiskReport,
@@ -67,8 +69,18 @@ class OpenGate:
     pass
 
 
+@dataclass(frozen=True)
+class AddPlaceholder:
+    pass
+
+
 def get_quorum_size(voter_count: int) -> int:
     return voter_count // 2 + 1
+
+
+def get_min_voter_count(member_count: int) -> int:
+    """Return the fewest voters whose quorum is a majority of member_count."""
+    return max(1, 2 * get_quorum_size(member_count) - 2)
 
 
 def get_disks(reports: Reports) -> dict[str, DiskReport]:
@@ -120,19 +132,42 @@ def select_seed(disks: Mapping[str, DiskReport]) -> Seed | None:
     newest_name, candidates = find_most_advanced(disks), find_candidates(disks, find_disk_faults(disks))
     if not candidates:
         return None
-    min_rank = min(disk.failure_rank for disk in candidates.values())
-    name = find_most_advanced(
-        {key: disk for key, disk in candidates.items() if disk.failure_rank == min_rank}
-    )
+    # A seed raises the cluster's version to its own, after which an older etcd cannot join.
+    ranks = {name: (disk.failure_rank, disk.etcd_series) for name, disk in candidates.items()}
+    name = find_most_advanced({key: disks[key] for key in ranks if ranks[key] == min(ranks.values())})
     log_source = None if disks[name].position == disks[newest_name].position else newest_name
     return Seed(name, get_last_generation(disks) + 1, log_source)
 
 
+def find_join_obstacle(disk: DiskReport, view: ClusterView) -> str | None:
+    """Return why the member must not replace its data with that of the running cluster."""
+    if disk.write_error:
+        return "it cannot write"
+    is_same_history = (disk.cluster_id, disk.recovery_ids) == (
+        view.cluster_id,
+        view.recovery_ids[: len(disk.recovery_ids)],
+    )
+    is_abandoned = disk.source_name and get_position(disk).generation < disk.generation <= view.generation
+    if disk.position and not is_same_history and not is_abandoned:
+        return (
+            "its disk comes from another cluster or recovery. Empty its data_directory, or restart the "
+            "other members with their right disks"
+        )
+    return None
+
+
 def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitation | Seed | Wait:
     """Decide for the stopped member `name`. reports includes its own."""
-    for report in reports.values():
-        if report.invitation and report.invitation.incarnation == reports[name].incarnation:
-            return report.invitation
+    own_disk = reports[name].disk
+    for key, report in reports.items():
+        invitation = report.invitation
+        if invitation and invitation.incarnation != reports[name].incarnation:
+            invitation = None
+        offer = invitation or (report.status if report.is_leader else None)
+        if offer and own_disk and (obstacle := find_join_obstacle(own_disk, offer.view)):
+            return Wait(f"this member does not join {key}, because {obstacle}")
+        if invitation:
+            return invitation
     if leader_name := next((key for key, report in reports.items() if report.is_leader), None):
         return Wait(f"waiting for an invitation from the leader, {leader_name}")
     if unreachable := [key for key in names if key not in reports]:
@@ -182,7 +217,7 @@ def plan_membership(
     invitation: Invitation | None,
     failed_names: Collection[str],
     invited_names: Sequence[str],
-) -> OpenGate | Remove | Invite | Promote | None:
+) -> OpenGate | AddPlaceholder | Remove | Invite | Promote | None:
     """Decide the leader's next change. reports must have been requested after status was read.
 
     Members are replaced one at a time: etcd allows one learner, and each removal shrinks the quorum.
@@ -190,7 +225,12 @@ def plan_membership(
     since their last invitation, earliest first; they wait for the other stopped members.
     """
     view = status.view
-    if status.is_gated and len(view.voters) >= min(MIN_VOTER_COUNT, len(names)):
+    min_voter_count = get_min_voter_count(len(names))
+    # An operator's recovery serves from a minority.
+    is_forced = view.generation % GENERATIONS_PER_RECOVERY == 0
+    if status.is_gated and len(view.voters) >= (
+        min(MIN_VOTER_COUNT, len(names)) if is_forced else min_voter_count
+    ):
         return OpenGate()
     if learner := next((member for member in view.members if member.is_learner), None):
         if learner.name is None or learner.name in failed_names:
@@ -205,17 +245,24 @@ def plan_membership(
             learner.member_id,
         )
         return None if is_invited else Remove(learner.member_id)
-    stopped_names = [name for name, disk in get_disks(reports).items() if not disk.write_error]
+    running_count, majority_count = len(get_running_voters(view, reports)), get_quorum_size(len(names))
+    if len(view.voters) < min_voter_count and running_count >= majority_count:
+        return AddPlaceholder()
     voter_ids = {voter.name: voter.member_id for voter in view.voters}
-    # A voter that has left the configuration goes once the configured ones are a quorum without it.
-    required_count = max(get_quorum_size(len(view.voters) - 1), min(MIN_VOTER_COUNT, len(names)))
-    if None in voter_ids and len(get_running_voters(view, reports)) >= required_count:
+    has_surplus_voter = None in voter_ids and get_quorum_size(len(view.voters)) > majority_count
+    if has_surplus_voter and running_count >= get_quorum_size(len(view.voters) - 1):
         return Remove(voter_ids[None])
+    stopped_names = [name for name, disk in get_disks(reports).items() if not find_join_obstacle(disk, view)]
     if not stopped_names:
         return None
     ranks = {name: rank for rank, name in enumerate(invited_names, start=1)}
     name = min(stopped_names, key=lambda key: (ranks.get(key, 0), key in voter_ids))
-    return Remove(voter_ids[name]) if name in voter_ids else Invite(name)
+    return plan_removal(names, view, voter_ids[name]) if name in voter_ids else Invite(name)
+
+
+def plan_removal(names: Collection[str], view: ClusterView, voter_id: int) -> AddPlaceholder | Remove:
+    """The minimum is even, so one more voter leaves the quorum's size as it is."""
+    return AddPlaceholder() if len(view.voters) == get_min_voter_count(len(names)) else Remove(voter_id)
 
 
 def get_running_voters(view: ClusterView, reports: Reports) -> list[ClusterMember]:

@@ -31,6 +31,9 @@ from spotmesh.store.member.process import SNAPSHOT_ENTRY_COUNT
 
 logger = logging.getLogger(__name__)
 
+_ID_PATTERN = "[0-9a-f]" * 16
+_ETCD_DIRECTORY_PATTERN = f"etcd-{_ID_PATTERN}"
+
 
 def _sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
@@ -75,9 +78,12 @@ class DataDirectory:
         """Read the logs, while etcd is stopped. The prepare_* methods use the result."""
         logs = []
         is_damaged = False
-        for directory in self._path.glob("etcd-*"):
+        for directory in self._path.glob(_ETCD_DIRECTORY_PATTERN):
             try:
-                logs.append(wal.read_log(directory / "member/wal"))
+                candidate = wal.read_log(directory / "member/wal")
+                if directory != self.get_etcd_directory(candidate.member_id):
+                    raise wal.DamagedLogError(f"{directory} holds member {candidate.member_id:x}")
+                logs.append(candidate)
             except (wal.DamagedLogError, OSError) as error:
                 logger.warning("ignoring a damaged log: %s", error)
                 is_damaged = True
@@ -116,7 +122,7 @@ class DataDirectory:
         return None
 
     def read_recovery_ids(self, member_id: int) -> tuple[int, ...]:
-        paths = sorted(self.get_etcd_directory(member_id).glob("recovery-*"))
+        paths = sorted(self.get_etcd_directory(member_id).glob(f"recovery-*-{_ID_PATTERN}"))
         return tuple(int(path.name[-16:], 16) for path in paths)
 
     def read_entries(self, position: LogPosition) -> list[LogEntry]:
@@ -212,7 +218,7 @@ class DataDirectory:
         return log
 
     def delete_other_members(self, member_id: int) -> None:
-        for directory in list(self._path.glob("etcd-*")):
+        for directory in list(self._path.glob(_ETCD_DIRECTORY_PATTERN)):
             if directory != self.get_etcd_directory(member_id):
                 # The rename is atomic, so a crash leaves no partly deleted log.
                 self._delete_temporary()
@@ -223,7 +229,8 @@ class DataDirectory:
     def _pad_log(self, log: wal.Log, term: int) -> wal.Log:
         """Extend a log that ends before its database, because etcd skips entries up to the applied index.
 
-        The surplus makes etcd take a snapshot, so learners copy the database instead of replaying the log.
+        Intact entries beyond the damage are kept. The surplus makes etcd take a snapshot, so learners copy
+        the database instead of replaying the log.
         """
         paths = self.get_etcd_directory(log.member_id).glob("member/snap/*-*.snap")
         snapshots = [LogPosition(*(int(part, 16) for part in path.stem.split("-"))) for path in paths]
@@ -232,10 +239,11 @@ class DataDirectory:
             (item for item in snapshots if log.position.index < item.index <= self._applied_index),
             default=None,
         )
-        indexes = range((snapshot or log.position).index + 1, self._applied_index + SNAPSHOT_ENTRY_COUNT + 2)
-        return wal.append_entries(
-            log, (LogEntry(LogPosition(term, index), b"") for index in indexes), snapshot
-        )
+        first_index = (snapshot or log.position).index + 1
+        values = [b""] * (self._applied_index + 1 - first_index)
+        values += wal.salvage_entries(log, self._applied_index + 1) + [b""] * (SNAPSHOT_ENTRY_COUNT + 1)
+        entries = [LogEntry(LogPosition(term, index), data) for index, data in enumerate(values, first_index)]
+        return wal.append_entries(log, entries, snapshot)
 
     def _read_generation(self) -> int:
         suffixes = [path.name.removeprefix("generation-") for path in self._path.glob("generation-*")]

@@ -136,7 +136,7 @@ class Lifecycle:
         if not status.has_leader:
             return "etcd has no leader; " + RECOVERY_ADVICE.format(name=self._name)
         if status.is_gated:
-            return "the store refuses clients until a second member has joined"
+            return "the store refuses clients until more members have joined"
         if status.has_space_alarm:
             return "the store refuses writes because its database reached quota_bytes"
         return None

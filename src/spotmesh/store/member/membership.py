@@ -63,6 +63,8 @@ class Membership:
                     return learner is not None
                 case decision.OpenGate():
                     await self._node.open_gate()
+                case decision.AddPlaceholder():
+                    await self._node.add_placeholder()
                 case decision.Remove(member_id):
                     await self._node.remove_member(member_id)
                 case decision.Promote(member_id):
@@ -102,7 +104,7 @@ class Membership:
 
     async def _compare_databases(
         self, status: EtcdStatus, reports: decision.Reports
-    ) -> decision.Remove | None:
+    ) -> decision.AddPlaceholder | decision.Remove | None:
         """An invited member replaces its database with the leader's, so most voters must agree with that."""
         voter_ids = {
             voter.name: voter.member_id
@@ -117,4 +119,4 @@ class Membership:
         if 2 * len(different_names) > len(matches):
             raise UnfitLeaderError(cause)
         logger.error("%s: %s", self._name, cause)
-        return decision.Remove(voter_ids[different_names[0]])
+        return decision.plan_removal(self._names, status.view, voter_ids[different_names[0]])

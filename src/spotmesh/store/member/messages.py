@@ -49,6 +49,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     """A random number for each `recover-store` in the log's history, oldest first."""
     source_name: str | None = None
     """The `recover-store --source` to which generation was promised."""
+    etcd_series: str = "3.5"
     start_error: str | None = None
     """Why etcd's last start failed, unless the member has voted since."""
     failure_rank: int = 0
@@ -58,7 +59,7 @@ class DiskReport(msgspec.Struct, frozen=True):
 class ClusterMember(msgspec.Struct, frozen=True):
     member_id: int
     name: str | None
-    """None if the configuration has no such member."""
+    """None if the configuration has no such member, as for a placeholder."""
     is_learner: bool
 
 
@@ -86,7 +87,7 @@ class EtcdStatus(msgspec.Struct, frozen=True):
     is_leader: bool
     is_learner: bool
     is_gated: bool
-    """The cluster refuses clients until its log is on more than one disk."""
+    """The cluster refuses clients until its log is on enough disks."""
     has_space_alarm: bool = False
     database_bytes: int = 0
     used_database_bytes: int = 0

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import time
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
+from msgspec.structs import replace
 
 from spotmesh.config.security import MutualTlsConfig
 from spotmesh.config.store import EtcdConfig
@@ -26,7 +28,7 @@ from spotmesh.store.member.messages import (
     LogEntry,
     LogPosition,
 )
-from spotmesh.store.member.process import EtcdProcess, build_command, get_url
+from spotmesh.store.member.process import EtcdProcess, build_command, get_url, read_etcd_series
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +66,7 @@ class Node:
         self._name = name
         self._disk = disk
         self._command = build_command(config, name, tls)
+        self._etcd_series = read_etcd_series(self._command[0])
         self._peer_urls = {key: get_url(member.peer_address, tls) for key, member in config.members.items()}
         self._credentials = load_channel_credentials(tls)
         self._process: EtcdProcess | None = None
@@ -73,7 +76,7 @@ class Node:
         self._disk_executor = ThreadPoolExecutor(1, thread_name_prefix="disk")
 
     async def read_disk(self) -> DiskReport:
-        return await self._access_disk(self._disk.read_report)
+        return replace(await self._access_disk(self._disk.read_report), etcd_series=self._etcd_series)
 
     async def read_last_index(self, member_id: int) -> int:
         return await self._access_disk(self._disk.read_last_index, member_id)
@@ -149,6 +152,10 @@ class Node:
     async def add_learner(self, name: str) -> int:
         request = rpc.MemberAddRequest(peerURLs=[self._peer_urls[name]], isLearner=True)
         return int((await _call(self._endpoint.cluster.MemberAdd, request)).member.ID)
+
+    async def add_placeholder(self) -> None:
+        request = rpc.MemberAddRequest(peerURLs=[f"unix://placeholder-{secrets.token_hex(8)}:0"])
+        await _call(self._endpoint.cluster.MemberAdd, request)
 
     async def promote_learner(self, member_id: int) -> None:
         await _call(self._endpoint.cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member_id))

@@ -105,6 +105,12 @@ def _select_source(reports: decision.Reports, source_name: str | None) -> decisi
             raise RecoveryError(
                 f"source {source_name!r} cannot start: {describe_disk_faults(disks)[source_name]}"
             )
+        names_with_log = [name for name, disk in disks.items() if disk.position]
+        if names_with_log and source_name not in names_with_log:
+            raise RecoveryError(
+                f"source {source_name!r} has no log, unlike {', '.join(sorted(names_with_log))}; "
+                "to start an empty store, empty each data_directory"
+            )
         return decision.Seed(source_name, generation)
     if conflict := decision.find_history_conflict(disks):
         raise RecoveryError(f"{conflict}; select one with --source")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -42,6 +43,11 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
     credentials = load_credentials(security)
     require_tls_outside_loopback(member.client_listen_address or member.client_address, credentials)
     require_tls_outside_loopback(member.peer_listen_address or member.peer_address, credentials)
+    if os.path.exists(Path(member.data_directory, "member")):
+        raise ConfigError(
+            f"data_directory {member.data_directory} holds member/, which `etcdctl snapshot restore` or "
+            "a plain etcd wrote; only a copy of a whole data_directory can be restored"
+        )
     async with contextlib.AsyncExitStack() as stack:
         try:
             disk = stack.enter_context(contextlib.closing(DataDirectory(Path(member.data_directory))))

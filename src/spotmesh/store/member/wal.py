@@ -11,7 +11,7 @@ import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import google_crc32c
 from google.protobuf import descriptor_pb2, message_factory
@@ -78,22 +78,29 @@ class _Segment:
 
 def _iterate_records(path: Path) -> Iterator[tuple[Any, int]]:
     """Yield each record and its end offset, up to the preallocated zeros or the first damaged frame."""
-    offset = crc = 0
     with path.open("rb") as file:
-        file_size = os.fstat(file.fileno()).st_size
-        while length := int.from_bytes(file.read(_FRAME_HEADER.size), "little") & _LENGTH_MASK:
-            padded_length = length + -length % 8
-            offset += _FRAME_HEADER.size + padded_length
-            if offset > file_size:
-                return
-            try:
-                record = Record.FromString(file.read(padded_length)[:length])
-            except DecodeError:
-                return
-            crc = record.crc if record.type == CRC_RECORD else google_crc32c.extend(crc, record.data)
-            if crc != record.crc or crc >> 32 or not METADATA_RECORD <= record.type <= SNAPSHOT_RECORD:
+        yield from _iterate_frames(file, os.fstat(file.fileno()).st_size, 0)
+
+
+def _iterate_frames(file: BinaryIO, file_size: int, start_offset: int) -> Iterator[tuple[Any, int]]:
+    """Inside a file, the first frame only supplies the CRC that the next one continues."""
+    offset, crc = file.seek(start_offset), None if start_offset else 0
+    while length := int.from_bytes(file.read(_FRAME_HEADER.size), "little") & _LENGTH_MASK:
+        padded_length = length + -length % 8
+        offset += _FRAME_HEADER.size + padded_length
+        if offset > file_size:
+            return
+        try:
+            record = Record.FromString(file.read(padded_length)[:length])
+        except DecodeError:
+            return
+        if record.crc >> 32 or not METADATA_RECORD <= record.type <= SNAPSHOT_RECORD:
+            return
+        if crc is not None:
+            if record.type != CRC_RECORD and record.crc != google_crc32c.extend(crc, record.data):
                 return
             yield record, offset
+        crc = record.crc
 
 
 def _read_segment(path: Path) -> _Segment:
@@ -158,10 +165,7 @@ def read_log(directory: Path) -> Log:
 
 
 def read_entries(log: Log, position: LogPosition) -> list[LogEntry]:
-    """Return about MAX_READ_BYTES of the entries that follow position, or none if the log lacks position.
-
-    Membership changes become empty entries, because a seed replaces the membership anyway.
-    """
+    """Return about MAX_READ_BYTES of the entries that follow position, or none if the log lacks position."""
     paths = sorted(log.last_segment.parent.glob("*.wal"))
     start = bisect.bisect_right(paths, position.index, key=lambda path: int(path.stem[-16:], 16))
     entries: list[LogEntry] = []
@@ -178,11 +182,32 @@ def read_entries(log: Log, position: LogPosition) -> list[LogEntry]:
             if offset < 0:
                 entries, has_position = [], LogPosition(entry.term, entry.index) == position
             elif offset <= len(entries):
-                data = entry.data if entry.type == NORMAL_ENTRY else b""
-                entries[offset:] = [LogEntry(LogPosition(entry.term, entry.index), data)]
+                entries[offset:] = [LogEntry(LogPosition(entry.term, entry.index), _get_portable_data(entry))]
         crc = record.crc
     end_offsets = list(itertools.accumulate(len(entry.data) for entry in entries))
     return entries[: bisect.bisect_left(end_offsets, MAX_READ_BYTES) + 1] if has_position else []
+
+
+def salvage_entries(log: Log, first_index: int) -> list[bytes]:
+    """Return the data of the consecutive entries from first_index on that lie beyond the log's damage."""
+    values: list[bytes] = []
+    with log.last_segment.open("rb") as file:
+        offset, end_offset, file_size = log.end_offset, len(file.read().rstrip(b"\0")), file.tell()
+        while offset < end_offset:
+            records, offset = _iterate_frames(file, file_size, offset), offset + _FRAME_HEADER.size
+            for record, record_end_offset in records:
+                offset = record_end_offset
+                if record.type == ENTRY_RECORD:
+                    entry = Entry.FromString(record.data)
+                    if entry.index <= first_index + len(values):
+                        del values[max(0, entry.index - first_index) :]
+                        values += [_get_portable_data(entry)] if entry.index >= first_index else []
+    return values
+
+
+def _get_portable_data(entry: Any) -> bytes:
+    """A membership change becomes an empty entry, because a seed replaces the membership anyway."""
+    return bytes(entry.data) if entry.type == NORMAL_ENTRY else b""
 
 
 def _write_records(path: Path, offset: int, crc: int, records: Iterable[tuple[int, Any]]) -> None:

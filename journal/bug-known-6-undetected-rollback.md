@@ -1,0 +1,19 @@
+# known-6: a rollback without a witness goes undetected (partly open)
+
+**Found by.** The project's own journal and documents. An independent model tester added the lead below.
+
+**Symptom.** If all ledger disks are rolled back while all ledgers and routers are down, IDs complete again. The lead: a
+restarted ledger could also serve a restarted router before the one that knew of the rollback had connected.
+
+**Cause.** The only evidence is in the memory of processes that stayed up.
+
+**Fix.** A starting ledger waits up to 2 s for the checkpoints of all configured workers. Without any witness, the state
+equals that of an ordinary restart at the earlier time, so no check can tell them apart. Refusing all earlier UUIDv7 IDs
+after each full restart was rejected: it would refuse valid IDs, and protect no others. Remembering other IDs forever
+needs unbounded space.
+
+**Test.** `test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback` in `tests/ledger/test_service.py`; its
+case without the wait grants the ID twice. That case and `test_rollback_that_no_process_witnessed_is_detected` are
+expected to fail.
+
+**Costs and limits.** While a router is down, a restarted ledger takes over up to 2 s later.

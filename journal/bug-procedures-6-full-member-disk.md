@@ -1,0 +1,12 @@
+# procedures-6: one full disk kept the store down
+
+**Found by.** An independent model tester.
+
+**Symptom.** The most advanced member's supervisor crashed with ENOSPC at each start, and selected itself again.
+
+**Cause.** An OSError while preparing a start ended the supervisor.
+
+**Fix.** The write probe of storage-10 reports a full disk, and an OSError counts as a failed start (storage-8).
+
+**Test.** `tests/store/test_member_recovery.py`, `test_recovery_from_a_source_that_cannot_start_is_an_error`, and the
+tests of storage-8 and storage-10.
