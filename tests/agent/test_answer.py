@@ -17,7 +17,9 @@ from tests.support.recorded_generation import RecordedGeneration, assemble_messa
 
 BODY = {"model": "coder", "messages": [{"role": "user", "content": "Hi"}], "stream": True}
 MESSAGE_TRAITS = EngineTraits(continues_messages=True, continues_reasoning=True, keeps_reasoning=True)
-ID_TRAITS = EngineTraits(continues_messages=True, continues_token_ids=True, delays_text_for_stop=True)
+ID_TRAITS = EngineTraits(
+    continues_messages=True, continues_token_ids=True, delays_text_for_stop=True, includes_stop_text=True
+)
 TOKENS = st.lists(st.text('ab \n"\\\0é', min_size=1, max_size=3), max_size=8)
 
 
@@ -59,6 +61,7 @@ def test_transcript_describes_what_the_client_has_and_ends_where_an_engine_can_c
             assert message == ({"role": "assistant", **prefix.texts} if prefix.has_output else {})
             delivered = "".join(prefix.texts.values())
             assert delivered == "".join(text for _, text in tokens[: prefix.token_count]).rstrip()
+            assert not delivered.endswith(tuple(stop[: length + 1] for length in range(len(stop))))
     expected = {"role": "assistant", "reasoning": "".join(reasoning), "content": "".join(content)}
     if arguments:
         answer.add_piece(Piece({"tool_calls": [{"index": 0, "function": {"name": "f"}}]}, 1))
@@ -129,9 +132,11 @@ async def test_token_ids_without_text_are_not_part_of_the_prefix():
 
 async def test_token_ids_ahead_of_the_text_are_not_used():
     """vLLM's tool parser withholds a `<` whose ID it has sent."""
-    assert resume_with_token_ids("content").plan_from_token_ids([1], "a<")["messages"][-1]["content"] == "a"
+    content, reasoning = resume_with_token_ids("content"), resume_with_token_ids("reasoning")
+    assert [answer.plan_from_token_ids([1], "a<") for answer in (content, reasoning)] == [None, None]
+    assert content.plan_from_text()["messages"][-1]["content"] == "a"
     with pytest.raises(NotResumableError):
-        resume_with_token_ids("reasoning").plan_from_token_ids([1], "a<")
+        reasoning.plan_from_text()
 
 
 async def test_engine_that_ignores_the_token_ids_is_detected_before_any_output():
@@ -155,10 +160,10 @@ async def test_reasoning_that_continues_as_content_without_a_closing_token_is_de
 
 
 @pytest.mark.parametrize("keeps_whitespace", [True, False])
-@pytest.mark.parametrize(("text", "max_lag"), [("word ", 0), ("a line\n", 0), ("}\n", 1), ("#", 1)])
+@pytest.mark.parametrize(("text", "max_lag"), [("word ", 0), ("a line\n", 0), ("}\n", 1)])
 async def test_visible_text_waits_for_at_most_one_event(text, max_lag, keeps_whitespace):
     """Some servers end every event with a space or a newline."""
-    generation = RecordedGeneration(BODY | {"stop": ["\n\n###", "##!"]})
+    generation = RecordedGeneration(BODY | {"stop": ["##!"] if max_lag else ["\n\n###", "##!"]})
     answer = Answer(
         generation, EngineTraits(continues_messages=True, keeps_trailing_whitespace=keeps_whitespace)
     )
@@ -168,6 +173,15 @@ async def test_visible_text_waits_for_at_most_one_event(text, max_lag, keeps_whi
         assert keeps_whitespace or generation.text == generation.text.rstrip()
     answer.finish(Ending("stop", 5))
     assert generation.text == text * 5
+
+
+@pytest.mark.parametrize("token", ["#", "}\n"])
+async def test_token_that_may_begin_a_stop_string_waits_exactly_until_that_is_ruled_out(token):
+    generation = RecordedGeneration(BODY | {"stop": ["\n\n###", "##!"]})
+    answer = Answer(generation, EngineTraits(continues_messages=True, keeps_trailing_whitespace=True))
+    for text, expected_text in [("a", "a"), *[(token, "a")] * 3, ("b", f"a{token * 3}b")]:
+        answer.add_text("content", text, 1)
+        assert generation.text == expected_text
 
 
 @pytest.mark.parametrize(

@@ -12,8 +12,8 @@ COMPLETION_BODY = STREAM_FIELDS | {"prompt": "# Write a function.\n", "max_token
 
 
 @contextlib.asynccontextmanager
-async def attach_engine(url, withhold=WITHHELD_OUTPUTS):
-    engine = HttpEngine(EngineConfig(url=url, withhold=withhold), "coder", "1")
+async def attach_engine(url, withhold=WITHHELD_OUTPUTS, **options):
+    engine = HttpEngine(EngineConfig(url=url, withhold=withhold), "coder", "1", **options)
     try:
         await asyncio.wait_for(engine.wait_until_ready(), 200)
         yield engine

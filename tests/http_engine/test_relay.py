@@ -105,7 +105,7 @@ async def test_calls_and_later_text_wait_for_the_marker_but_count_as_progress():
         {"role": "assistant", "content": "Hi"}
     ]
     assert generation.message == {"role": "assistant", "content": "Hi there", "tool_calls": CALLS}
-    assert generation.marker[0]["choices"][0]["delta"]["tool_calls"][0]["id"] == "call-0"
+    assert generation.marker[1]["choices"][0]["delta"]["tool_calls"][0]["id"] == "call-0"
     assert (len(generation.token_times), generation.is_sealed) == (6, False)
 
 

@@ -67,7 +67,7 @@ class ModelServer:
                 await self._send_reply(writer, self.health_status, [b"{}"])
                 return
             request = json.loads(await reader.readexactly(int(re.search(r"(?i)length: (\d+)", head)[1])))
-            if head.split()[1] in ("/v1/messages", "/v1/responses") and not self.scripted_reply:
+            if not head.split()[1].endswith("/completions") and not self.scripted_reply:
                 await self._send_reply(writer, 404, [b'{"detail": "Not Found"}'])
                 return
             self.heads.append(head)

@@ -54,7 +54,7 @@ class RecordedGeneration:
         self.activity_count = 0
         self.is_sealed = False
         self.is_silent = False
-        self.end = b""
+        self.end = self.last_events = b""
         self.counts = None
         self.cut_message = None
         self.outcome = self._loop.create_future()
@@ -102,7 +102,7 @@ class RecordedGeneration:
         self.is_sealed = True
 
     def finish(self, end, counts, last_events=b""):
-        self.end, self.counts = last_events + end, counts
+        self.end, self.counts, self.last_events = last_events + end, counts, last_events
         self.outcome.set_result("finished")
 
     def respond(self, status, body):

@@ -10,8 +10,9 @@ from aiohttp import web
 
 @contextlib.asynccontextmanager
 async def serve_recording(recording_file, upstream_url=None):
-    """Yield a URL. With upstream_url, forward each new request and write recording_file at the end."""
-    replies = {} if upstream_url else json.loads(lzma.decompress(recording_file.read_bytes()))
+    """Yield a URL. With upstream_url, forward each new request, and keep only the replies that were used."""
+    is_new = upstream_url and not recording_file.exists()
+    replies, used_replies = {} if is_new else json.loads(lzma.decompress(recording_file.read_bytes())), {}
 
     async def handle_request(request):
         body = await request.read()
@@ -20,7 +21,7 @@ async def serve_recording(recording_file, upstream_url=None):
             url, headers = upstream_url + request.path, {"Content-Type": "application/json"}
             async with aiohttp.request(request.method, url, data=body, headers=headers) as reply:
                 replies[key] = reply.status, await reply.text()
-        status, text = replies.get(key, (500, f"no recorded reply to {key}"))
+        status, text = used_replies[key] = replies.get(key, (500, f"no recorded reply to {key}"))
         return web.Response(status=status, text=text)
 
     runner = web.ServerRunner(web.Server(handle_request, access_log=None))
@@ -31,4 +32,4 @@ async def serve_recording(recording_file, upstream_url=None):
     finally:
         await runner.cleanup()
     if upstream_url:
-        recording_file.write_bytes(lzma.compress(json.dumps(replies, indent=0).encode()))
+        recording_file.write_bytes(lzma.compress(json.dumps(used_replies, indent=0).encode()))

@@ -83,7 +83,8 @@ async def serve_replica(config: "ServiceConfig", region: str) -> None:
 
     provider_module = load_provider_module(config.regions[region].provider)
     machine = await provider_module.discover_local_machine(config, region)
-    await serve_agent(config, machine, HttpEngine(config.engine, config.model, machine.identity.revision))
+    engine = HttpEngine(config.engine, config.model, machine.identity.revision, config.limits.max_tokens)
+    await serve_agent(config, machine, engine)
 
 
 def run_agent(config_file: ConfigOption, region: RegionOption = None) -> None:

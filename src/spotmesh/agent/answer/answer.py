@@ -3,8 +3,8 @@
 An answer is in one of three states, and only moves down this list:
 
     DELIVERING   Text goes out, except for an end at which a resume could not start (held_text.py).
-    WITHHOLDING  Output that no engine can continue has begun. It goes out with the completion marker.
-    SEALED       Such output went out at once, so a cut ends the stream with an error.
+    SEALED       Output that the engine cannot continue went out, so a cut ends the stream with an error.
+    WITHHOLDING  A tool call or structured output has begun. It goes out with the completion marker.
 
 What is held is not in the transcript. After a cut the next engine generates it again.
 """
@@ -21,11 +21,19 @@ from spotmesh.agent.answer.continuation import (
 )
 from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, build_arguments_delta, merge_delta
 from spotmesh.agent.answer.errors import NotResumableError
-from spotmesh.agent.answer.held_text import HeldText, Piece
+from spotmesh.agent.answer.held_text import MARKUP_OPENERS, HeldText, Piece
 from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
+from spotmesh.agent.answer.replay import Replay, ReplayDivergedError
 from spotmesh.agent.answer.request import parse_answer_request
 from spotmesh.agent.answer.traits import EngineTraits
-from spotmesh.agent.answer.transcript import RESTART_ENTRY, SEAL_ENTRY, Entry, Prefix, decode_transcript
+from spotmesh.agent.answer.transcript import (
+    RESTART_ENTRY,
+    SEAL_ENTRY,
+    Entry,
+    Prefix,
+    decode_transcript,
+    encode_entry,
+)
 from spotmesh.agent.answer.verifier import ContinuationVerifier
 from spotmesh.agent.engine import Generation, TokenCounts
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
@@ -35,8 +43,8 @@ __all__ = ["Answer", "Ending", "Piece"]
 
 class _State(enum.Enum):
     DELIVERING = enum.auto()
-    WITHHOLDING = enum.auto()
     SEALED = enum.auto()
+    WITHHOLDING = enum.auto()
 
 
 class Ending(NamedTuple):
@@ -60,12 +68,14 @@ class Answer:
         "_generation",
         "_held",
         "_held_characters",
+        "_is_replayed",
         "_labels",
         "_last_label",
         "_open_call_index",
         "_open_label",
         "_output",
         "_prompt_tokens",
+        "_replay",
         "_state",
         "_traits",
         "_verifier",
@@ -80,8 +90,9 @@ class Answer:
         generation: Generation,
         traits: EngineTraits,
         withheld: Collection[WithheldOutput] = WITHHELD_OUTPUTS,
+        max_tokens: int | None = None,
     ) -> None:
-        self.request = parse_answer_request(generation.request, traits)
+        self.request = parse_answer_request(generation.request, traits, max_tokens)
         self._generation = generation
         self._traits = traits
         self._withheld = withheld if self.request.is_streaming else WITHHELD_OUTPUTS
@@ -95,10 +106,18 @@ class Answer:
         self.prefix = prefix
         self._state = _State.DELIVERING
         self._verifier: ContinuationVerifier | None = None
+        self._replay: Replay | None = None
+        self._is_replayed = False
+        """The engine generates the prefix again, so its counts cover the whole answer."""
         self._labels = set(prefix.texts)
         self._open_label: str | None = None
         """Text with this label needs no further decision."""
-        self._held = HeldText(self.request, self._traits)
+        self._held = HeldText(
+            self.request.stop_strings,
+            has_parser=self.request.is_chat,
+            has_tools=bool(self.request.fields.get("tools")),
+            keeps_whitespace=self._traits.keeps_trailing_whitespace or not self.request.is_chat,
+        )
         self._held_characters = self._held.characters
         self._withheld_delta: JsonObject = {}
         self._open_call_index: int | None = None
@@ -119,6 +138,11 @@ class Answer:
         limit = self.request.get_token_limit()
         return limit is not None and self.prefix.token_count >= limit and not self.prefix.is_sealed
 
+    def correct_token_count(self, token_count: int) -> None:
+        """Replace the count of the prefix, also for later resumes."""
+        self._output.add_entry(encode_entry(Entry(token_count - self.prefix.token_count, {})))
+        self.prefix.token_count = token_count
+
     def plan_from_text(self) -> JsonObject:
         """Return the fields of the engine's request."""
         try:
@@ -130,10 +154,20 @@ class Answer:
             self.restart()
         return self.request.fields
 
-    def plan_from_token_ids(self, prompt_ids: list[int], detokenized_text: str) -> JsonObject:
+    def plan_replay(self) -> JsonObject:
+        """After ReplayDivergedError, call cancel_replay() and plan again."""
+        self._check_prefix()
+        self._replay, self._is_replayed = Replay(self.prefix), True
+        return self.request.fields
+
+    def cancel_replay(self) -> None:
+        self._reset(self.prefix)
+
+    def plan_from_token_ids(self, prompt_ids: list[int], detokenized_text: str) -> JsonObject | None:
+        """Return None if the token IDs do not end where the client's text does."""
         self._check_prefix()
         continuation = continue_from_token_ids(self.request, self.prefix, prompt_ids, detokenized_text)
-        return self._adopt_continuation(continuation) if continuation else self.plan_from_text()
+        return self._adopt_continuation(continuation) if continuation else None
 
     def _adopt_continuation(self, continuation: Continuation) -> JsonObject:
         if self.prefix.texts:
@@ -159,7 +193,11 @@ class Answer:
 
     def add_text(self, label: str, text: str, token_count: int) -> None:
         """Like add_piece() for non-empty text with one of TEXT_LABELS. This is the hot path."""
-        if label == self._open_label and text[-1] not in self._held_characters:
+        if (
+            label == self._open_label
+            and text[-1] not in self._held_characters
+            and MARKUP_OPENERS.isdisjoint(text)
+        ):
             output = self._output
             output.text += text
             output.token_count += token_count
@@ -178,14 +216,19 @@ class Answer:
                 self._open_call_index = call_index
 
     def add_piece(self, piece: Piece) -> None:
+        token_count = piece.token_count
+        if self._replay:
+            piece = self._replay.remove_prefix(piece)
+            if self._replay.is_complete:
+                self._replay = None
         if self._state is not _State.WITHHOLDING:
             self._open_label = None
             if self._verifier:
                 self._verifier.check_delta(piece.delta, piece.token_count)
-            if self._state is _State.DELIVERING and (kind := self._find_unresumable_kind(piece.delta)):
+            if kind := self._find_unresumable_kind(piece.delta):
                 if kind in self._withheld:
                     self._withhold_pieces()
-                else:
+                elif self._state is _State.DELIVERING:
                     self._seal()
         has_output = False
         if self._state is _State.WITHHOLDING:
@@ -193,11 +236,15 @@ class Answer:
         elif pieces := self._held.add_piece(piece):
             has_output = True
             self._deliver_pieces(pieces)
-        self._generation.record_tokens(piece.token_count, self._output if has_output else None)
+        self._generation.record_tokens(token_count, self._output if has_output else None)
 
     def finish(self, ending: Ending) -> None:
         self._withhold_pieces()
         last_piece = ending.last_piece or Piece({}, 0)
+        if self._replay:
+            last_piece = self._replay.remove_prefix(last_piece)
+            if not self._replay.is_complete:
+                raise ReplayDivergedError("the replay ended inside the prefix")
         if self._verifier:
             self._verifier.check_delta(last_piece.delta, last_piece.token_count)
             self._verifier.check_end()
@@ -210,8 +257,9 @@ class Answer:
         usage_fields = ending.usage_fields or {}
         usage = self.build_usage(ending.completion_tokens, usage_fields.get("usage") or {})
         last_events, plain_labels = b"", TEXT_LABELS - self.request.constrained_labels
-        if self.request.is_streaming and delta and delta.keys() <= plain_labels:
-            last_events, delta = self._output.format_delta(delta), {}
+        if self.request.is_streaming and not plain_labels.isdisjoint(delta):
+            texts = {label: delta.pop(label) for label in list(delta) if label in plain_labels}
+            last_events = self._output.format_delta(texts)
         format_end = self._output.format_marker if self.request.is_streaming else self._output.format_reply
         end = format_end(delta, ending.finish_reason, ending.extras, usage_fields | {"usage": usage})
         counts = TokenCounts(self._prompt_tokens, usage["completion_tokens"], self._cached_tokens)
@@ -221,8 +269,9 @@ class Answer:
         """Return usage for the client's prompt and the whole answer."""
         prefix = self.prefix
         prompt_tokens = self._prompt_tokens or self._generation.request.workload.prompt_token_count
-        prompt_tokens = prefix.prompt_tokens or max(0, prompt_tokens - prefix.token_count)
-        completion_tokens += prefix.token_count
+        given_count = 0 if self._is_replayed else prefix.token_count
+        prompt_tokens = prefix.prompt_tokens or max(0, prompt_tokens - given_count)
+        completion_tokens += given_count
         # After a resume, the engine's details would describe the extended prompt and the rest of the answer.
         usage = {} if prefix.texts else dict(engine_usage)
         if self._cached_tokens is not None:
@@ -237,10 +286,8 @@ class Answer:
 
     def _find_unresumable_kind(self, delta: JsonObject) -> WithheldOutput | str | None:
         request = self.request
-        if not delta.keys() <= TEXT_LABELS:
-            return "tool_calls"
-        if not request.constrained_labels.isdisjoint(delta):
-            return "structured_output"
+        if kind := request.find_withheld_kind(delta):
+            return kind
         if self._labels.issuperset(delta) or not request.is_streaming:
             return None
         self._labels.update(delta)
@@ -253,17 +300,19 @@ class Answer:
 
     def _deliver_pieces(self, pieces: list[Piece]) -> None:
         output = self._output
-        for delta, token_count, token_ids, extras in pieces:
+        for delta, token_count, token_ids, extras, may_hide_tokens in pieces:
             if self._state is _State.SEALED:
                 output.add_delta(delta, extras, None)
-            elif len(delta) == 1 and not token_ids and extras is NO_EXTRAS:
+            elif len(delta) == 1 and not (token_ids or may_hide_tokens) and extras is NO_EXTRAS:
                 ((label, text),) = delta.items()
                 output.begin_run(label)
                 output.text += text
                 output.token_count += token_count
                 self._open_label = None if self._held.pieces else label
             elif delta or token_count or extras is not NO_EXTRAS:
-                output.add_delta(delta, extras, Entry(token_count, delta, list(token_ids)))
+                output.add_delta(
+                    delta, extras, Entry(token_count, delta, list(token_ids), 0, may_hide_tokens)
+                )
 
     def _withhold_pieces(self) -> None:
         self._state = _State.WITHHOLDING
@@ -289,5 +338,8 @@ class Answer:
 def _remove_suffix(delta: JsonObject, label: str, suffix: str) -> None:
     if label == "tool_calls":
         delta, label = delta[label][-1].get("function") or {}, "arguments"
-    if isinstance(delta.get(label), str):
-        delta[label] = delta[label].removesuffix(suffix)
+    if isinstance(text := delta.get(label), str):
+        # The engine's parser may have taken the end of suffix for markup.
+        while not text.endswith(suffix):
+            suffix = suffix[:-1]
+        delta[label] = text.removesuffix(suffix)

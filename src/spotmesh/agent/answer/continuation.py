@@ -1,14 +1,16 @@
 """Turns a client's request and the answer so far into the request that an engine continues."""
 
+import re
 from typing import NamedTuple
 
 from spotmesh.agent.answer.deltas import CONTENT, JsonObject
 from spotmesh.agent.answer.errors import NotResumableError
-from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, AnswerRequest
+from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, AnswerRequest, get_single_prompt
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
 
 CONTINUATION_FIELDS = {"continue_final_message": True, "add_generation_prompt": False, "echo": False}
+_REASONING_END = re.compile(r"\s*(</[\w:]+>|\[/\w+\])\s*\Z")
 
 
 class Continuation(NamedTuple):
@@ -17,6 +19,8 @@ class Continuation(NamedTuple):
     """The engine repeats this first, without generating it."""
     prompt_tokens: int | None = None
     """The exact count that the engine must report, if it is known."""
+    is_inside_reasoning: bool = False
+    """The token IDs end inside the reasoning block, so the first new token cannot be content."""
 
 
 def find_text_obstacle(
@@ -49,7 +53,11 @@ def continue_from_text(request: AnswerRequest, prefix: Prefix, traits: EngineTra
         raise NotResumableError(obstacle)
     fields = _reduce_token_limits(request.fields, prefix.token_count)
     if not request.is_chat:
-        return Continuation(fields | {"prompt": fields["prompt"] + prefix.content})
+        prompt = get_single_prompt(fields)
+        # For a prompt of token IDs, the caller has tokenized the prefix.
+        return Continuation(
+            fields | {"prompt": prompt + (prefix.token_ids if isinstance(prompt, list) else prefix.content)}
+        )
     if prefix.content[-1:].isspace() and not traits.keeps_trailing_whitespace:
         raise NotResumableError("the chat template would trim the end of the prefix")
     messages = list(fields["messages"])
@@ -78,11 +86,15 @@ def continue_from_token_ids(
 
     A tool-call parser withholds text that might open a call, but reports its token ID at once.
     """
-    if not prompt_ids or not detokenized_text.endswith(prefix.texts[prefix.last_label].lstrip()):
+    _, text, remainder = detokenized_text.rpartition(prefix.texts[prefix.last_label].lstrip())
+    is_reasoning = prefix.last_label != CONTENT
+    # An event of several tokens may hold the end of the reasoning and its closing tag.
+    if not (prompt_ids and text) or (remainder and not (is_reasoning and _REASONING_END.match(remainder))):
         return None
     token_ids = prompt_ids + prefix.token_ids
     fields = _reduce_token_limits(request.fields, prefix.token_count)
-    return Continuation(fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}, "", len(token_ids))
+    fields["kv_transfer_params"] = {"prompt_token_ids": token_ids}
+    return Continuation(fields, "", len(token_ids), is_reasoning and not remainder)
 
 
 def _get_prefill_text(content: object) -> str:

@@ -16,6 +16,16 @@ def build_arguments_delta(call_index: int, text: str) -> JsonObject:
     return {"tool_calls": [{"index": call_index, "function": {"arguments": text}}]}
 
 
+def list_arguments(delta: JsonObject) -> list[tuple[int, str]]:
+    """Return the call's index and the text of each part of arguments in delta."""
+    parts = []
+    for call in calls if isinstance(calls := delta.get("tool_calls"), list) else ():
+        match call:
+            case {"index": int(index), "function": {"arguments": str(text)}}:
+                parts.append((index, text))
+    return parts
+
+
 def merge_delta(message: JsonObject, delta: JsonObject) -> None:
     """Concatenate strings, merge objects, and merge the items of arrays by `index`. Takes over delta."""
     for name, value in delta.items():
@@ -24,8 +34,9 @@ def merge_delta(message: JsonObject, delta: JsonObject) -> None:
             message[name] = (current or value) if name in _IDENTIFYING_FIELDS else current + value
         elif isinstance(value, dict) and isinstance(current, dict):
             merge_delta(current, value)
-        elif isinstance(value, list) and isinstance(current, list):
-            _merge_items(current, value)
+        elif isinstance(value, list):
+            message[name] = current if isinstance(current, list) else []
+            _merge_items(message[name], value)
         elif value is not None:
             message[name] = value
 

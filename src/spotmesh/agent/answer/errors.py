@@ -31,6 +31,10 @@ class NotResumableError(Exception):
     """The engine cannot continue the prefix without repeating or losing output."""
 
 
+class ContinuationRejectedError(NotResumableError):
+    """The engine rejected the request that the agent wrote."""
+
+
 class RequestRejectedError(Exception):
     """The request is at fault. body is JSON in OpenAI's error shape."""
 

@@ -1,14 +1,18 @@
 """Holds back the end of a text for as long as a resume could not start there, or would start badly."""
 
+import re
+import string
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject
+from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, list_arguments
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
-from spotmesh.agent.answer.request import AnswerRequest
-from spotmesh.agent.answer.traits import EngineTraits
 
 _WHITESPACE = frozenset(filter(str.isspace, map(chr, range(0x3001))))
+_WORD_SEPARATORS = string.punctuation + "".join(_WHITESPACE)
+MARKUP_OPENERS = frozenset("<[{")
+_MAX_MARKUP_LENGTH = 24
+_find_partial_markup = re.compile(r'[<\[{][\w/|\uff5c\u2581":=-]*\Z').search
 
 
 class Piece(NamedTuple):
@@ -19,55 +23,69 @@ class Piece(NamedTuple):
     token_count: int
     token_ids: Sequence[int] = ()
     extras: Extras = NO_EXTRAS
+    may_hide_tokens: bool = False
+    """It has several tokens, of which the last may be markup or text that the engine still holds."""
 
 
 class HeldText:
-    """Tokenizers merge whitespace with what follows, and a stop string may span a cut.
+    """What the client has never ends in the start of a stop string or of markup, such as `<tool_`.
 
-    So whitespace waits for the next visible text. Punctuation with a newline, or the start of a stop string,
-    waits for one more token. Only a stop string that the agent must remove holds visible text for longer.
+    The next engine would miss a stop string that spans the cut, and its parser would send the markup again.
+    Tokenizers merge whitespace with what follows, so whitespace waits for the next visible text, and
+    punctuation with a newline for one more token.
     """
 
-    def __init__(self, request: AnswerRequest, traits: EngineTraits) -> None:
-        stops = request.stop_strings
-        self.characters = _WHITESPACE.union(*stops) if stops else _WHITESPACE
-        """If nothing is held, text that ends in any other character is not held either."""
+    def __init__(
+        self, stop_strings: Sequence[str], *, has_parser: bool, has_tools: bool, keeps_whitespace: bool
+    ) -> None:
+        self.characters = _WHITESPACE.union(*stop_strings) if stop_strings else _WHITESPACE
+        """If nothing is held, text that has no MARKUP_OPENERS and ends in another character is not either."""
         self.pieces: list[Piece] = []
         self._text = ""
-        self._stop_prefixes = tuple({stop[: length + 1] for stop in stops for length in range(len(stop))})
-        self._removes_stop_text = traits.delays_text_for_stop
-        self._keeps_whitespace = traits.keeps_trailing_whitespace or not request.is_chat
+        self._stop_prefixes = tuple(
+            {stop[: length + 1] for stop in stop_strings for length in range(len(stop))}
+        )
+        self._has_parser = has_parser
+        self._has_tools = has_tools
+        self._keeps_whitespace = keeps_whitespace
 
     def add_piece(self, piece: Piece) -> list[Piece]:
-        """Return the pieces that can be delivered now."""
+        """Return the pieces that can be delivered now. The end of piece may move to a piece of its own."""
         self.pieces.append(piece)
         if not piece.delta:
             # Its token may be part of a character, or markup that a parser is still reading.
             return [] if piece.token_count or len(self.pieces) > 1 else self.take_pieces()
         if not piece.delta.keys() <= TEXT_LABELS:
-            return self.take_pieces()
+            self._text += "".join(text for _, text in list_arguments(piece.delta))
+            return [] if self._text.endswith(self._stop_prefixes) else self.take_pieces()
         earlier_text = self._text
         self._text += "".join(piece.delta.values())
         label, text = next(reversed(piece.delta.items()))
-        ends_in_stop = self._text.endswith(self._stop_prefixes)
         if text[-1] not in _WHITESPACE:
-            is_held = ends_in_stop and (self._removes_stop_text or not earlier_text.strip())
-            return [] if is_held else self.take_pieces()
+            return [] if self._is_ambiguous(self._text) else self.take_pieces()
         # No token is a word followed by whitespace, so this server sends several tokens at a time.
         has_word = any(map(str.isalnum, text))
-        if (
-            text.isspace()
-            or (ends_in_stop and self._removes_stop_text)
-            or not (has_word or earlier_text.strip())
-        ):
+        if text.isspace() or not (has_word or earlier_text.strip()):
+            return []
+        # A parser of tool calls may take trailing whitespace for the start of one.
+        is_kept = piece.token_ids or (label == CONTENT and self._keeps_whitespace and not self._has_tools)
+        if is_kept and not self._is_ambiguous(self._text):
+            return self.take_pieces()
+        # The end of a word is the end of a token. Under a template that trims, there may be no better point.
+        head = text.rstrip(_WORD_SEPARATORS if self._keeps_whitespace else None)
+        can_split = not piece.token_ids and (has_word or not self._keeps_whitespace)
+        if not can_split or self._is_ambiguous(self._text.removesuffix(text[len(head) :])):
             return []
         pieces = self.take_pieces()
-        if not (piece.token_ids or (label == CONTENT and self._keeps_whitespace)):
-            piece.delta[label] = text.rstrip()
-            self._text = text[len(text.rstrip()) :]
-            self.pieces.append(Piece({label: self._text}, 0))
+        piece.delta[label], self._text = head, text[len(head) :]
+        self.pieces.append(Piece({label: self._text}, 0))
         return pieces
 
     def take_pieces(self) -> list[Piece]:
         pieces, self.pieces, self._text = self.pieces, [], ""
         return pieces
+
+    def _is_ambiguous(self, text: str) -> bool:
+        return text.endswith(self._stop_prefixes) or bool(
+            self._has_parser and _find_partial_markup(text[-_MAX_MARKUP_LENGTH:])
+        )

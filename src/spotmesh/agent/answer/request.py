@@ -8,9 +8,10 @@ from typing import Any
 
 import msgspec
 
-from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, TEXT_LABELS, JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.config.engine import WithheldOutput
 from spotmesh.protocol.frames import Start
 
 TOKEN_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens")
@@ -25,7 +26,12 @@ GRAMMAR_FIELDS = (
 )
 """A continuation would start these grammars again."""
 _CHOICE_COUNT_FIELDS = ("n", "best_of", "n_cmpl")
-_OPAQUE_FIELDS = ("echo", "use_beam_search", "return_token_ids", "return_hidden_states", "n_probs", "audio")
+STOP_RULE_FIELDS = ("n_indent", "t_max_predict_ms", "stop_regex")
+"""A continuation would apply these rules to its own text only."""
+_OPAQUE_FIELDS = (
+    *("echo", "use_beam_search", "return_token_ids", "return_hidden_states", "n_probs", "audio"),
+    *("return_meta_info", "return_prompt_token_ids", *STOP_RULE_FIELDS),
+)
 _LOGPROBS_FIELDS = ("logprobs", "prompt_logprobs")
 
 
@@ -38,6 +44,8 @@ class AnswerRequest:
     includes_usage: bool
     includes_continuous_usage: bool
     stop_strings: tuple[str, ...]
+    removes_stop_text: bool
+    """The agent asks the engine to leave the stop string in its output, and removes it."""
     has_prefill: bool
     """The engine continues the client's own last message."""
     has_schema: bool
@@ -50,28 +58,45 @@ class AnswerRequest:
     @property
     def may_be_silent(self) -> bool:
         """Whether an engine's parser may hold output back, or its grammar take time to compile."""
-        return bool(self.fields.get("tools") or self.has_schema or self.constrained_labels)
+        hides_reasoning = self.fields.get("stream_reasoning") is False or (
+            self.is_opaque and self.omits_reasoning
+        )
+        return bool(self.fields.get("tools") or self.has_schema or self.constrained_labels or hides_reasoning)
+
+    @property
+    def omits_reasoning(self) -> bool:
+        return self.fields.get("include_reasoning") is False
+
+    def find_withheld_kind(self, delta: JsonObject) -> WithheldOutput | None:
+        if not delta.keys() <= TEXT_LABELS:
+            return "tool_calls"
+        return None if self.constrained_labels.isdisjoint(delta) else "structured_output"
 
     def get_token_limit(self) -> int | None:
         limits = (self.fields.get(name) for name in TOKEN_LIMIT_FIELDS)
         return next((limit for limit in limits if isinstance(limit, int) and limit > 0), None)
 
 
-def parse_answer_request(start: Start, traits: EngineTraits) -> AnswerRequest:
-    if start.endpoint not in ("chat", "completions"):
-        raise RequestRejectedError(404, f"This engine does not serve /v1/{start.endpoint}.")
+def decode_fields(body: bytes) -> JsonObject:
     try:
-        fields = msgspec.json.decode(start.body, type=JsonObject)
+        return msgspec.json.decode(body, type=JsonObject)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         raise RequestRejectedError(400, "The request body is not a valid JSON object.") from None
+
+
+def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | None = None) -> AnswerRequest:
+    """max_tokens applies if the request has no token limit."""
+    if start.endpoint not in ("chat", "completions"):
+        raise RequestRejectedError(404, f"This engine does not serve /v1/{start.endpoint}.")
+    fields = decode_fields(start.body)
     is_chat, is_streaming = start.endpoint == "chat", fields.get("stream") is True
-    _normalize_token_limit(fields, is_chat)
+    _normalize_token_limit(fields, is_chat, max_tokens)
     options = fields.get("stream_options") or {}
     if not isinstance(options, dict):
         raise RequestRejectedError(400, "stream_options must be an object.")
     messages = _get_messages(fields) if is_chat else []
     has_prefill = _has_prefill(fields, messages, traits)
-    stop_strings = _get_stop_strings(fields.get("stop"))
+    stop_strings = get_stop_strings(fields.get("stop"))
     response_format = fields.get("response_format")
     has_schema = isinstance(response_format, dict) and response_format.get("type") != "text"
     constrained_labels: frozenset[str] = frozenset()
@@ -79,12 +104,17 @@ def parse_answer_request(start: Start, traits: EngineTraits) -> AnswerRequest:
         constrained_labels = TEXT_LABELS
     elif has_schema and not (is_chat and traits.continues_schemas):
         constrained_labels = frozenset({CONTENT})
+    removes_stop_text = (
+        bool(stop_strings) and traits.delays_text_for_stop and not fields.get("include_stop_str_in_output")
+    )
+    # llama.cpp repeats a prefill in a whole reply, but not in a stream.
+    differs_from_stream = has_prefill or (bool(stop_strings) and traits.drops_text_at_limit)
     is_opaque = (
         _has_opaque_fields(fields)
         or sum(map(len, stop_strings)) > MAX_STOP_LENGTH
-        or (bool(stop_strings) and traits.delays_text_for_stop and not traits.continues_token_ids)
-        # llama.cpp repeats a prefill in a whole reply, but not in a stream.
-        or (has_prefill and not is_streaming)
+        or (removes_stop_text and not traits.includes_stop_text)
+        or (differs_from_stream and not is_streaming)
+        or not (_can_extend_messages(fields, has_prefill) if is_chat else _can_extend_prompt(fields, traits))
     )
     return AnswerRequest(
         fields=fields,
@@ -94,7 +124,8 @@ def parse_answer_request(start: Start, traits: EngineTraits) -> AnswerRequest:
         includes_continuous_usage=bool(
             options.get("include_usage") and options.get("continuous_usage_stats")
         ),
-        stop_strings=() if is_opaque or fields.get("include_stop_str_in_output") else stop_strings,
+        stop_strings=() if is_opaque else stop_strings,
+        removes_stop_text=removes_stop_text,
         has_prefill=has_prefill,
         has_schema=has_schema,
         constrained_labels=constrained_labels,
@@ -103,13 +134,45 @@ def parse_answer_request(start: Start, traits: EngineTraits) -> AnswerRequest:
     )
 
 
-def _normalize_token_limit(fields: JsonObject, is_chat: bool) -> None:
+def get_single_prompt(fields: JsonObject) -> Any:
+    """Return a completion's prompt, without the array around it if that holds only one."""
+    match fields.get("prompt"):
+        case [str() | list() as prompt] | prompt:
+            return prompt
+
+
+def _can_extend_prompt(fields: JsonObject, traits: EngineTraits) -> bool:
+    prompt = get_single_prompt(fields)
+    return not isinstance(prompt, list) or (
+        traits.has_tokenizer and all(isinstance(item, int) for item in prompt)
+    )
+
+
+def _can_extend_messages(fields: JsonObject, has_prefill: bool) -> bool:
+    """Return whether a trailing assistant message would render as the prompt plus the answer so far."""
+    message = fields["messages"][-1]
+    if has_prefill:
+        return not (fields.get("reasoning_format") == "none" and any(map(message.get, REASONING_LABELS)))
+    return fields.get("add_generation_prompt") is not False and not (
+        fields.get("continue_final_message") or message.get("prefix")
+    )
+
+
+def _normalize_token_limit(fields: JsonObject, is_chat: bool, max_tokens: int | None) -> None:
     if (limit := fields.pop("n_predict", None)) is not None:
         # Only llama.cpp knows this name, and a resume needs a limit that the first server also applied.
         fields.pop("max_completion_tokens", None)
         fields["max_tokens"] = limit
-    if not is_chat and fields.keys().isdisjoint(TOKEN_LIMIT_FIELDS):
-        fields["max_tokens"] = DEFAULT_COMPLETIONS_MAX_TOKENS
+    if any(fields.get(name) is not None for name in TOKEN_LIMIT_FIELDS):
+        return
+    if not is_chat:
+        fields["max_tokens"] = min(
+            DEFAULT_COMPLETIONS_MAX_TOKENS, max_tokens or DEFAULT_COMPLETIONS_MAX_TOKENS
+        )
+    elif max_tokens:
+        fields["max_tokens"] = max_tokens
+        if isinstance(minimum := fields.get("min_tokens"), int):
+            fields["min_tokens"] = min(minimum, max_tokens)
 
 
 def _get_messages(fields: JsonObject) -> list[JsonObject]:
@@ -125,7 +188,7 @@ def _has_prefill(fields: JsonObject, messages: list[JsonObject], traits: EngineT
     return traits.continues_by_default or bool(fields.get("continue_final_message"))
 
 
-def _get_stop_strings(stop: Any) -> tuple[str, ...]:
+def get_stop_strings(stop: Any) -> tuple[str, ...]:
     return tuple(
         text for text in (stop if isinstance(stop, list) else [stop]) if text and isinstance(text, str)
     )
@@ -133,8 +196,7 @@ def _get_stop_strings(stop: Any) -> tuple[str, ...]:
 
 def _has_opaque_fields(fields: JsonObject) -> bool:
     return (
-        isinstance(fields.get("prompt"), list)
-        or any(fields.get(name) not in (None, 1) for name in _CHOICE_COUNT_FIELDS)
+        any(fields.get(name) not in (None, 1) for name in _CHOICE_COUNT_FIELDS)
         or any(fields.get(name) for name in _OPAQUE_FIELDS)
         # 0 asks for the sampled token's log probability.
         or any(fields.get(name) is not None and fields[name] is not False for name in _LOGPROBS_FIELDS)

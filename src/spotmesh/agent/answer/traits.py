@@ -23,5 +23,15 @@ class EngineTraits:
     """It reports token IDs, and accepts them in place of the rendered messages."""
     delays_text_for_stop: bool = False
     """With `stop`, its text lags its tokens by a number of characters, so events end inside tokens."""
+    includes_stop_text: bool = False
+    """Under include_stop_str_in_output it has no such lag, and reports the token that ended the answer."""
+    drops_text_at_limit: bool = False
+    """At the token limit, its stream omits text that could begin a stop string. Its whole reply does not."""
+    lacks_running_counts: bool = False
+    """Its events do not say how many tokens they hold."""
+    has_tokenizer: bool = False
+    """It serves /tokenize and /detokenize."""
+    hides_truncation: bool = False
+    """On /v1/responses, it reports `completed` for an answer that the token limit has ended."""
     has_timings: bool = False
     """It ignores continuous_usage_stats, but can put counts and prefill progress in events (llama.cpp)."""

@@ -22,6 +22,7 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     token_ids: list[int] = []
     prompt_tokens: int = 0
     """The engine's count for the client's prompt, in the first entry."""
+    may_hide_tokens: bool = False
 
 
 @dataclass
@@ -34,6 +35,8 @@ class Prefix:
     token_ids: list[int] = field(default_factory=list)
     prompt_tokens: int = 0
     """0 if the engine did not report it in time."""
+    may_hide_tokens: bool = False
+    """token_count may include tokens that follow the text."""
     has_output: bool = False
     is_sealed: bool = False
     has_reasoning_after_content: bool = False
@@ -76,7 +79,7 @@ def decode_transcript(transcript: bytes) -> Prefix:
             for label, text in texts.items():
                 parts[label].append(text)
                 prefix.last_label = label
-            prefix.has_output = True
+            prefix.has_output, prefix.may_hide_tokens = True, entry.may_hide_tokens
             prefix.token_count += entry.token_count
             prefix.token_ids += entry.token_ids
             prefix.prompt_tokens = prefix.prompt_tokens or entry.prompt_tokens

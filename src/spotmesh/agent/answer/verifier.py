@@ -15,8 +15,7 @@ class ContinuationVerifier:
         self._adds_message = request.is_chat and not request.has_prefill
         self._echoed_text = continuation.echoed_text
         self._unconfirmed_prompt_tokens = continuation.prompt_tokens
-        self._needs_closing_token = continuation.prompt_tokens is not None and prefix.last_label != CONTENT
-        """The token IDs end inside the reasoning block, so the first new token cannot be content."""
+        self._needs_closing_token = continuation.is_inside_reasoning
 
     def check_prompt(self, prompt_tokens: int) -> None:
         if self._unconfirmed_prompt_tokens not in (None, prompt_tokens):

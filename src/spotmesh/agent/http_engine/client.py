@@ -23,7 +23,9 @@ COMPLETIONS_PATH = "/v1/completions"
 
 
 class _Detokenized(msgspec.Struct):
-    prompt: str
+    prompt: str = ""
+    content: str = ""
+    """llama.cpp's name for it."""
 
 
 async def _read_body(response: aiohttp.ClientResponse) -> bytes:
@@ -111,9 +113,10 @@ class ServerClient:
     async def fetch_token_text(self, token_ids: list[int]) -> str:
         body = await self.fetch_body("/detokenize", {"model": self.model, "tokens": token_ids})
         try:
-            return msgspec.json.decode(body, type=_Detokenized).prompt
+            reply = msgspec.json.decode(body, type=_Detokenized)
         except (msgspec.DecodeError, UnicodeDecodeError):
-            raise EngineError("the reply of /detokenize has no prompt") from None
+            raise EngineError("the reply of /detokenize is malformed") from None
+        return reply.prompt or reply.content
 
     async def _generate_one_token(self, path: str, fields: JsonObject) -> list[bytes]:
         fields = {

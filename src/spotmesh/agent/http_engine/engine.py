@@ -6,24 +6,28 @@ import functools
 import logging
 import math
 import socket
+from dataclasses import replace
 
 import aiohttp
 
 from spotmesh.agent.answer.errors import (
+    ContinuationRejectedError,
     EngineError,
     EngineUnreachableError,
     NotResumableError,
+    ReplyTooLargeError,
     RequestRejectedError,
     end_with_error,
 )
+from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, decode_fields
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
-from spotmesh.agent.http_engine.exchange import run_exchange
+from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.probe import fetch_max_model_len, measure_prefill_rate, probe_server
 from spotmesh.agent.http_engine.server_process import ServerProcess
-from spotmesh.agent.http_engine.typed.exchange import DIALECTS, run_typed_exchange
-from spotmesh.agent.http_engine.typed.probe import probe_shapes
+from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange
+from spotmesh.agent.http_engine.typed.probe import probe_hidden_truncation, probe_shapes
 from spotmesh.agent.http_engine.typed.relay import Shape
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
 from spotmesh.runtime.credentials import read_secrets
@@ -43,7 +47,11 @@ def _find_free_port() -> int:
 
 
 class HttpEngine:
-    def __init__(self, config: EngineConfig, model: str, revision: str) -> None:
+    def __init__(
+        self, config: EngineConfig, model: str, revision: str, max_tokens: int | None = None
+    ) -> None:
+        """max_tokens bounds the answers of requests that have no token limit."""
+        self._max_tokens = max_tokens
         self._config = config
         self._model = model
         port = str(_find_free_port())
@@ -73,7 +81,10 @@ class HttpEngine:
         while True:
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
-                    self.traits = await probe_server(self._client)
+                    self.traits = replace(
+                        await probe_server(self._client),
+                        hides_truncation=await probe_hidden_truncation(self._client, DIALECTS["responses"]),
+                    )
                     for endpoint, dialect in DIALECTS.items():
                         self.shapes_by_endpoint[endpoint] = await probe_shapes(
                             self._client, dialect, self.traits
@@ -126,12 +137,7 @@ class HttpEngine:
         return f"{self._config.health_path} failed {error_count} times in a row"
 
     def start(self, generation: Generation) -> None:
-        shapes, withheld = self.shapes_by_endpoint.get(generation.request.endpoint), self._config.withhold
-        if shapes is None:
-            exchange = run_exchange(self._client, generation, self.traits, withheld)
-        else:
-            exchange = run_typed_exchange(self._client, generation, self.traits, shapes, withheld)
-        task = self._tasks[generation] = asyncio.create_task(exchange)
+        task = self._tasks[generation] = asyncio.create_task(self._run_generation(generation))
         task.add_done_callback(functools.partial(self._handle_task_end, generation))
 
     def cancel(self, generation: Generation) -> None:
@@ -147,13 +153,33 @@ class HttpEngine:
         await self._client.session.close()
         await self._process.stop()
 
+    async def _run_generation(self, generation: Generation) -> None:
+        """vLLM rejects a token limit that exceeds the rest of its context, which then bounds the answer."""
+        is_bounded = self._max_tokens is None or (self.max_model_len or math.inf) <= self._max_tokens
+        try:
+            await self._run_exchange(generation, None if is_bounded else self._max_tokens)
+        except (RequestRejectedError, ContinuationRejectedError):
+            dialect = DIALECTS.get(generation.request.endpoint)
+            limit_fields = (dialect.limit_field,) if dialect else TOKEN_LIMIT_FIELDS
+            if is_bounded or any(map(decode_fields(generation.request.body).get, limit_fields)):
+                raise
+            await self._run_exchange(generation, None)
+
+    async def _run_exchange(self, generation: Generation, max_tokens: int | None) -> None:
+        shapes, withheld = self.shapes_by_endpoint.get(generation.request.endpoint), self._config.withhold
+        if shapes is None:
+            await Exchange(self._client, generation, self.traits, withheld, max_tokens).run()
+        else:
+            exchange = TypedExchange(self._client, generation, self.traits, self.max_model_len, max_tokens)
+            await exchange.run(shapes, withheld)
+
     def _handle_task_end(self, generation: Generation, task: asyncio.Task[None]) -> None:
         error = None if task.cancelled() else task.exception()
         if self._tasks.pop(generation, None) is None or not isinstance(error, Exception):
             return
         if isinstance(error, EngineUnreachableError):
             self._connection_failed.set()
-        if not isinstance(error, RequestRejectedError):
+        if not isinstance(error, RequestRejectedError | ReplyTooLargeError):
             is_expected = isinstance(error, EngineError | NotResumableError)
             logger.warning(
                 "cutting a stream: %s",

@@ -1,90 +1,162 @@
 """Runs one generation of a chat or a completion against the server."""
 
+import contextlib
 from collections.abc import Collection
 
 import msgspec
 
 from spotmesh.agent.answer.answer import Answer, Ending
-from spotmesh.agent.answer.continuation import has_token_ids
-from spotmesh.agent.answer.deltas import JsonObject
-from spotmesh.agent.answer.errors import EngineError, NotResumableError, RequestRejectedError
+from spotmesh.agent.answer.continuation import continue_from_text, has_token_ids
+from spotmesh.agent.answer.deltas import CONTENT, JsonObject
+from spotmesh.agent.answer.errors import (
+    ContinuationRejectedError,
+    EngineError,
+    NotResumableError,
+    RequestRejectedError,
+)
+from spotmesh.agent.answer.replay import ReplayDivergedError, is_replay_preferred
+from spotmesh.agent.answer.request import get_single_prompt
 from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.answer.transcript import Prefix
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
+from spotmesh.agent.http_engine.endings import rule_out_abort
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
+from spotmesh.agent.http_engine.tokenizer import has_special_token, tokenize_suffix
 from spotmesh.config.engine import WithheldOutput
 
 
-async def run_exchange(
-    client: ServerClient, generation: Generation, traits: EngineTraits, withheld: Collection[WithheldOutput]
-) -> None:
-    answer = Answer(generation, traits, withheld)
-    request = answer.request
-    path = CHAT_PATH if request.is_chat else COMPLETIONS_PATH
-    if request.is_opaque:
-        await _relay_opaque_answer(client, generation, path, answer)
-    elif answer.is_at_limit:
-        if not answer.prefix.prompt_tokens:
-            answer.prefix.prompt_tokens = await client.fetch_prompt_count(path, request.fields)
-        answer.finish(Ending("length", 0))
-    else:
+class Exchange:
+    def __init__(
+        self,
+        client: ServerClient,
+        generation: Generation,
+        traits: EngineTraits,
+        withheld: Collection[WithheldOutput],
+        max_tokens: int | None,
+    ) -> None:
+        self._client = client
+        self._generation = generation
+        self._traits = traits
+        self._withheld = withheld
+        self._answer = Answer(generation, traits, withheld, max_tokens)
+        self._request = self._answer.request
+        self._path = CHAT_PATH if self._request.is_chat else COMPLETIONS_PATH
+
+    async def run(self) -> None:
+        answer = self._answer
+        if self._request.is_opaque:
+            await self._relay_opaque_answer()
+            return
+        if answer.prefix.has_output:
+            try:
+                await self._resume_answer()
+            except (NotResumableError, RequestRejectedError) as error:
+                if self._request.is_streaming:
+                    is_rejected = isinstance(error, RequestRejectedError)
+                    raise (ContinuationRejectedError(str(error)) if is_rejected else error) from None
+                answer.restart()
+            else:
+                return
+        await self._relay_answer(answer.plan_from_text())
+
+    async def _resume_answer(self) -> None:
+        answer, request, prefix = self._answer, self._request, self._answer.prefix
+        if prefix.texts and is_replay_preferred(request, prefix) and await self._try_replay():
+            return
         try:
-            await _relay_answer(client, generation, path, answer, traits)
-        except (NotResumableError, RequestRejectedError) as error:
-            if not answer.prefix.has_output:
-                raise
-            if request.is_streaming:
-                raise NotResumableError(f"continuing failed: {error}") from None
-            answer.restart()
-            await _relay_answer(client, generation, path, answer, traits)
+            fields = (
+                None
+                if answer.is_at_limit
+                else await self._plan_from_token_ids() or await self._plan_from_text()
+            )
+        except NotResumableError:
+            if await self._try_replay():
+                return
+            raise
+        if fields is None:
+            prefix.token_count = request.get_token_limit() or prefix.token_count
+            prefix.prompt_tokens = prefix.prompt_tokens or await self._fetch_prompt_count(Prefix())
+            answer.finish(Ending("length", 0))
+        else:
+            await self._relay_answer(fields, is_continuation=True)
 
+    async def _try_replay(self) -> bool:
+        with contextlib.suppress(ReplayDivergedError):
+            await self._relay_answer(self._answer.plan_replay())
+            return True
+        self._answer.cancel_replay()
+        return False
 
-async def _relay_answer(
-    client: ServerClient, generation: Generation, path: str, answer: Answer, traits: EngineTraits
-) -> None:
-    if has_token_ids(answer.request, answer.prefix):
-        prompt_ids = await client.fetch_prompt_ids(answer.request.fields)
-        generation.record_activity()
-        fields = answer.plan_from_token_ids(
-            prompt_ids, await client.fetch_token_text(answer.prefix.token_ids)
+    async def _plan_from_token_ids(self) -> JsonObject | None:
+        answer = self._answer
+        if not has_token_ids(self._request, answer.prefix):
+            return None
+        prompt_ids = await self._client.fetch_prompt_ids(self._request.fields)
+        self._generation.record_activity()
+        return answer.plan_from_token_ids(
+            prompt_ids, await self._client.fetch_token_text(answer.prefix.token_ids)
         )
-    else:
-        fields = answer.plan_from_text()
-    relay = StreamRelay(answer, traits, generation.record_activity)
-    await _read_stream(client, generation, path, fields, relay)
-    token_id = relay.get_stop_token_id()
-    relay.finish_answer("" if token_id is None else await client.fetch_token_text([token_id]))
 
+    async def _plan_from_text(self) -> JsonObject | None:
+        """Return None if the prefix turns out to have reached the token limit."""
+        request, prefix = self._request, self._answer.prefix
+        if await has_special_token(self._client, " ".join(prefix.texts.values())):
+            raise NotResumableError("the prefix spells a special token")
+        if not request.is_chat and isinstance(prompt := get_single_prompt(request.fields), list):
+            prefix.token_ids = await tokenize_suffix(self._client, prompt, prefix.content)
+        if self._traits.lacks_running_counts:
+            prefix.token_count = max(prefix.token_count, await self._fetch_prefix_count())
+        elif prefix.may_hide_tokens and (token_count := await self._fetch_prefix_count()) > 0:
+            self._answer.correct_token_count(min(prefix.token_count, token_count))
+        return None if self._answer.is_at_limit else self._answer.plan_from_text()
 
-async def _relay_opaque_answer(
-    client: ServerClient, generation: Generation, path: str, answer: Answer
-) -> None:
-    relay = OpaqueRelay(generation, answer.request)
-    fields = answer.request.fields
-    if answer.request.is_streaming:
-        await _read_stream(client, generation, path, fields, relay)
-        relay.finish_answer()
-    else:
+    async def _fetch_prefix_count(self) -> int:
+        """A template may add tokens to a continued message, so the baseline is a message of one token."""
+        request, prefix = self._request, self._answer.prefix
+        adds_message = request.is_chat and not (request.has_prefill or prefix.has_reasoning)
+        baseline = Prefix({CONTENT: "a"}, token_count=1) if adds_message else Prefix()
+        baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
+        return await self._fetch_prompt_count(prefix) - baseline_count
+
+    async def _fetch_prompt_count(self, prefix: Prefix) -> int:
+        fields = continue_from_text(self._request, prefix, self._traits).fields
+        token_count = await self._client.fetch_prompt_count(self._path, fields)
+        self._generation.record_activity()
+        return token_count
+
+    async def _relay_answer(self, fields: JsonObject, *, is_continuation: bool = False) -> None:
+        relay = StreamRelay(self._answer, self._traits, self._generation.record_activity)
+        await self._read_stream(fields, relay)
+        token_id = relay.get_stop_token_id()
+        if relay.has_invalid_call():
+            await rule_out_abort(self._client, self._generation, self._traits)
+            if is_continuation:
+                raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
+        relay.finish_answer("" if token_id is None else await self._client.fetch_token_text([token_id]))
+
+    async def _relay_opaque_answer(self) -> None:
+        generation = self._generation
+        relay = OpaqueRelay(generation, self._request, self._withheld)
+        if self._request.is_streaming:
+            await self._read_stream(self._request.fields, relay)
+            relay.finish_answer()
+            return
         generation.expect_silence()
-        body = await client.fetch_body(path, fields)
+        body = await self._client.fetch_body(self._path, self._request.fields)
         reply, counts = await run_step(lambda: relay.parse_whole_reply(body))
+        if any(choice["finish_reason"] == "tool_calls" for choice in reply["choices"]):
+            await rule_out_abort(self._client, generation, self._traits)
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
 
-
-async def _read_stream(
-    client: ServerClient,
-    generation: Generation,
-    path: str,
-    fields: JsonObject,
-    relay: StreamRelay | OpaqueRelay,
-) -> None:
-    try:
-        await client.read_payloads(
-            path, fields | relay.options, relay.handle_payload, generation.record_activity
-        )
-    except RequestRejectedError as error:
-        if relay.has_output:
-            raise EngineError(f"{error} in mid-answer", error.engine_message) from None
-        raise
+    async def _read_stream(self, fields: JsonObject, relay: StreamRelay | OpaqueRelay) -> None:
+        try:
+            await self._client.read_payloads(
+                self._path, fields | relay.options, relay.handle_payload, self._generation.record_activity
+            )
+        except RequestRejectedError as error:
+            if relay.has_output:
+                raise EngineError(f"{error} in mid-answer", error.engine_message) from None
+            raise

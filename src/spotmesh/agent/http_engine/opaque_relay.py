@@ -1,12 +1,15 @@
 """Passes on an answer that cannot be continued, such as one with several choices. Performs no I/O."""
 
+from collections.abc import Collection
+
 from spotmesh.agent.answer.deltas import JsonObject
-from spotmesh.agent.answer.errors import EngineError, NotResumableError
+from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResumableError, ReplyTooLargeError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.answer.request import AnswerRequest
 from spotmesh.agent.engine import Generation, TokenCounts
-from spotmesh.agent.http_engine.replies import Usage, parse_reply
+from spotmesh.agent.http_engine.replies import Choice, Usage, parse_reply
+from spotmesh.config.engine import WithheldOutput
 
 
 def _get_token_counts(usage: Usage | None) -> TokenCounts:
@@ -15,15 +18,22 @@ def _get_token_counts(usage: Usage | None) -> TokenCounts:
 
 
 class OpaqueRelay:
-    """Events wait for the first token, so that a cut before it is harmless. Final ones wait for [DONE]."""
+    """Events wait for the first token, so that a cut before it is harmless.
 
-    def __init__(self, generation: Generation, request: AnswerRequest) -> None:
+    A choice's events wait for [DONE] from its first withheld output, or else from its finish_reason.
+    """
+
+    def __init__(
+        self, generation: Generation, request: AnswerRequest, withheld: Collection[WithheldOutput]
+    ) -> None:
         self._generation = generation
         self._request = request
         self._identity = build_identity(generation.request, request.fields)
         self._output = RawOutput(generation)
         self._opening_events: list[bytes] = []
-        self._finish_events: list[bytes] = []
+        self._withheld = withheld
+        self._withheld_indexes: set[int] = set()
+        self._finish_events = bytearray()
         self._usage_event = b""
         self._usage: Usage | None = None
         self._is_finished_by_index: dict[int, bool] = {}
@@ -50,8 +60,13 @@ class OpaqueRelay:
             self._is_finished_by_index[choice.index] = is_finished or bool(choice.finish_reason)
         if reply.usage and not choices:
             self._usage_event = event if self._request.includes_usage else b""
-        elif any(self._is_finished_by_index[choice.index] for choice in choices):
-            self._finish_events.append(event)
+        elif any(map(self._is_withheld, choices)):
+            self._withheld_indexes.update(choice.index for choice in choices)
+            self._finish_events += event
+            if len(self._finish_events) > MAX_REPLY_BYTES:
+                raise ReplyTooLargeError
+            if any(choice.get_output() for choice in choices):
+                self._generation.record_tokens(1, None)
         elif self._output.is_sealed or any(choice.get_output() for choice in choices):
             self._output.seal()
             self._output.add_events(b"".join(self._opening_events) + event, 1)
@@ -63,7 +78,7 @@ class OpaqueRelay:
     def finish_answer(self) -> None:
         if not self._is_finished_by_index or not all(self._is_finished_by_index.values()):
             raise EngineError("the server sent [DONE] before a finish_reason for every choice")
-        marker = b"".join([*self._opening_events, *self._finish_events, self._usage_event, DONE_EVENT])
+        marker = b"".join([*self._opening_events, self._finish_events, self._usage_event, DONE_EVENT])
         self._generation.finish(marker, _get_token_counts(self._usage))
 
     def parse_whole_reply(self, body: bytes) -> tuple[JsonObject, TokenCounts]:
@@ -71,3 +86,10 @@ class OpaqueRelay:
         if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
             raise EngineError("the reply lacks a finish_reason")
         return fields | self._identity, _get_token_counts(reply.usage)
+
+    def _is_withheld(self, choice: Choice) -> bool:
+        return (
+            bool(choice.finish_reason)
+            or choice.index in self._withheld_indexes
+            or self._request.find_withheld_kind(choice.get_output()) in self._withheld
+        )

@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import math
 import random
+import string
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
@@ -19,10 +20,13 @@ from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject, 
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
+from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
 from spotmesh.agent.http_engine.replies import Choice, parse_reply
+from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 COMMON_FIELDS = {"max_tokens": 1, "temperature": 0, "stream": True, "stream_options": {"include_usage": True}}
+SHORT_ANSWER_FIELDS = {"max_tokens": 3, "ignore_eos": True}
 QUESTION = {"role": "user", "content": "Count."}
 PREFIX = "one two three"
 PREFIX_TOKEN_COUNTS = range(1, 5)
@@ -52,6 +56,7 @@ class ProbeResult:
     has_timings: bool = False
     has_early_output: bool = False
     """Output preceded the event with the finish_reason."""
+    has_uncounted_output: bool = False
 
     @property
     def content(self) -> str:
@@ -65,6 +70,7 @@ class ProbeResult:
         for choice in reply.choices or ():
             self.choices.append(choice)
             self.has_early_output |= bool(choice.get_output()) and not choice.finish_reason
+            self.has_uncounted_output |= bool(choice.get_output()) and not reply.usage
             merge_delta(self.message, choice.get_output())
 
 
@@ -115,19 +121,52 @@ def _build_continuation(content: str, reasoning: str = "") -> JsonObject:
 
 async def probe_server(client: ServerClient) -> EngineTraits:
     """Raise EngineError or RequestRejectedError if neither endpoint generates a token."""
+    prompt_fields: JsonObject = {"messages": [QUESTION]}
     try:
-        plain = await _generate(client, {"messages": [QUESTION]})
+        plain = await _generate(client, prompt_fields)
     except RequestRejectedError:
         # A base model has no chat template.
-        plain, traits = await _generate(client, {"prompt": PREFIX}), EngineTraits()
+        prompt_fields = {"prompt": PREFIX}
+        plain, traits = await _generate(client, prompt_fields), EngineTraits()
     else:
         traits = await _probe_messages(client, plain)
         traits = replace(traits, continues_token_ids=await _probe_token_ids(client))
-    stop_fields = {"max_tokens": 3, "ignore_eos": True, "stop": "\x01" * 200}
-    stopped = await _try_generating(client, {"prompt": PREFIX, **stop_fields})
-    if not stopped.prompt_token_count:
-        stopped = await _try_generating(client, _build_continuation(PREFIX) | stop_fields)
-    return replace(traits, has_timings=plain.has_timings, delays_text_for_stop=not stopped.has_early_output)
+    counted = await _try_generating(
+        client, prompt_fields | SHORT_ANSWER_FIELDS | {"stream_options": COUNTING_OPTIONS}
+    )
+    return replace(
+        await _probe_stop_strings(client, traits),
+        has_timings=plain.has_timings,
+        lacks_running_counts=counted.has_uncounted_output and not plain.has_timings,
+        has_tokenizer=await _probe_tokenizer(client),
+    )
+
+
+async def _probe_stop_strings(client: ServerClient, traits: EngineTraits) -> EngineTraits:
+    for prompt_fields in ({"prompt": PREFIX}, _build_continuation(PREFIX), {"messages": [QUESTION]}):
+        fields = {**prompt_fields, **SHORT_ANSWER_FIELDS, "stop": "\x01" * 200}
+        if (stopped := await _try_generating(client, fields)).prompt_token_count:
+            break
+    if stopped.has_early_output:
+        # Any text ends in the start of one of these.
+        stop_strings = [character + "\x01" for character in string.printable + stopped.content]
+        held = await _try_generating(client, fields | {"stop": stop_strings})
+        return replace(traits, drops_text_at_limit=bool(held.prompt_token_count) and not held.message)
+    includes_stop_text = False
+    with _ignore_refusal():
+        included = await _generate(
+            client, fields | {"include_stop_str_in_output": True, "return_token_ids": True}
+        )
+        if included.has_early_output and (token_ids := included.choices[-1].token_ids):
+            await client.fetch_token_text(token_ids)
+            includes_stop_text = True
+    return replace(traits, delays_text_for_stop=True, includes_stop_text=includes_stop_text)
+
+
+async def _probe_tokenizer(client: ServerClient) -> bool:
+    with _ignore_refusal():
+        return PREFIX in await client.fetch_token_text(await fetch_token_ids(client, PREFIX))
+    return False
 
 
 async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTraits:

@@ -3,10 +3,17 @@
 from collections.abc import Callable, Set
 
 from spotmesh.agent.answer.answer import Answer, Ending, Piece
-from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject, build_arguments_delta
+from spotmesh.agent.answer.deltas import (
+    REASONING_LABELS,
+    TEXT_LABELS,
+    JsonObject,
+    build_arguments_delta,
+    list_arguments,
+)
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
 
 _EVENT_FIELDS = frozenset({"id", "object", "created", "model", "choices", "usage", "prompt_token_ids"})
@@ -31,7 +38,7 @@ class StreamRelay:
         self._record_activity = record_activity
         request = answer.request
         self._answer = answer
-        self._includes_stop_text = bool(request.stop_strings) and traits.delays_text_for_stop
+        self._includes_stop_text = request.removes_stop_text
         self._hidden_fields = _EVENT_FIELDS | _REPEATED_EVENT_FIELDS
         self.options: JsonObject = {"stream": True}
         """What the agent adds to the client's request. The client does not see the results."""
@@ -41,11 +48,17 @@ class StreamRelay:
         if self._includes_stop_text:
             # The server then sends text without delay, and the Answer holds what may begin a stop string.
             self.options["include_stop_str_in_output"] = True
+        if request.omits_reasoning:
+            # The server would send no event for these tokens, as if it hung.
+            self.options["include_reasoning"] = True
         for option, field in _TIMING_OPTIONS.items():
             if traits.has_timings and not request.fields.get(option):
                 self.options[option] = True
                 self._hidden_fields |= {field}
         self.has_output = False
+        self._arguments = CallArguments()
+        self._pending_piece: Piece | None = None
+        """The latest text, while it may be the part of a token that precedes a stop string."""
         self._token_count = 0
         self._last_choice: Choice | None = None
         self._last_piece: Piece | None = None
@@ -63,7 +76,7 @@ class StreamRelay:
         delta = choice.get_output()
         if not all(isinstance(delta[label], str) for label in delta.keys() & TEXT_LABELS):
             raise EngineError("the server sent text that is not a string")
-        piece = Piece(delta, self._count_new_tokens(reply, choice, delta), choice.token_ids or ())
+        piece = self._build_piece(reply, choice, delta)
         choice_fields = _get_other_fields(fields["choices"][0], _CHOICE_FIELDS) if reply.choices else {}
         if self._last_choice and delta:
             raise EngineError("the server sent output after its finish_reason")
@@ -78,6 +91,13 @@ class StreamRelay:
             self._end_extras.choice.update(choice_fields)
         else:
             self._add_piece(piece, Extras(_get_other_fields(fields, self._hidden_fields), choice_fields))
+
+    def has_invalid_call(self) -> bool:
+        """Return whether the server reports a success for a call whose arguments are not JSON."""
+        choice = self._last_choice
+        if choice is None or choice.finish_reason == "length" or isinstance(choice.stop_reason, str):
+            return False
+        return self._arguments.has_invalid_json()
 
     def get_stop_token_id(self) -> int | None:
         """Return the token that ended the answer, if include_stop_str_in_output may have added its text."""
@@ -102,7 +122,18 @@ class StreamRelay:
             self._end_extras,
             self._usage_fields,
         )
+        self._deliver_pending_piece()
         self._answer.finish(ending)
+
+    def _build_piece(self, reply: Reply, choice: Choice, delta: JsonObject) -> Piece:
+        request, token_count = self._answer.request, self._count_new_tokens(reply, choice, delta)
+        for call_index, text in list_arguments(delta):
+            self._arguments.add_text(call_index, text)
+        if request.omits_reasoning:
+            delta = {label: value for label, value in delta.items() if label not in REASONING_LABELS}
+        token_ids = (request.uses_token_ids and choice.token_ids) or ()
+        may_hold_text = request.is_chat or bool(request.stop_strings)
+        return Piece(delta, token_count, token_ids, may_hide_tokens=token_count > 1 and may_hold_text)
 
     def _count_new_tokens(self, reply: Reply, choice: Choice, delta: JsonObject) -> int:
         total = reply.get_generated_token_count()
@@ -125,12 +156,26 @@ class StreamRelay:
         if not (piece.delta or piece.token_count or extras is not NO_EXTRAS):
             return
         self.has_output = True
-        match list(piece.delta.items()) if extras is NO_EXTRAS else None:
-            case [(label, text)] if label in TEXT_LABELS and not piece.token_ids:
+        if piece.delta or piece.token_count:
+            self._deliver_pending_piece()
+        if piece.delta and request.stop_strings and not request.removes_stop_text:
+            self._pending_piece = piece._replace(extras=extras)
+        else:
+            self._deliver_piece(piece._replace(extras=extras))
+
+    def _deliver_pending_piece(self) -> None:
+        if self._pending_piece:
+            self._deliver_piece(self._pending_piece)
+            self._pending_piece = None
+
+    def _deliver_piece(self, piece: Piece) -> None:
+        answer = self._answer
+        match list(piece.delta.items()) if piece.extras is NO_EXTRAS else None:
+            case [(label, text)] if label in TEXT_LABELS and not (piece.token_ids or piece.may_hide_tokens):
                 answer.add_text(label, text, piece.token_count)
             case [("tool_calls", [{"index": int(index), "function": {"arguments": str(text)}}])] if (
                 piece.delta == build_arguments_delta(index, text)
             ):
                 answer.add_arguments(index, text, piece.token_count)
             case _:
-                answer.add_piece(piece._replace(extras=extras))
+                answer.add_piece(piece)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from spotmesh.agent.answer.deltas import CONTENT, JsonObject
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.http_engine.large_json import decode_object
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, ServerEvent
@@ -53,9 +53,11 @@ class Choice(msgspec.Struct):
     stop_reason: str | int | None = None
 
     def get_output(self) -> JsonObject:
-        """Return the delta without its role and its empty fields."""
+        """Return the delta without its role and its empty fields, in the order of generation."""
         delta = {CONTENT: self.text} if self.delta is None else self.delta
-        return {name: value for name, value in delta.items() if value and name != "role"}
+        names = [name for name, value in delta.items() if value and name != "role"]
+        names.sort(key=lambda name: (name not in REASONING_LABELS, name != CONTENT))
+        return {name: delta[name] for name in names}
 
 
 class Reply(msgspec.Struct):

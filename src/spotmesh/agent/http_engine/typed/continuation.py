@@ -11,7 +11,7 @@ from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role,
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
-    """One delivered event of text or reasoning. It counts as one token."""
+    """One delivered event of text or reasoning."""
 
     text: str
     event_count: int
@@ -20,6 +20,8 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     """The blocks that were closed before it."""
     new_block: tuple[Kind, str] | None = None
     """The kind and ID of the block that it begins."""
+    token_count: int = 1
+    """A lower bound, since no event has a count."""
 
 
 @dataclass
@@ -27,6 +29,8 @@ class Prefix:
     blocks: list[Block] = field(default_factory=list)
     token_count: int = 0
     event_count: int = 0
+    is_at_limit: bool = False
+    """The continuation has one token, which is discarded, only to obtain the server's final events."""
 
 
 _decode_lines = msgspec.json.Decoder(Entry | Literal["seal"]).decode_lines
@@ -42,7 +46,7 @@ def decode_prefix(transcript: bytes) -> Prefix:
         prefix.blocks[-1].text += entry.text
         for block in prefix.blocks[: entry.closed_count]:
             block.is_closed = True
-        prefix.token_count += 1
+        prefix.token_count += entry.token_count
         prefix.event_count = entry.event_count
     return prefix
 
@@ -68,16 +72,21 @@ class Splicer:
     def __init__(self, dialect: Dialect, prefix: Prefix) -> None:
         self._dialect = dialect
         self._token_count = prefix.token_count
+        self._is_at_limit = prefix.is_at_limit
         self._blocks: list[Block | None] = [replace(block) for block in prefix.blocks]
         self._indexes: dict[int, int] = {}
         """The client's index of each of the server's other blocks."""
 
     def splice_event(self, event: JsonObject, role: Text | Role) -> list[tuple[JsonObject, Text | Role]]:
         dialect = self._dialect
+        if self._is_at_limit and role is not Role.FINAL:
+            return []
         if isinstance(role, Text):
             return self._splice_text(role)
         if role is Role.FINAL:
             closing_events = self._close_blocks()
+            if self._is_at_limit:
+                dialect.counts = dialect.counts._replace(completion_tokens=0)
             dialect.extend_final_event(event, self._blocks, self._token_count)
             return [*closing_events, (event, role)]
         if role is not Role.OTHER:

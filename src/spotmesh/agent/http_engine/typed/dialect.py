@@ -1,6 +1,7 @@
 """What the relay needs to know of an API."""
 
 import enum
+import math
 from dataclasses import dataclass
 from typing import ClassVar, Literal, NamedTuple
 
@@ -55,6 +56,12 @@ class Dialect:
         self.identity = identity
         """The answer's `id`, `model` and `created_at`, which stay the same when it moves."""
         self.counts = TokenCounts(0, 0, None)
+        self.is_truncated = False
+        """A token limit or a stop string ended the answer."""
+        self.may_hide_abort = False
+        """Some servers report an abort as they have reported the end of this answer."""
+        self.max_output_tokens = self.max_total_tokens = math.inf
+        """An answer that reaches either is truncated, whatever the server reports."""
 
     @classmethod
     def get_prompt_items(cls, fields: JsonObject) -> list[JsonObject]:
@@ -77,6 +84,13 @@ class Dialect:
     def read_reply(self, reply: JsonObject) -> None:
         """The same for a non-streaming reply."""
         raise NotImplementedError
+
+    def get_arguments_text(self, event: JsonObject) -> str:
+        """Return what event adds to the JSON arguments of a call."""
+        raise NotImplementedError
+
+    def correct_last_events(self, events: list[JsonObject]) -> None:
+        """Make the events of the completion marker agree with the last of them."""
 
     def number_event(self, event: JsonObject, sequence_number: int) -> None:
         """event is the client's event with this index."""

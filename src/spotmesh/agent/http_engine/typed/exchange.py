@@ -1,86 +1,175 @@
 """Runs one generation of /v1/messages or /v1/responses against the server's own endpoint."""
 
+import math
 from collections.abc import Collection, Set
 
 import msgspec
 
 from spotmesh.agent.answer.deltas import JsonObject
-from spotmesh.agent.answer.errors import EngineError, NotResumableError, RequestRejectedError
-from spotmesh.agent.answer.request import GRAMMAR_FIELDS
+from spotmesh.agent.answer.errors import (
+    ContinuationRejectedError,
+    EngineError,
+    NotResumableError,
+    RequestRejectedError,
+)
+from spotmesh.agent.answer.held_text import HeldText
+from spotmesh.agent.answer.request import (
+    GRAMMAR_FIELDS,
+    MAX_STOP_LENGTH,
+    STOP_RULE_FIELDS,
+    decode_fields,
+    get_stop_strings,
+)
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.endings import rule_out_abort
 from spotmesh.agent.http_engine.large_json import run_step
-from spotmesh.agent.http_engine.typed.continuation import build_continuation, decode_prefix
-from spotmesh.agent.http_engine.typed.dialect import Dialect
+from spotmesh.agent.http_engine.tokenizer import has_special_token
+from spotmesh.agent.http_engine.typed.continuation import Prefix, build_continuation, decode_prefix
+from spotmesh.agent.http_engine.typed.dialect import Block, Dialect
 from spotmesh.agent.http_engine.typed.messages import MessagesDialect
+from spotmesh.agent.http_engine.typed.probe import generate_one_token
 from spotmesh.agent.http_engine.typed.relay import Shape, TypedRelay, convert_malformed_reply, decode_reply
 from spotmesh.agent.http_engine.typed.responses import ResponsesDialect
 
 DIALECTS: dict[str, type[Dialect]] = {"messages": MessagesDialect, "responses": ResponsesDialect}
-_UNSUPPORTED_FIELDS = (*GRAMMAR_FIELDS, "top_logprobs", "max_tokens", "n_predict")
+_UNSUPPORTED_FIELDS = (*GRAMMAR_FIELDS, *STOP_RULE_FIELDS, "top_logprobs", "max_tokens", "n_predict")
 """Unless it is the API's own limit, a continuation would apply such a field from its start again."""
 
 
-async def run_typed_exchange(
-    client: ServerClient,
-    generation: Generation,
-    traits: EngineTraits,
-    shapes: Set[Shape],
-    withheld: Collection[str],
-) -> None:
-    start = generation.request
-    try:
-        fields = msgspec.json.decode(start.body, type=JsonObject)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        raise RequestRejectedError(400, "The request body is not a valid JSON object.") from None
-    identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
-    dialect = DIALECTS[start.endpoint](identity)
-    fields |= dialect.fixed_fields
-    if not start.is_streaming:
+class TypedExchange:
+    def __init__(
+        self,
+        client: ServerClient,
+        generation: Generation,
+        traits: EngineTraits,
+        max_model_len: int | None,
+        max_tokens: int | None,
+    ) -> None:
+        """max_tokens applies if the request has no token limit."""
+        start = generation.request
+        self._client = client
+        self._generation = generation
+        self._traits = traits
+        self._max_model_len = max_model_len
+        self._fields = fields = decode_fields(start.body)
+        identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
+        self._dialect = dialect = DIALECTS[start.endpoint](identity)
+        fields |= dialect.fixed_fields
+        if max_tokens and fields.get(dialect.limit_field) is None:
+            fields[dialect.limit_field] = min(max_tokens, self._get_token_limit(fields))
+
+    async def run(self, shapes: Set[Shape], withheld: Collection[str]) -> None:
+        if self._generation.request.is_streaming:
+            await self._relay_stream(shapes, withheld)
+        else:
+            await self._relay_whole_reply()
+
+    async def _relay_whole_reply(self) -> None:
+        generation, dialect = self._generation, self._dialect
         generation.expect_silence()
-        body = await client.fetch_body(dialect.path, fields)
+        self._set_limits(self._fields)
+        body = await self._client.fetch_body(dialect.path, self._fields)
         with convert_malformed_reply():
             dialect.read_reply(reply := await run_step(lambda: decode_reply(body)))
+        if dialect.may_hide_abort:
+            await rule_out_abort(self._client, generation, self._traits)
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), dialect.counts)
-        return
 
-    has_schema = dialect.has_schema(fields)
-    if has_schema or fields.get("tools"):
-        generation.allow_silence()
-    if has_schema or not _can_continue(dialect, fields, traits):
-        shapes = frozenset()
-    if has_schema and "structured_output" in withheld:
-        withheld = (*withheld, "text")
-    prefix, token_limit = decode_prefix(start.transcript), fields.get(dialect.limit_field)
-    if prefix.blocks:
-        if tuple(block.kind for block in prefix.blocks) not in shapes:
-            raise NotResumableError(f"the engine cannot continue this answer on {dialect.path}")
-        last_block = prefix.blocks[-1]
+    async def _relay_stream(self, shapes: Set[Shape], withheld: Collection[str]) -> None:
+        generation, dialect, fields = self._generation, self._dialect, self._fields
+        has_schema = dialect.has_schema(fields)
+        if has_schema or fields.get("tools") or fields.get("include_reasoning") is False:
+            generation.allow_silence()
+        stop_strings = get_stop_strings(fields.get("stop_sequences") or fields.get("stop"))
+        if has_schema or not self._can_continue(stop_strings):
+            shapes, stop_strings = frozenset(), ()
+        if has_schema and "structured_output" in withheld:
+            withheld = (*withheld, "text")
+        prefix, token_limit = decode_prefix(generation.request.transcript), fields.get(dialect.limit_field)
+        if prefix.blocks:
+            fields = await self._plan_continuation(prefix, shapes)
+        self._set_limits(fields)
+        if prefix.is_at_limit:
+            dialect.max_output_tokens = 0
+        held_text = HeldText(
+            stop_strings,
+            has_parser=True,
+            has_tools=bool(fields.get("tools")),
+            keeps_whitespace=self._traits.keeps_trailing_whitespace,
+        )
+        relay = TypedRelay(
+            generation,
+            dialect,
+            prefix,
+            held_text,
+            shapes=shapes,
+            withheld=withheld,
+            token_limit=token_limit,
+            has_stop=bool(stop_strings),
+        )
+        try:
+            await self._client.read_events(
+                dialect.path, fields | {"stream": True}, relay.handle_event, generation.record_activity
+            )
+        except RequestRejectedError as error:
+            if relay.has_output:
+                raise EngineError(f"{error} in mid-answer", error.engine_message) from None
+            if prefix.blocks:
+                raise ContinuationRejectedError(str(error)) from None
+            raise
+        has_invalid_call = not dialect.is_truncated and relay.arguments.has_invalid_json()
+        if dialect.may_hide_abort or has_invalid_call:
+            await rule_out_abort(self._client, generation, self._traits)
+        if has_invalid_call and prefix.blocks:
+            raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
+        relay.finish_answer()
+
+    async def _plan_continuation(self, prefix: Prefix, shapes: Set[Shape]) -> JsonObject:
+        """Also correct prefix.token_count, which so far counts events."""
+        shape, last_block = tuple(block.kind for block in prefix.blocks), prefix.blocks[-1]
+        if shape not in shapes:
+            raise NotResumableError(f"the engine cannot continue this answer on {self._dialect.path}")
         if last_block.text[-1].isspace() and not (
-            last_block.kind == "text" and traits.keeps_trailing_whitespace
+            last_block.kind == "text" and self._traits.keeps_trailing_whitespace
         ):
             raise NotResumableError("the chat template would trim the end of the prefix")
-        fields = build_continuation(type(dialect), fields, prefix)
-    relay = TypedRelay(generation, dialect, prefix, shapes=shapes, withheld=withheld, token_limit=token_limit)
-    try:
-        await client.read_events(
-            dialect.path, fields | {"stream": True}, relay.handle_event, generation.record_activity
+        if await has_special_token(self._client, " ".join(block.text for block in prefix.blocks)):
+            raise NotResumableError("the prefix spells a special token")
+        # A template may add tokens to a continued message, so the baseline is a message of one token.
+        baseline = Prefix([Block("text", "a", "msg_probe")], 1) if shape == ("text",) else Prefix()
+        baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
+        prefix.token_count = max(prefix.token_count, await self._fetch_prompt_count(prefix) - baseline_count)
+        if (limit := self._fields.get(self._dialect.limit_field)) and prefix.token_count >= limit:
+            prefix.token_count, prefix.is_at_limit = limit, True
+        return build_continuation(type(self._dialect), self._fields, prefix)
+
+    async def _fetch_prompt_count(self, prefix: Prefix) -> int:
+        dialect_type = type(self._dialect)
+        fields = build_continuation(dialect_type, self._fields, prefix) if prefix.blocks else self._fields
+        try:
+            result = await generate_one_token(self._client, dialect_type, fields)
+        except RequestRejectedError as error:
+            raise NotResumableError(f"counting the prefix failed: {error}") from None
+        self._generation.record_activity()
+        return result.prompt_token_count
+
+    def _get_token_limit(self, fields: JsonObject) -> float:
+        limits = (fields.get(name) for name in (self._dialect.limit_field, "max_tokens", "n_predict"))
+        return next((limit for limit in limits if isinstance(limit, int) and limit > 0), math.inf)
+
+    def _set_limits(self, fields: JsonObject) -> None:
+        if self._traits.hides_truncation:
+            self._dialect.max_output_tokens = self._get_token_limit(fields)
+            self._dialect.max_total_tokens = self._max_model_len or math.inf
+
+    def _can_continue(self, stop_strings: tuple[str, ...]) -> bool:
+        dialect, fields = self._dialect, self._fields
+        last_item = dialect.get_prompt_items(fields)[-1]
+        has_prefill = last_item.get("role") == "assistant" or last_item.get("type") == "reasoning"
+        has_unsupported_field = any(
+            fields.get(name) for name in _UNSUPPORTED_FIELDS if name != dialect.limit_field
         )
-    except RequestRejectedError as error:
-        if relay.has_output:
-            raise EngineError(f"{error} in mid-answer", error.engine_message) from None
-        if prefix.blocks:
-            raise NotResumableError(f"continuing failed: {error}") from None
-        raise
-    relay.finish_answer()
-
-
-def _can_continue(dialect: Dialect, fields: JsonObject, traits: EngineTraits) -> bool:
-    last_item = dialect.get_prompt_items(fields)[-1]
-    has_prefill = last_item.get("role") == "assistant" or last_item.get("type") == "reasoning"
-    has_stop = bool(fields.get("stop_sequences") or fields.get("stop"))
-    has_unsupported_field = any(
-        fields.get(name) for name in _UNSUPPORTED_FIELDS if name != dialect.limit_field
-    )
-    return not (has_prefill or has_unsupported_field or (has_stop and traits.delays_text_for_stop))
+        max_stop_length = 0 if self._traits.delays_text_for_stop else MAX_STOP_LENGTH
+        return not (has_prefill or has_unsupported_field or sum(map(len, stop_strings)) > max_stop_length)

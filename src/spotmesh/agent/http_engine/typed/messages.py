@@ -62,6 +62,8 @@ class MessagesDialect(Dialect):
             case "message_delta":
                 self._check_stop_reason(event["delta"])
                 self._record_usage(event)
+                if not self.max_output_tokens:
+                    event["delta"].update(stop_reason="max_tokens", stop_sequence=None)
                 return Role.FINAL
             case "message_stop":
                 if not self._has_stop_reason:
@@ -73,6 +75,10 @@ class MessagesDialect(Dialect):
         self._check_stop_reason(reply)
         self._record_usage(reply)
         reply.update(self.identity)
+        self.may_hide_abort = reply["stop_reason"] == "tool_use"
+
+    def get_arguments_text(self, event: JsonObject) -> str:
+        return str(event["delta"].get("partial_json", "")) if event["type"] == "content_block_delta" else ""
 
     def format_opening(self, index: int, block: Block) -> list[JsonObject]:
         return [{"type": "content_block_start", "index": index, "content_block": _format_block(block, "")}]
@@ -94,6 +100,7 @@ class MessagesDialect(Dialect):
         if (reason := fields.get("stop_reason")) not in _STOP_REASONS:
             raise EngineError(f"the server ended the answer with stop_reason {reason!r:.40}")
         self._has_stop_reason = True
+        self.is_truncated = reason in ("max_tokens", "model_context_window_exceeded", "stop_sequence")
 
     def _record_usage(self, fields: JsonObject) -> None:
         usage = self._usage

@@ -14,44 +14,49 @@ from spotmesh.agent.http_engine.typed.relay import Shape, convert_malformed_repl
 
 
 @dataclass
-class _Result:
+class ProbeResult:
     prompt_token_count: int = 0
     """0 if the server refused the request."""
     texts: dict[Kind, str] = field(default_factory=dict)
+    is_truncated: bool = False
 
 
-async def _generate(
-    client: ServerClient, dialect_type: type[Dialect], blocks: list[Block], options: JsonObject | None = None
-) -> _Result:
-    dialect, result = dialect_type({"id": "probe", "model": client.model}), _Result()
-    fields = {
-        "model": client.model,
-        "stream": True,
-        "temperature": 0,
-        **dialect.fixed_fields,
-        **(options or {}),
-    }
-    fields |= {dialect.prompt_field: [QUESTION], dialect.limit_field: 1}
+async def generate_one_token(
+    client: ServerClient, dialect_type: type[Dialect], fields: JsonObject
+) -> ProbeResult:
+    dialect, texts = dialect_type({"id": "probe", "model": client.model}), dict[Kind, str]()
 
     def handle_event(server_event: ServerEvent) -> bool:
         with convert_malformed_reply():
             if (event := decode_event(server_event)) and isinstance(text := dialect.read_event(event), Text):
-                result.texts[text.kind] = result.texts.get(text.kind, "") + text.text
+                texts[text.kind] = texts.get(text.kind, "") + text.text
         return event is not None and event["type"] in dialect.last_event_types
 
+    await client.read_events(dialect.path, fields | {"stream": True, dialect.limit_field: 1}, handle_event)
+    return ProbeResult(dialect.counts.prompt_tokens, texts, dialect.is_truncated)
+
+
+async def _generate(
+    client: ServerClient, dialect: type[Dialect], blocks: list[Block], options: JsonObject | None = None
+) -> ProbeResult:
+    fields = {"model": client.model, "temperature": 0, **dialect.fixed_fields, **(options or {})}
+    fields[dialect.prompt_field] = [QUESTION]
     try:
-        await client.read_events(
-            dialect.path,
-            build_continuation(dialect_type, fields, Prefix(blocks)) if blocks else fields,
-            handle_event,
+        result = await generate_one_token(
+            client, dialect, build_continuation(dialect, fields, Prefix(blocks)) if blocks else fields
         )
     except EngineUnavailableError:
         raise
     except (EngineError, RequestRejectedError):
-        return _Result()
-    is_echoed = any(PREFIX in text for text in result.texts.values())
-    result.prompt_token_count = 0 if is_echoed else dialect.counts.prompt_tokens
+        return ProbeResult()
+    if any(PREFIX in text for text in result.texts.values()):
+        result.prompt_token_count = 0
     return result
+
+
+async def probe_hidden_truncation(client: ServerClient, dialect: type[Dialect]) -> bool:
+    result = await _generate(client, dialect, [])
+    return bool(result.prompt_token_count) and not result.is_truncated
 
 
 async def probe_shapes(

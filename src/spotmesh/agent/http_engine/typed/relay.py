@@ -9,18 +9,21 @@ from collections.abc import Collection, Iterator, Set
 
 import msgspec
 
-from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import EngineError
+from spotmesh.agent.answer.held_text import HeldText, Piece
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.engine import Generation
+from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.large_json import decode_object
 from spotmesh.agent.http_engine.replies import create_reply_error
 from spotmesh.agent.http_engine.sse import ServerEvent
 from spotmesh.agent.http_engine.typed.continuation import Entry, Prefix, Splicer
-from spotmesh.agent.http_engine.typed.dialect import Dialect, Kind, Role, Text
+from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
 
 Shape = tuple[Kind, ...]
 """The kinds of a prefix's blocks."""
+_LABELS: dict[Kind, str] = {"text": CONTENT, "reasoning": REASONING_LABELS[0]}
 
 
 @contextlib.contextmanager
@@ -50,35 +53,49 @@ def decode_event(server_event: ServerEvent) -> JsonObject | None:
     return None if event["type"] in ("ping", "keepalive") else event
 
 
+def _format_events(events: list[JsonObject]) -> bytes:
+    return b"".join(
+        b"event: %b\ndata: %b\n\n" % (event["type"].encode(), msgspec.json.encode(event)) for event in events
+    )
+
+
 class TypedRelay:
     def __init__(
         self,
         generation: Generation,
         dialect: Dialect,
         prefix: Prefix,
+        held_text: HeldText,
         *,
         shapes: Set[Shape],
         withheld: Collection[str],
         token_limit: int | None,
+        has_stop: bool,
     ) -> None:
         """shapes are the prefixes that can be continued. withheld holds Kinds, and may hold "tool_calls"."""
         self.has_output = False
+        self.arguments = CallArguments()
         self._generation = generation
         self._dialect = dialect
         self._shapes = shapes
         self._withheld = withheld
         self._token_limit = token_limit
+        self._has_stop = has_stop
+        self._pending_events: list[tuple[JsonObject, Text | Role]] = []
+        """From the latest text on, which may be the part of a token that precedes a stop string."""
         self._splicer = Splicer(dialect, prefix) if prefix.blocks else None
         self._output = RawOutput(generation)
         self._shape: Shape = tuple(block.kind for block in prefix.blocks)
         self._token_count = prefix.token_count
         self._event_count = prefix.event_count
         self._closed_count = sum(block.is_closed for block in prefix.blocks)
-        self._is_withholding = False
-        self._held_events: list[bytes] = []
+        self._is_withholding = self._has_other_output = False
+        self._held_text = held_text
+        self._held_events: list[JsonObject] = []
+        self._text_event_count = 0
+        """The held events up to the last plain text that precedes all withheld output."""
         self._held_entries: list[bytes] = []
         self._is_held_resumable = True
-        self._has_held_visible_text = False
 
     def handle_event(self, server_event: ServerEvent) -> bool:
         """Return True after the last event."""
@@ -88,23 +105,41 @@ class TypedRelay:
                 return False
             role = self._dialect.read_event(event)
             for pair in self._splicer.splice_event(event, role) if self._splicer else [(event, role)]:
-                self._add_event(*pair)
+                self._queue_event(*pair)
         return event["type"] in self._dialect.last_event_types
 
     def finish_answer(self) -> None:
-        self._generation.finish(b"".join(self._held_events), self._dialect.counts)
+        with convert_malformed_reply():
+            self._add_pending_events()
+            self._dialect.correct_last_events(self._held_events)
+        events, count = self._held_events, self._text_event_count
+        self._generation.finish(
+            _format_events(events[count:]), self._dialect.counts, _format_events(events[:count])
+        )
+
+    def _queue_event(self, event: JsonObject, role: Text | Role) -> None:
+        if isinstance(role, Text) or role is Role.OTHER:
+            self._add_pending_events()
+        if self._pending_events or (self._has_stop and isinstance(role, Text)):
+            self._pending_events.append((event, role))
+        else:
+            self._add_event(event, role)
+
+    def _add_pending_events(self) -> None:
+        for pair in self._pending_events:
+            self._add_event(*pair)
+        self._pending_events.clear()
 
     def _add_event(self, event: JsonObject, role: Text | Role) -> None:
-        self._dialect.number_event(event, self._event_count)
-        self._event_count += 1
-        self._held_events.append(
-            b"event: %b\ndata: %b\n\n" % (event["type"].encode(), msgspec.json.encode(event))
-        )
         if isinstance(role, Text):
-            self._add_text(role)
-        elif role is Role.OTHER:
+            self._add_text(event, role)
+            return
+        self._hold_event(event)
+        if role is Role.OTHER:
+            if arguments_text := self._dialect.get_arguments_text(event):
+                self.arguments.add_text(event[self._dialect.index_field], arguments_text)
             self._is_withholding |= "tool_calls" in self._withheld
-            self._is_held_resumable = False
+            self._is_held_resumable, self._has_other_output = False, True
             # A client may run a tool on the event that closes its call, so only a delta releases events.
             self._record_token(is_released="delta" in event)
         else:
@@ -112,9 +147,33 @@ class TypedRelay:
             self._is_withholding |= role is Role.FINAL
             self._generation.record_activity()
 
-    def _add_text(self, text: Text) -> None:
+    def _add_text(self, event: JsonObject, text: Text) -> None:
+        label = _LABELS[text.kind]
+        piece = Piece({label: text.text} if text.text else {}, 1)
+        is_released = bool(self._held_text.add_piece(piece))
         self._token_count += 1
-        entry = Entry(text.text, self._event_count, self._closed_count)
+        self._is_withholding |= text.kind in self._withheld
+        head = text._replace(text=piece.delta.get(label, ""))
+        tail = text._replace(text=text.text[len(head.text) :])
+        self._hold_text(event | self._format_text(head) if tail.text else event, head, 1)
+        # After the token that reaches the limit, a continuation would have nothing to generate.
+        self._record_token(is_released=is_released and self._token_count != self._token_limit)
+        if tail.text:
+            self._hold_text(self._format_text(tail), tail, 0)
+
+    def _format_text(self, text: Text) -> JsonObject:
+        return self._dialect.format_text(text.block_index, Block(text.kind, id=text.block_id), text.text)
+
+    def _hold_event(self, event: JsonObject) -> None:
+        self._dialect.number_event(event, self._event_count)
+        self._event_count += 1
+        self._held_events.append(event)
+
+    def _hold_text(self, event: JsonObject, text: Text, token_count: int) -> None:
+        self._hold_event(event)
+        if not self._is_withholding and not self._has_other_output:
+            self._text_event_count = len(self._held_events)
+        entry = Entry(text.text, self._event_count, self._closed_count, token_count=token_count)
         if text.block_index != len(self._shape) - 1:
             self._shape += (text.kind,)
             entry.new_block = (text.kind, text.block_id)
@@ -122,16 +181,6 @@ class TypedRelay:
             self._held_entries.append(msgspec.json.encode(entry) + b"\n")
             is_in_order = self._closed_count <= text.block_index == len(self._shape) - 1
             self._is_held_resumable = is_in_order and self._shape in self._shapes
-        # After the token that reaches the limit, a continuation would have nothing to generate.
-        self._is_withholding |= text.kind in self._withheld or self._token_count == self._token_limit
-        # Tokenizers merge whitespace with what follows. So it waits for visible text, and punctuation with a
-        # newline waits for one more event. A word with whitespace is several tokens, and never waits.
-        is_visible, had_visible = bool(text.text.strip()), self._has_held_visible_text
-        is_released = is_visible and (
-            had_visible or not text.text[-1].isspace() or any(map(str.isalnum, text.text))
-        )
-        self._has_held_visible_text = (is_visible or had_visible) and not is_released
-        self._record_token(is_released=is_released)
 
     def _record_token(self, *, is_released: bool) -> None:
         self.has_output = True
@@ -141,6 +190,7 @@ class TypedRelay:
         if not self._is_held_resumable:
             self._output.seal()
             self._held_entries.clear()
-        self._output.add_events(b"".join(self._held_events), 1, b"".join(self._held_entries))
+        self._output.add_events(_format_events(self._held_events), 1, b"".join(self._held_entries))
         self._held_events.clear()
         self._held_entries.clear()
+        self._text_event_count = 0

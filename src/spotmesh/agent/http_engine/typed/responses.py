@@ -71,7 +71,10 @@ class ResponsesDialect(Dialect):
             event["response"] = {"output": [], **event["response"], **self.identity}
             return Role.OPENING
         if event_type in self.last_event_types or event_type == "response.failed":
+            reported_status = event["response"].get("status")
             self.read_reply(event["response"])
+            if event["response"]["status"] != reported_status:
+                event["type"] = "response.incomplete"
             return Role.FINAL
         self._add_indexes(event)
         if event_type in _KINDS_BY_DELTA_TYPE and not event["content_index"] and not event.get("logprobs"):
@@ -96,6 +99,29 @@ class ResponsesDialect(Dialect):
             int(usage.get("output_tokens") or 0),
             None if cached_tokens is None else int(cached_tokens),
         )
+        input_count, output_count, _ = self.counts
+        if status == "completed" and output_count >= min(
+            self.max_output_tokens, self.max_total_tokens - input_count
+        ):
+            reply.update(status="incomplete", incomplete_details={"reason": "max_output_tokens"})
+            reply.pop("completed_at", None)
+        self.is_truncated = reply["status"] == "incomplete"
+        self.may_hide_abort = not self.is_truncated
+        if self.is_truncated and reply.get("output"):
+            reply["output"][-1]["status"] = "incomplete"
+
+    def get_arguments_text(self, event: JsonObject) -> str:
+        return str(event["delta"]) if event["type"] == "response.function_call_arguments.delta" else ""
+
+    def correct_last_events(self, events: list[JsonObject]) -> None:
+        if self.is_truncated and (items := events[-1]["response"].get("output")):
+            items[-1]["status"] = "incomplete"
+            for event in events:
+                if (
+                    event["type"] == "response.output_item.done"
+                    and event.get("output_index") == len(items) - 1
+                ):
+                    event["item"]["status"] = "incomplete"
 
     def number_event(self, event: JsonObject, sequence_number: int) -> None:
         event["sequence_number"] = sequence_number
@@ -127,7 +153,8 @@ class ResponsesDialect(Dialect):
             response[self.limit_field] += token_count
         if usage := response.get("usage"):
             usage["input_tokens"] = input_tokens = max(0, usage["input_tokens"] - token_count)
-            usage["output_tokens"] += token_count
+            usage["output_tokens"] = self.counts.completion_tokens + token_count
+            usage["total_tokens"] = input_tokens + usage["output_tokens"]
             usage["input_tokens_details"] = {
                 "cached_tokens": min(self.counts.cached_tokens or 0, input_tokens)
             }

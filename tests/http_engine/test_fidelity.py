@@ -1,0 +1,276 @@
+"""The client's answer equals the engine's own, however tokens are grouped and wherever it is cut."""
+
+import random
+
+import pytest
+
+from tests.http_engine.fidelity import (
+    PATHS,
+    assemble_answer,
+    build_body,
+    check_answer,
+    check_every_cut,
+    decode_answer,
+    get_early_bytes,
+    open_server,
+    run_attempts,
+)
+from tests.support.parsing_server import QUESTION
+
+WORDS = (" a", " cout", " the", " end", " <<", " é世", ".", ":\n", "\n", "<", "[", "}", ";", "#", "%")
+CALL = '<call>run {"cmd": "ls now"}</call>'
+TOOLS = [{"type": "function"}]
+SERVERS = {
+    "llama.cpp": {"is_vllm": False},
+    "vllm": {"is_vllm": True},
+    "vllm without token IDs": {"is_vllm": True, "accepts_token_ids": False},
+    "no running counts": {"is_vllm": False, "has_running_counts": False},
+}
+CASE_COUNT = 300
+
+
+def create_text(rng):
+    return "So" + "".join(rng.choices(WORDS, k=rng.randrange(14))) + "!"
+
+
+def create_case(rng, server, endpoint):
+    """Set the server's script, grouping and cuts, and return a request."""
+    has_markup, text = endpoint != "completions", create_text(rng)
+    reasoning = f"<think>{create_text(rng)}\n</think>" if has_markup and rng.random() < 0.5 else ""
+    calls = CALL * rng.choice([0, 0, 1, 2]) if has_markup else ""
+    server.script = reasoning + text + calls
+    server.group_sizes = rng.choice([[1], rng.choices([1, 2, 3, 5, 10], k=5)])
+    server.cut_counts = [rng.randrange(12) for _ in range(rng.randrange(4))]
+    offsets = [rng.randrange(len(text)) for _ in range(rng.choice([0, 0, 1, 2]))]
+    stops = [text[offset : offset + rng.randint(3, 8)] + rng.choice(["", "?"]) for offset in offsets]
+    fields = {"tools": TOOLS} if calls or (has_markup and rng.random() < 0.3) else {}
+    if server.is_vllm and rng.random() < 0.3:
+        fields["include_stop_str_in_output"] = True
+    limit = rng.choice([None, rng.randint(2, 40)])
+    return build_body(endpoint, limit=limit, stop=stops, stream=rng.random() < 0.7, **fields)
+
+
+@pytest.mark.parametrize("endpoint", PATHS)
+@pytest.mark.parametrize("name", SERVERS)
+async def test_random_answers_equal_the_engines_own_after_up_to_three_cuts(name, endpoint):
+    async with open_server(**SERVERS[name]) as (server, engine):
+        for seed in range(CASE_COUNT):
+            body = create_case(random.Random(seed), server, endpoint)
+            description = f"{seed=} {server.script=} {server.group_sizes=} {server.cut_counts=} {body=}"
+            generation = await run_attempts(engine, endpoint, body)
+            try:
+                assert b'"run"' not in get_early_bytes(generation)
+                if generation.is_sealed:
+                    lacks_token_ids = "<think>" in server.script and not server.accepts_token_ids
+                    assert server.is_vllm and (endpoint in ("messages", "responses") or lacks_token_ids)
+                if not generation.is_sealed or generation.outcome.result() != "engine_failure":
+                    check_answer(server, endpoint, body, generation)
+            except AssertionError as error:
+                error.add_note(description)
+                raise
+
+
+@pytest.mark.parametrize(
+    ("options", "script", "fields"),
+    [
+        pytest.param(
+            {"is_vllm": True, "group_sizes": [10]},
+            CALL,
+            {"stream": False},
+            id="name and arguments in one event",
+        ),
+        pytest.param(
+            {"is_vllm": False},
+            "So the fifth one",
+            {"stream": False, "stop": ["human:"], "limit": 3},
+            id="start of a stop string at the limit",
+        ),
+        pytest.param(
+            {"is_vllm": True, "group_sizes": [10]},
+            "<think>Hm\n</think>ls\nResult: a",
+            {"stop": ["\nResult"]},
+            id="reasoning and a stop string in one event",
+        ),
+        pytest.param({"is_vllm": False}, "cout << a << b;", {"tools": TOOLS}, id="start of markup"),
+        pytest.param(
+            {"is_vllm": True},
+            "(run)ls(/run) and more",
+            {"stop": ["(/run)"], "include_stop_str_in_output": True},
+            id="stop string that the client keeps",
+        ),
+        pytest.param(
+            {"is_vllm": True, "accepts_token_ids": False},
+            "a b c\ndef d",
+            {"stop": ["\ndef"]},
+            id="stop string without token IDs",
+        ),
+        pytest.param(
+            {"is_vllm": True, "group_sizes": [3]},
+            "<think>a\n</think>c d e f",
+            {},
+            id="closing tag in a reasoning event",
+        ),
+        pytest.param({"is_vllm": False}, "pad = (<|endoftext|>) and more", {}, id="special token"),
+        pytest.param(
+            {"is_vllm": True, "accepts_token_ids": False},
+            "pad = (<|endoftext|>) and more",
+            {},
+            id="special token on vllm",
+        ),
+        pytest.param(
+            {"is_vllm": True, "group_sizes": [1, 2]},
+            "a b c d e f",
+            {"presence_penalty": 1, "temperature": 0},
+            id="penalty",
+        ),
+    ],
+)
+async def test_chat_equals_the_engines_own_after_any_cut(options, script, fields):
+    async with open_server(script=script, **options) as (server, engine):
+        await check_every_cut(server, engine, "chat", build_body("chat", **fields))
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "completions", "messages"])
+async def test_answer_that_a_stop_string_has_ended_inside_a_token_is_not_continued_from_there(endpoint):
+    async with open_server(is_vllm=False, script="a b October c") as (server, engine):
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, stop=["ober"]))
+
+
+@pytest.mark.parametrize("is_vllm", [False, True])
+async def test_single_prompt_of_a_base_model_resumes_in_every_form(is_vllm):
+    async with open_server(is_vllm=is_vllm, script=" a b c\ndef d", paths=["/v1/completions"]) as (
+        server,
+        engine,
+    ):
+        token_ids = server.encode_text(QUESTION)
+        for prompt in (QUESTION, [QUESTION], token_ids, [token_ids]):
+            await check_every_cut(
+                server, engine, "completions", build_body("completions", prompt=prompt, stop=["\ndef"])
+            )
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+@pytest.mark.parametrize("limit", [None, 7, 9])
+async def test_usage_and_limit_count_tokens_where_events_have_no_counts(endpoint, limit):
+    options = {"script": "<think>a b\n</think>c d e f g h i", "group_sizes": [3], "has_running_counts": False}
+    async with open_server(is_vllm=False, **options) as (server, engine):
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, limit=limit))
+
+
+@pytest.mark.parametrize("endpoint", PATHS)
+async def test_text_that_spells_a_special_token_never_returns_in_a_prompt(endpoint):
+    async with open_server(is_vllm=False, script="pad = (<|endoftext|>) and so much more") as (
+        server,
+        engine,
+    ):
+        server.cut_counts, body = [15 if endpoint in ("messages", "responses") else 12], build_body(endpoint)
+        cut = await run_attempts(engine, endpoint, body, 1)
+        server.script = "Another sample"
+        resumed = await run_attempts(engine, endpoint, body, after=cut)
+    assert b"endoftext" in get_early_bytes(cut) and "endoftext" not in str(server.requests)
+    assert (resumed.outcome.result(), get_early_bytes(resumed)) == ("not_resumable", get_early_bytes(cut))
+
+
+async def test_replay_that_diverges_is_discarded_for_a_continuation():
+    body = build_body("chat", frequency_penalty=1, seed=1)
+    async with open_server(is_vllm=False, script="a b c d e") as (server, engine):
+        create_answer = server.create_answer
+
+        def diverge_once(path, fields):
+            server.script = "a b x y z" if len(server.requests) == 1 else "a b c d e"
+            return create_answer(path, fields)
+
+        server.cut_counts, server.create_answer = [3], diverge_once
+        check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+    assert len(server.requests) == 3
+
+
+@pytest.mark.parametrize(("reasoning", "fields"), [("", {"logprobs": True}), ("<think>Hm\n</think>", {})])
+async def test_call_waits_for_the_marker_in_an_answer_that_cannot_resume(reasoning, fields):
+    body = build_body("chat", tools=TOOLS, **fields)
+    async with open_server(is_vllm=True, accepts_token_ids=False, script=f"{reasoning}So{CALL}") as (
+        server,
+        engine,
+    ):
+        generation = await run_attempts(engine, "chat", body)
+    check_answer(server, "chat", body, generation)
+    assert generation.is_sealed and b"tool_calls" not in get_early_bytes(generation)
+
+
+async def test_hidden_reasoning_counts_as_progress_and_resumes():
+    body = build_body("chat", include_reasoning=False)
+    async with open_server(is_vllm=True, script="<think>a b c d e\n</think>So it is") as (server, engine):
+        server.cut_counts = [4]
+        cut = await run_attempts(engine, "chat", body, 1)
+        assert (len(cut.token_times), get_early_bytes(cut)) == (4, b"")
+        await check_every_cut(server, engine, "chat", body)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("endpoint", "fields"), [("chat", {}), ("chat", {"logprobs": True}), ("messages", {}), ("responses", {})]
+)
+async def test_answer_that_a_shutdown_aborts_is_never_complete(endpoint, fields, stream):
+    async with open_server(is_vllm=True, script=f"So it is{CALL}{CALL}") as (server, engine):
+        for server.abort_count in range(20):
+            generation = await run_attempts(
+                engine, endpoint, build_body(endpoint, stream=stream, **fields), 1
+            )
+            assert generation.outcome.result() == "engine_failure"
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(("limit", "max_model_len"), [(46, 4096), (None, 56)])
+async def test_call_that_the_limit_or_the_context_truncates_is_incomplete(limit, max_model_len, stream):
+    async with open_server(is_vllm=False, script=" a" * 40 + CALL, max_model_len=max_model_len) as (
+        _,
+        engine,
+    ):
+        answer = decode_answer(
+            await run_attempts(engine, "responses", build_body("responses", limit=limit, stream=stream))
+        )
+    response = answer[-1]["response"] if stream else answer
+    assert (response["status"], response["incomplete_details"]) == (
+        "incomplete",
+        {"reason": "max_output_tokens"},
+    )
+    assert [item["status"] for item in response["output"]] == ["completed", "incomplete"]
+    if stream:
+        assert (answer[-2]["item"]["status"], answer[-1]["type"]) == ("incomplete", "response.incomplete")
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+async def test_arguments_that_are_not_json_pass_only_in_the_engines_uncut_answer(endpoint):
+    body = build_body(endpoint, tools=TOOLS)
+    async with open_server(is_vllm=False, script='So it is<call>run {"a": 1}}</call>') as (server, engine):
+        check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))
+        server.cut_counts = [4]
+        assert (await run_attempts(engine, endpoint, body)).outcome.result() == "not_resumable"
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("endpoint", "fields"), [("chat", {}), ("chat", {"logprobs": True}), ("messages", {}), ("responses", {})]
+)
+@pytest.mark.parametrize(("max_model_len", "expected_count"), [(4096, 50), (55, 45)])
+async def test_configured_limit_bounds_a_request_without_one(
+    endpoint, fields, stream, max_model_len, expected_count
+):
+    options = {"script": " a" * 100, "max_model_len": max_model_len, "engine_options": {"max_tokens": 50}}
+    async with open_server(is_vllm=True, **options) as (server, engine):
+        server.cut_counts = [] if fields else [9]
+        generation = await run_attempts(engine, endpoint, build_body(endpoint, stream=stream, **fields))
+    assert assemble_answer(endpoint, decode_answer(generation))[2] == (10, expected_count)
+
+
+async def test_completion_with_a_null_limit_gets_the_default():
+    async with open_server(is_vllm=False, script=" a" * 100) as (_, engine):
+        generation = await run_attempts(engine, "completions", build_body("completions", max_tokens=None))
+    assert generation.text == " a" * 16
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+async def test_held_text_before_a_call_does_not_wait_for_the_ledger(endpoint):
+    async with open_server(is_vllm=False, script=f"So:\n{CALL}") as (_, engine):
+        generation = await run_attempts(engine, endpoint, build_body(endpoint, tools=TOOLS))
+    assert rb'":\n"' in generation.last_events and b'"run"' not in generation.last_events

@@ -1,0 +1,226 @@
+"""A model server with a scripted model, a tokenizer, stop strings, and parsers of reasoning and tool calls.
+
+It behaves as llama.cpp or as vLLM where those differ. The model continues its script only from the tokens
+that it would have generated itself. From any other prompt it writes CORRUPT.
+"""
+
+import contextlib
+import itertools
+import json
+import re
+from dataclasses import dataclass, field
+
+from aiohttp import web
+
+from tests.support.typed_events import convert_typed_request, format_typed_answer
+
+GENERATED_TOKEN = r'</?think>|</?call>| <<| ?\w+|:\n| ?\{?"|(?s:.)'
+PROMPT_TOKEN = r"<\|\w+\|>|" + GENERATED_TOKEN
+TAGS = ("<think>", "</think>", "<call>", "</call>")
+QUESTION = "SCRIPTED."
+"""The prompt that gets the script. Others get filler words."""
+HEADER = "<|start|>assistant\n"
+
+
+def remove_partial_suffix(text, candidates):
+    prefixes = [each[:length] for each in candidates for length in range(len(each))]
+    return text.removesuffix(max(filter(text.endswith, prefixes), key=len, default=""))
+
+
+def parse_output(text):
+    """Return the reasoning, the content, and the name and the arguments of each call."""
+    reasoning, content = re.fullmatch(r"(?s)(?:<think>(.*?)(?:</think>|\Z))?(.*)", text).groups("")
+    return reasoning, content.partition("<call>")[0], re.findall(r"<call>(\w+) ([^<]*)", content)
+
+
+@dataclass
+class ParsingServer:
+    is_vllm: bool
+    script: str = ""
+    group_sizes: tuple[int, ...] = (1,)
+    """The tokens in each event, repeated."""
+    accepts_token_ids: bool = True
+    has_running_counts: bool = True
+    paths: tuple[str, ...] = ("/v1/chat/completions", "/v1/completions", "/v1/messages", "/v1/responses")
+    max_model_len: int = 4096
+    cut_counts: list[int] = field(default_factory=list)
+    """Each of the next scripted streams ends after this many events."""
+    abort_count: int | None = None
+    """The server shuts down after this many tokens, and aborts all later requests."""
+    requests: list = field(default_factory=list)
+    _ids_by_token: dict = field(default_factory=dict)
+
+    @property
+    def reasoning_label(self):
+        return "reasoning" if self.is_vllm else "reasoning_content"
+
+    @contextlib.asynccontextmanager
+    async def serve(self):
+        runner = web.ServerRunner(web.Server(self._handle_request, access_log=None))
+        await runner.setup()
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+        try:
+            yield f"http://127.0.0.1:{runner.addresses[0][1]}"
+        finally:
+            await runner.cleanup()
+
+    def encode_text(self, text, pattern=PROMPT_TOKEN):
+        ids = self._ids_by_token
+        return [ids.setdefault(token, len(ids)) for token in re.findall(pattern, text)]
+
+    def decode_ids(self, token_ids):
+        tokens = list(self._ids_by_token)
+        return "".join(tokens[token_id] for token_id in token_ids)
+
+    def create_answer(self, path, fields):
+        """Return a stream's events, or a whole reply."""
+        if not path.endswith("/completions"):
+            chat_fields = convert_typed_request(fields, self.reasoning_label)
+            events = self._create_events(chat_fields)
+            return format_typed_answer(path, events, fields.get("stream"), reports_limit=self.is_vllm)
+        events = self._create_events(fields)
+        if fields.get("stream"):
+            return [*events, "[DONE]"]
+        choice = events[-2]["choices"][0]
+        if "delta" in choice:
+            choice["message"] = {"role": "assistant", **choice.pop("delta")}
+            if items := choice["message"].get("tool_calls"):
+                choice["message"]["tool_calls"] = [
+                    {"function": {name: text for item in group for name, text in item["function"].items()}}
+                    for _, group in itertools.groupby(items, lambda item: item["index"])
+                ]
+            if choice["finish_reason"] == "abort" and "tool_calls" in choice["message"]:
+                choice["finish_reason"] = "tool_calls"
+        return events[-1] | {"choices": [choice]}
+
+    async def _handle_request(self, request):
+        if request.path == "/v1/models":
+            return web.json_response({"data": [{"max_model_len": self.max_model_len}]})
+        if request.path not in (*self.paths, "/tokenize", "/detokenize"):
+            raise web.HTTPNotFound
+        fields = await request.json()
+        if request.path == "/detokenize":
+            return web.json_response(
+                {"prompt" if self.is_vllm else "content": self.decode_ids(fields["tokens"])}
+            )
+        if request.path == "/tokenize":
+            pattern = PROMPT_TOKEN if self.is_vllm or fields["parse_special"] else GENERATED_TOKEN
+            return web.json_response({"tokens": self.encode_text(fields["content"], pattern)})
+        answer = self.create_answer(request.path, fields)
+        is_probe = 1 in (fields.get("max_tokens"), fields.get("max_output_tokens"))
+        self.requests += [] if is_probe else [fields]
+        if isinstance(answer, dict):
+            return web.json_response(answer)
+        if self.cut_counts and not is_probe:
+            answer = answer[: self.cut_counts.pop(0)]
+        payloads = [event if event == "[DONE]" else json.dumps(event) for event in answer]
+        return web.Response(text="".join(f"data: {payload}\n\n" for payload in payloads))
+
+    def _encode_prompt(self, fields):
+        match fields:
+            case {"kv_transfer_params": {"prompt_token_ids": token_ids}} if self.accepts_token_ids:
+                return token_ids
+            case {"prompt": str(text) | [str(text)]}:
+                return self.encode_text(text)
+            case {"prompt": [list(token_ids)] | token_ids}:
+                return token_ids
+        text = ""
+        for message in fields["messages"]:
+            text += f"<|start|>{message['role']}\n"
+            if reasoning := message.get(self.reasoning_label):
+                text += f"<think>{reasoning}" + ("\n</think>" if message["content"] or self.is_vllm else "")
+            text += message["content"] + "<|end|>\n"
+        is_continued = fields.get("continue_final_message")
+        return self.encode_text(text.removesuffix("<|end|>\n") if is_continued else text + HEADER)
+
+    def _generate_ids(self, prompt_ids, fields):
+        """Return the answer's tokens in the prompt, and those that follow."""
+        prompt = self.decode_ids(prompt_ids)
+        head, separator, _ = prompt.rpartition(HEADER if "messages" in fields else QUESTION)
+        given_ids = prompt_ids[len(self.encode_text(head + separator)) :]
+        if QUESTION not in prompt:
+            return given_ids, self.encode_text(" and so on" * 10)
+        script_ids = self.encode_text(self.script, GENERATED_TOKEN)
+        is_on_script = given_ids == script_ids[: len(given_ids)] and not (
+            given_ids and fields.get("presence_penalty")
+        )
+        new_ids = script_ids[len(given_ids) :] if is_on_script else self.encode_text("CORRUPT")
+        return given_ids, new_ids + self.encode_text("<|end|>")
+
+    def _generate_steps(self, token_ids, fields, limit):
+        """For each token, yield the text that has been released, the finish_reason and the stop_reason."""
+        stops, text, released_text = fields.get("stop") or [], "", ""
+        stops = [stops] if isinstance(stops, str) else stops
+        includes_stop = self.is_vllm and fields.get("include_stop_str_in_output")
+        for count, token_id in enumerate(token_ids, 1):
+            if self.abort_count is not None and count > self.abort_count:
+                self.abort_count = 0
+                yield text, "abort", None
+            token = self.decode_ids([token_id])
+            reason = "stop" if token == "<|end|>" else "length" if count == limit else None
+            text += token.removesuffix("<|end|>")
+            for stop in filter(text.__contains__, stops):
+                yield text.partition(stop)[0] + (stop if includes_stop else ""), "stop", stop
+            if includes_stop or reason == "stop" or (reason and (self.is_vllm or not fields.get("stream"))):
+                released_text = text
+            elif self.is_vllm:
+                released_text = text[: max(0, len(text) + 1 - max(map(len, stops), default=1))]
+            elif remove_partial_suffix(text, stops) == text:
+                released_text = text
+            yield released_text, reason, None
+
+    def _build_delta(self, earlier_text, text):
+        (old_reasoning, old_content, old_calls), (reasoning, content, calls) = map(
+            parse_output, (earlier_text, text)
+        )
+        items = []
+        for index, (call, old_call) in enumerate(itertools.zip_longest(calls, old_calls)):
+            if not old_call:
+                items.append({"index": index, "id": f"call-{index}", "function": {"name": call[0]}})
+            if arguments := call[1].removeprefix(old_call[1] if old_call else ""):
+                items.append({"index": index, "function": {"arguments": arguments}})
+        delta = {"content": content.removeprefix(old_content), "tool_calls": items}
+        delta[self.reasoning_label] = reasoning.removeprefix(old_reasoning)
+        return {name: value for name, value in delta.items() if value}
+
+    def _create_events(self, fields):
+        prompt_ids, is_chat = self._encode_prompt(fields), "messages" in fields
+        free_count = self.max_model_len - len(prompt_ids)
+        limit = fields.get("max_tokens") or free_count
+        if limit > free_count and self.is_vllm:
+            raise web.HTTPBadRequest(text="max_tokens exceeds the context")
+        given_ids, token_ids = self._generate_ids(prompt_ids, fields)
+        given_text = self.decode_ids(given_ids) if is_chat else ""
+        if self.is_vllm:
+            given_text = "".join(re.findall("</?think>", given_text))
+        sizes = itertools.cycle(self.group_sizes if QUESTION in self.decode_ids(prompt_ids) else [1])
+        events, sent_text, sent_count, due_count = [], given_text, 0, 1
+        for count, (text, reason, stop) in enumerate(
+            self._generate_steps(token_ids, fields, min(limit, free_count)), 1
+        ):
+            if not reason and (count < due_count or not fields.get("stream")):
+                continue
+            if reason == "stop" and "<call>" in text and is_chat:
+                reason = "tool_calls"
+            choice = {"index": 0, "finish_reason": reason, "stop_reason": stop if self.is_vllm else None}
+            if is_chat:
+                parsed_text = remove_partial_suffix(given_text + text, () if reason else TAGS)
+                choice["delta"] = self._build_delta(remove_partial_suffix(sent_text, TAGS), parsed_text)
+            else:
+                choice["text"] = text.removeprefix(sent_text)
+            is_hidden = fields.get("include_reasoning") is False and choice["delta"].pop("reasoning", None)
+            if (
+                self.is_vllm
+                and fields.get("return_token_ids")
+                and fields.get("include_reasoning") is not False
+            ):
+                choice["token_ids"] = token_ids[sent_count:count]
+            usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": count}
+            if reason or not is_hidden or choice["delta"]:
+                events.append({"choices": [choice], "usage": usage if self.has_running_counts else None})
+            sent_text, sent_count, due_count = given_text + text, count, count + next(sizes)
+            if reason:
+                break
+        if self.is_vllm and fields.get("return_token_ids"):
+            events[0]["prompt_token_ids"] = prompt_ids
+        return [*events, {"choices": [], "usage": usage}]
