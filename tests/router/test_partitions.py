@@ -11,11 +11,13 @@ from unittest.mock import Mock
 import pytest
 
 from spotmesh.config.base import split_address
+from spotmesh.ledger.client import LedgerClient
+from spotmesh.protocol.ledger import make_request_key
 from spotmesh.router import subset
 from spotmesh.router.directory import Directory, DirectoryUpdate, ReplicaEntry
 from spotmesh.router.stream import State
 from spotmesh.store.base import StoreUnavailableError
-from tests.support.data_plane import format_request, start_data_plane, wait_until
+from tests.support.data_plane import API_KEY, format_request, start_data_plane, wait_until
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 BPF_RETURN = 6
@@ -78,6 +80,19 @@ async def test_hung_replica_is_not_reported_as_ready(tmp_path, monkeypatch):
         await wait_until(lambda: plane.supervisor.report.ready_replica_count == 2)
         plane.replicas[0].replica.engine.set_speed(0)
         await wait_until(lambda: plane.supervisor.report.ready_replica_count == 1, 15)
+
+
+async def test_unavailable_ledger_shard_refuses_only_its_own_ids(tmp_path):
+    async with start_data_plane(tmp_path) as plane:
+        (lost_shard,) = LedgerClient(plane.config.ledger, None)._shards
+        lost_shard.is_layout_confirmed = True
+        plane.worker.dispatcher.ledger._shards.append(lost_shard)
+        for request_id in "abcdefgh":
+            request = format_request(
+                {"prompt": "a", "max_tokens": 1}, headers=f"Idempotency-Key: {request_id}\r\n"
+            )
+            shard_index = make_request_key(API_KEY.encode(), request_id.encode()).get_shard_index(2)
+            assert (await plane.exchange(request)).split()[1] == (b"200", b"503")[shard_index]
 
 
 async def test_request_after_a_short_pause_goes_before_those_that_waited(tmp_path):

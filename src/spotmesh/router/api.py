@@ -180,7 +180,7 @@ class Api:
         if not completion.is_flex:
             self._count_demand(request, key, completion.prompt_token_count)
         tenant = Tenant(completion.api_key_id, completion.user)
-        has_ledger = key is None or dispatcher.ledger.is_available
+        has_ledger = key is None or dispatcher.ledger.is_available_for(key)
         link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
         if isinstance(link, ApiError):
             self._reject_request(connection, request, link, completion, is_flex=completion.is_flex)
