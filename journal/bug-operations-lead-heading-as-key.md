@@ -3,6 +3,8 @@
 **Found.** An independent model tester noted it as a lead. `--------------------` and `[production-clients]` authenticated
 clients.
 
+Another confirmed it as procedures-13.
+
 **Cause.** Any word of 16 ASCII characters was a key. In a token file, such a first line became the token.
 
 **Fix.** The keys file ignores such lines, so that a router with one still starts. A token file is refused with the line's number,

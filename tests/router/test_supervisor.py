@@ -232,3 +232,12 @@ async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, max_si
             writer.close()
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("key", ["address", "admin_address"])
+async def test_router_of_another_service_cannot_share_a_port(tmp_path, key):
+    config = create_config(tmp_path)
+    other_config = create_config(tmp_path, name="other", router={key: getattr(config.routers["router"], key)})
+    async with run_router(config):
+        with pytest.raises(ConfigError, match="already in use"):
+            await asyncio.wait_for(serve_router(other_config, "router"), 10)

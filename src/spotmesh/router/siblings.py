@@ -3,12 +3,16 @@
 import array
 import contextlib
 import ctypes
+import errno
 import multiprocessing
 import random
+import re
+import secrets
 import socket
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 from spotmesh.config.base import split_address
 from spotmesh.router.capacity import BUSY_LOAD
@@ -38,6 +42,22 @@ def bind_socket(address: str) -> socket.socket:
         bound.close()
         raise
     return bound
+
+
+@contextlib.contextmanager
+def claim_address(address: str, service_id: str) -> Iterator[None]:
+    """Raise OSError unless address is free, or is shared only with routers of the same service.
+
+    SO_REUSEPORT admits any process of the user, so each router announces itself by an abstract socket's name.
+    """
+    with bind_socket(address) as bound:
+        prefix = "spotmesh/{}:{}/".format(*bound.getsockname())
+    with socket.socket(socket.AF_UNIX) as marker:
+        marker.bind(f"\0{prefix}{service_id}/{secrets.token_hex(8)}")
+        names = Path("/proc/net/unix").read_text(errors="replace")
+        if set(re.findall(rf"@{re.escape(prefix)}(\w+)/", names)) - {service_id}:
+            raise OSError(errno.EADDRINUSE, "another service's router has this address")
+        yield
 
 
 @dataclass

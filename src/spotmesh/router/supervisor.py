@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hmac
 import logging
 import os
 import secrets
@@ -24,7 +25,7 @@ from spotmesh.router.directory import Directory
 from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
 from spotmesh.router.metrics import collect_router_metrics
 from spotmesh.router.request_log import RequestLog
-from spotmesh.router.siblings import bind_socket
+from spotmesh.router.siblings import claim_address
 from spotmesh.router.summary import DRAINING_REASON, RouterSummary
 from spotmesh.router.worker_pool import WorkerPool
 from spotmesh.runtime.admin import serve_admin
@@ -75,8 +76,12 @@ class Supervisor:
 
     async def run(self) -> None:
         """Serve until cancelled, then wait for the workers to finish their streams."""
-        self._check_listener()
-        self._check_worker_cpus()
+        with contextlib.ExitStack() as stack:
+            self._check_listener(stack)
+            self._check_worker_cpus()
+            await self._run_tasks()
+
+    async def _run_tasks(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             background = [tasks.create_task(self._directory.follow_store())]
             background.append(tasks.create_task(self._follow_peers()))
@@ -166,16 +171,19 @@ class Supervisor:
             writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))
         writer.close()
 
-    def _check_listener(self) -> None:
+    def _check_listener(self, stack: contextlib.ExitStack) -> None:
         """Fail here, with the cause, instead of in every worker."""
         if self._router.tls:
             create_tls_context(self._router.tls, is_server=True)
-        addresses = [self._router.address]
+        service_id = hmac.digest(self._credentials.cluster_token, self._config.name.encode(), "sha256")[
+            :4
+        ].hex()
+        addresses = [self._router.address, self._router.admin_address]
         if self._router.weight_port is not None:
             addresses.append(f"{self._router.address.rpartition(':')[0]}:{self._router.weight_port}")
         for address in addresses:
             with explain_listen_error(address):
-                bind_socket(address).close()
+                stack.enter_context(claim_address(address, service_id))
 
     def _check_worker_cpus(self) -> None:
         """Try each CPU, because a worker may use one outside this process's own affinity."""

@@ -1,0 +1,17 @@
+# Refusals were late just after a router's pause
+
+**Found.** The project's journal recorded it, and an independent model tester reproduced it. After pauses of 3 to 4 s, 21 of 3,481
+refusals took up to 1.03 s.
+
+**Cause.** The accept queue of 1,024 was probably full, since a dropped SYN costs a second. New requests went before the backlog
+only after pauses of over 5 s.
+
+**Fix.** The queue holds 4,096, and the backlog is deferred after any pause of 1 s, newest first. The tester's case then had no
+late refusal among 3,519 (one run). A pause that fills the larger queue still costs a second.
+
+**Test.** `test_request_after_a_short_pause_goes_before_those_that_waited` in `tests/router/test_partitions.py`.
+
+**Cost.** The oldest requests of a pause wait longest.
+
+**Not kept.** Deferring in order of arrival: requests sent in the first 20 ms joined the end of the backlog, and 50 of 3,463 took
+up to 0.32 s.
