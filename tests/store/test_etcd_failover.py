@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from spotmesh.store import etcd as etcd_module
 from spotmesh.store.base import Put, StoreUnavailableError, WatchInterruptedError, read_value
 from spotmesh.store.etcd import EtcdStore
 from tests.support.etcd import EtcdCluster, reserve_address
@@ -27,6 +28,21 @@ async def test_calls_and_watches_leave_a_paused_leader(tmp_path, monkeypatch):
         assert await read_value(store, "key") == b"1"
         assert await store.commit([], [Put("key", b"2")])
         assert (await anext(store.watch_range("key", "kez", revision)))[0].value == b"2"
+        await store.close()
+
+
+async def test_call_leaves_a_leader_that_only_its_followers_reach(tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_module, "PAGE_TIMEOUT_S", 20)
+
+    async def drop_call(*_, **__):
+        await asyncio.Event().wait()
+
+    with EtcdCluster(tmp_path, 3) as cluster:
+        store = cluster.open_store()
+        await store.commit([], [Put("key", b"1")])
+        endpoint = store._endpoints[cluster.names.index(cluster.wait_for_leader())]
+        endpoint.kv.Range = endpoint.maintenance.Status = drop_call
+        assert await read_value(store, "key") == b"1"
         await store.close()
 
 

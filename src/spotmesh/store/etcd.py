@@ -1,7 +1,8 @@
 """The etcd backend: a thin client over etcd's gRPC stubs, with its own failover.
 
 etcd holds a request that it forwarded to a failed leader for several seconds. So while a call is slow,
-the client looks for a newer Raft term, and abandons the call as soon as it finds one.
+the client looks for a newer Raft term, and abandons the call as soon as it finds one. It also abandons a
+leader that only its followers reach.
 """
 
 import asyncio
@@ -36,6 +37,9 @@ CALL_TIMEOUT_S = 4.0
 PAGE_TIMEOUT_S = 8.0
 PAGE_KEY_COUNT = 1000
 SLOW_CALL_S = 0.4
+MAX_MISSED_PROBES = 2
+BYTES_PER_MISSED_PROBE = 256 << 10
+"""A probe waits behind the write on its connection, so a large write excuses more missed probes."""
 RETRY_INTERVAL_S = 0.05
 ROUTE_IDLE_TIMEOUT_S = 2.0
 FOLLOWER_ROUTE_TTL_S = 5.0
@@ -112,7 +116,9 @@ class EtcdStore:
         request = rpc.TxnRequest(compare=map(_encode_compare, compares), success=map(_encode_write, writes))
         # A repeated transaction would fail its own compare and be reported as not applied.
         response = await self._call(
-            lambda endpoint: endpoint.kv.Txn(request, metadata=_REQUIRE_LEADER), is_idempotent=False
+            lambda endpoint: endpoint.kv.Txn(request, metadata=_REQUIRE_LEADER),
+            is_idempotent=False,
+            request_bytes=request.ByteSize(),
         )
         return response.header.revision if response.succeeded else None
 
@@ -216,21 +222,28 @@ class EtcdStore:
             await asyncio.sleep(RETRY_INTERVAL_S)
         return route
 
-    async def _wait_for_new_term(self, route: Route, delay_s: float) -> None:
+    async def _wait_for_new_route(self, route: Route, delay_s: float, request_bytes: int) -> None:
         await asyncio.sleep(delay_s)
+        missed_count = 0
         while not self._is_closed:
             current_route = await self._search_route()
             if current_route and current_route.term > route.term:
                 return
+            is_missed = route.is_leader and current_route and current_route.endpoint is not route.endpoint
+            missed_count = missed_count + 1 if is_missed else 0
+            if missed_count >= MAX_MISSED_PROBES + request_bytes // BYTES_PER_MISSED_PROBE:
+                return
             await asyncio.sleep(2 * RETRY_INTERVAL_S)
 
-    async def _await_response(self, route: Route, call: Awaitable[Any], slow_after_s: float) -> Any:
+    async def _await_response(
+        self, route: Route, call: Awaitable[Any], slow_after_s: float, request_bytes: int = 0
+    ) -> Any:
         response = asyncio.ensure_future(call)
-        failover = asyncio.create_task(self._wait_for_new_term(route, slow_after_s))
+        failover = asyncio.create_task(self._wait_for_new_route(route, slow_after_s, request_bytes))
         try:
             await asyncio.wait([response, failover], return_when=asyncio.FIRST_COMPLETED)
             if not response.done() or response.cancelled():
-                reason = "the store is closed" if self._is_closed else "the leader changed"
+                reason = "the store is closed" if self._is_closed else "the leader changed or is unreachable"
                 raise StoreUnavailableError(f"{route.endpoint.address}: {reason}")
             return response.result()
         except (grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
@@ -250,6 +263,7 @@ class EtcdStore:
         timeout_s: float = CALL_TIMEOUT_S,
         *,
         is_idempotent: bool = True,
+        request_bytes: int = 0,
     ) -> Any:
         reason = self._describe_missing_leader()
         try:
@@ -259,7 +273,9 @@ class EtcdStore:
                         route = await self._get_route()
                     reason = f"{route.endpoint.address}: no reply within {timeout_s} s"
                     try:
-                        response = await self._await_response(route, send(route.endpoint), SLOW_CALL_S)
+                        response = await self._await_response(
+                            route, send(route.endpoint), SLOW_CALL_S, request_bytes
+                        )
                     except StoreUnavailableError as error:
                         if not is_idempotent:
                             raise
