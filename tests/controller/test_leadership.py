@@ -2,6 +2,8 @@
 
 import pytest
 
+from spotmesh.protocol.slots import Offering
+from tests.support.control_plane.checker import InvariantError
 from tests.support.control_plane.world import build_config
 
 
@@ -113,3 +115,21 @@ def test_new_leader_does_not_adopt_a_terminated_machine_from_a_stale_listing(sta
     world.leader.crash()
     world.run_for(60)
     assert "adopt" not in {decision.action for decision in world.leader.get_status().decisions}
+
+
+@pytest.mark.xfail(reason="known-26", strict=True, raises=InvariantError)
+def test_machines_have_records_after_a_store_loss_without_any_controller(start_world):
+    world = start_world(build_config())
+    for controller in world.controllers.values():
+        controller.crash()
+    world.store.restore({})
+    world.run_for(65)
+
+
+@pytest.mark.xfail(reason="known-26", strict=True, raises=AssertionError)
+def test_machine_of_another_deployment_with_the_same_name_keeps_running(start_world):
+    world = start_world(build_config())
+    machine = world.markets["r0"].create_machine("other", Offering("r0", "a", "spot"), "1")
+    machine.is_silent = machine.is_confirmed = True
+    world.run_for(400)
+    assert machine.is_running

@@ -90,15 +90,19 @@ def test_commands_from_before_and_after_a_store_loss_are_merged(start_world):
     assert get_values(world.leader.get_status().settings) == ("running", ("r0",), "3")
 
 
-def test_agents_restore_the_settings_after_the_loss_of_the_store_and_all_controllers(start_world):
+@pytest.mark.parametrize("backup", [{}, {SETTINGS_KEY: b'{"mode":"teardown","revision":"1","version":3}'}])
+def test_agents_restore_the_settings_after_the_loss_of_the_store_and_all_controllers(start_world, backup):
     world = start_steered_world(start_world)
     world.change_settings(mode="paused")
     world.run_for(2)
     machine_count = len(world.list_machines())
     for controller in world.controllers.values():
         controller.crash(restart_after_s=1)
-    world.store.restore({})
+    ready_machines = world.list_ready_machines()
+    records = {key: value for key, value in world.store.values.items() if backup and key.startswith("slots/")}
+    world.store.restore(backup | records)
     world.run_for(30)
+    assert world.list_ready_machines() == ready_machines
     assert read_stored_values(world.store) == ("paused", ("r0",), "2")
     assert len(world.list_machines()) == machine_count
 

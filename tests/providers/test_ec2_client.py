@@ -35,6 +35,7 @@ async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_sett
         "MetadataOptions.HttpTokens": "required",
         "MetadataOptions.InstanceMetadataTags": "enabled",
         "TagSpecification.1.ResourceType": "instance",
+        "TagSpecification.4.ResourceType": "spot-instances-request",
         "TagSpecification.1.Tag.2.Value": "slot-1",
         "TagSpecification.1.Tag.3.Value": "r2",
     }

@@ -9,6 +9,7 @@ import uuid
 from datetime import UTC, datetime, timedelta
 
 import boto3
+import msgspec
 import pytest
 from aiohttp import web
 
@@ -182,3 +183,14 @@ def test_missing_parameter_is_named(tmp_path, moto_url):
 def test_uncompressed_configuration_is_rejected(tmp_path):
     with pytest.raises(ConfigError, match="not gzip data in base64"):
         bootstrap.write_agent_files({"config": "name: chat"}, tmp_path)
+
+
+def test_json_configuration_may_be_indented_with_tabs(tmp_path):
+    config = load_ec2_config(tmp_path)
+    text = json.dumps(msgspec.to_builtins(config), indent="\t")
+    parameters = dict.fromkeys(bootstrap.REQUIRED_PARAMETERS, "")
+    parameters["config"] = base64.b64encode(gzip.compress(text.encode("utf-8-sig"))).decode()
+    (tmp_path / "instance").mkdir()
+    assert (
+        load_config(bootstrap.write_agent_files(parameters, tmp_path / "instance")).regions == config.regions
+    )

@@ -6,6 +6,7 @@ import stat
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import pytest
 from cryptography import x509
@@ -84,6 +85,28 @@ def test_validate_prices_the_policys_plan(config_file):
 def test_validate_names_the_cause(config_file, old_text, new_text, message):
     edit_file(config_file, old_text, new_text)
     with pytest.raises(ConfigError, match=message):
+        run_command("validate", "--config", config_file)
+
+
+@pytest.mark.parametrize(
+    ("lifetime_s", "authority", "message"),
+    [(3600, "own", None), (-5, "own", "has expired"), (3600, "other", "verify failed")],
+)
+def test_validate_accepts_only_a_certificate_that_peers_accept(
+    config_file, monkeypatch, lifetime_s, authority, message
+):
+    monkeypatch.setattr("spotmesh.runtime.certificates.CERTIFICATE_LIFETIME", timedelta(seconds=lifetime_s))
+    for name in ("own", "other"):
+        directories = (
+            "--ca-directory",
+            config_file.with_name(f"{name}-ca"),
+            "--output-directory",
+            config_file.with_name(name),
+        )
+        run_command("certificate", "node", "--host", "127.0.0.1", *directories)
+    tls = f"  tls: {{certificate_file: own/node.crt, key_file: own/node.key, ca_file: {authority}/ca.crt}}\n"
+    edit_file(config_file, "security:\n", f"security:\n{tls}")
+    with pytest.raises(ConfigError, match=message) if message else contextlib.nullcontext():
         run_command("validate", "--config", config_file)
 
 

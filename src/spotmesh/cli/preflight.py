@@ -1,6 +1,8 @@
 """What `spotmesh validate` checks beyond the schema, and the plan that it prints."""
 
 import asyncio
+import contextlib
+import ssl
 import time
 from collections import Counter
 
@@ -8,12 +10,13 @@ import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 
+from spotmesh.config.base import ConfigError
 from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.policy.base import Snapshot
 from spotmesh.policy.factory import create_policy
 from spotmesh.providers.base import load_provider_module
 from spotmesh.router.api_keys import load_api_keys
-from spotmesh.runtime.credentials import load_credentials, read_secrets
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials, load_credentials, read_secrets
 
 
 async def _check_provider_options(config: ServiceConfig) -> None:
@@ -21,9 +24,27 @@ async def _check_provider_options(config: ServiceConfig) -> None:
         await load_provider_module(region.provider).create_cloud_provider(config, name).close()
 
 
+def _check_tls_handshake(credentials: Credentials) -> None:
+    """Connect the node's two contexts in memory, which verifies its certificate as its peers will."""
+    if credentials.client_context is None or credentials.server_context is None:
+        return
+    client_input, server_input = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = credentials.client_context.wrap_bio(
+        client_input, server_input, server_hostname=INTERNAL_SERVER_NAME
+    )
+    server = credentials.server_context.wrap_bio(server_input, client_input, server_side=True)
+    try:
+        # A HelloRetryRequest adds a third round trip.
+        for endpoint in [client, server] * 3:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                endpoint.do_handshake()
+    except ssl.SSLError as error:
+        raise ConfigError(f"peers would refuse security.tls.certificate_file: {error}") from None
+
+
 def check_service(config: ServiceConfig) -> None:
     """Raise ConfigError if a shared secret or a provider's options are unusable. Makes no network call."""
-    load_credentials(config.security)
+    _check_tls_handshake(load_credentials(config.security))
     read_secrets(config.security.admin_token_file)
     load_api_keys(config.security.api_keys_file)
     asyncio.run(_check_provider_options(config))

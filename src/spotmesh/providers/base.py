@@ -51,7 +51,7 @@ class Machine(msgspec.Struct, frozen=True):
 
 
 class IncompleteListingError(ProviderError):
-    """Some zones could not be listed. `machines` are those of the other zones."""
+    """Some zones or pages could not be listed. `machines` are those of the others."""
 
     def __init__(self, message: str, machines: list[Machine]) -> None:
         super().__init__(message)
@@ -59,7 +59,7 @@ class IncompleteListingError(ProviderError):
 
 
 class CloudProvider(Protocol):
-    """One region's API, for one service. No method retries; each has a timeout."""
+    """One region's API, for one service. Only a listing's pages are retried. Each call has a timeout."""
 
     async def launch_machine(self, slot_id: str, offering: Offering, revision: str) -> Machine:
         """Launch one machine. slot_id is its idempotency token and, with service and revision, a tag."""

@@ -3,6 +3,7 @@
 import argparse
 import base64
 import gzip
+import json
 import os
 import sys
 import zlib
@@ -46,18 +47,28 @@ def fetch_parameters(aws_region: str, parameter_path: str, endpoint_url: str | N
     return values
 
 
+def _choose_suffix(config_text: bytes) -> str:
+    """The suffix selects the parser, and SSM does not keep the file's name."""
+    try:
+        json.loads(config_text)
+    except (ValueError, RecursionError):
+        return ".yaml"
+    return ".json"
+
+
 def write_agent_files(parameters: dict[str, str], directory: Path) -> Path:
     """Write the secrets with mode 0600, and return a configuration file that names them."""
     try:
         config_text = gzip.decompress(base64.b64decode(parameters["config"]))
     except (ValueError, OSError, EOFError, zlib.error) as error:
         raise ConfigError(f"the SSM parameter `config` is not gzip data in base64: {error}") from None
-    create_file(directory / "service.yaml", config_text, is_secret=True)
+    config_file = directory / f"service{_choose_suffix(config_text)}"
+    create_file(config_file, config_text, is_secret=True)
     paths = {}
     for name in parameters.keys() - {"config"}:
         paths[name] = str(directory / name)
         create_file(directory / name, parameters[name].encode(), is_secret=True)
-    config = load_config(directory / "service.yaml")
+    config = load_config(config_file)
     for key, value, name in (
         ("engine.api_key_file", config.engine.api_key_file, "engine-api-key"),
         ("agent_admin_port", config.agent_admin_port, "agent-admin-token"),

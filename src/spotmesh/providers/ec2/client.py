@@ -26,6 +26,7 @@ from spotmesh.providers.base import (
 from spotmesh.providers.ec2.errors import get_error_type
 from spotmesh.providers.ec2.options import Ec2Options
 from spotmesh.providers.ec2.user_data import create_user_data
+from spotmesh.providers.paging import Page, fetch_all_pages
 from spotmesh.providers.tags import SERVICE_TAG, create_identity, create_tags
 
 REGION_TAG = "spotmesh-region"
@@ -125,6 +126,9 @@ class Ec2Provider:
     ) -> dict[str, Any]:
         options = self._options
         tag_list = [{"Key": key, "Value": value} for key, value in tags.items()]
+        resource_types = ["instance", "volume", "network-interface"]
+        if offering.capacity_type == "spot":
+            resource_types.append("spot-instances-request")
         request = {
             "ClientToken": slot_id,
             "MinCount": 1,
@@ -143,8 +147,7 @@ class Ec2Provider:
                 "InstanceMetadataTags": "enabled",
             },
             "TagSpecifications": [
-                {"ResourceType": resource_type, "Tags": tag_list}
-                for resource_type in ("instance", "volume", "network-interface")
+                {"ResourceType": resource_type, "Tags": tag_list} for resource_type in resource_types
             ],
         }
         if offering.capacity_type == "spot":
@@ -188,21 +191,24 @@ class Ec2Provider:
         return is_confirmed
 
     async def _describe_machines(self, filters: Mapping[str, str]) -> list[Machine]:
-        machines: list[Machine] = []
         request = {
             "Filters": [{"Name": name, "Values": [value]} for name, value in filters.items()],
             "MaxResults": PAGE_SIZE,
         }
-        while True:
+
+        async def fetch_page(token: str | None) -> Page:
             try:
-                response = await self._call("describe_instances", request)
+                response = await self._call(
+                    "describe_instances", request | ({"NextToken": token} if token else {})
+                )
             except LaunchRefusedError as error:
                 raise UnknownOutcomeError(str(error)) from None
-            for reservation in response["Reservations"]:
-                machines += filter(None, map(self._convert_instance, reservation["Instances"]))
-            if not response.get("NextToken"):
-                return machines
-            request["NextToken"] = response["NextToken"]
+            instances = (
+                item for reservation in response["Reservations"] for item in reservation["Instances"]
+            )
+            return list(filter(None, map(self._convert_instance, instances))), response.get("NextToken")
+
+        return await fetch_all_pages(fetch_page)
 
     def _convert_instance(self, instance: Mapping[str, Any]) -> Machine | None:
         """Return None for an instance that a sibling region lists."""

@@ -23,6 +23,7 @@ from spotmesh.providers.market.api import (
     MachineDescription,
     MachinePage,
 )
+from spotmesh.providers.paging import Page, fetch_all_pages
 from spotmesh.providers.tags import SERVICE_TAG, create_tags
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
 
@@ -54,14 +55,12 @@ class MarketProvider:
         return description.to_machine()
 
     async def list_machines(self) -> list[Machine]:
-        machines = []
-        query = {"tag": f"{SERVICE_TAG}={self._service_name}"}
-        while True:
+        async def fetch_page(token: str | None) -> Page:
+            query = {"tag": f"{SERVICE_TAG}={self._service_name}"} | ({"page_token": token} if token else {})
             page = await self._call("GET", "", MachinePage, query=query)
-            machines += [description.to_machine() for description in page.machines]
-            if page.next_page_token is None:
-                return machines
-            query["page_token"] = page.next_page_token
+            return [description.to_machine() for description in page.machines], page.next_page_token
+
+        return await fetch_all_pages(fetch_page)
 
     async def terminate_machine(self, machine_id: str) -> bool:
         return await self._call("POST", f"/{quote(machine_id, safe='')}/terminate", bool)
