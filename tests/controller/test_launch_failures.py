@@ -80,6 +80,19 @@ def test_region_is_used_again_once_its_launches_succeed(start_world, error_type)
     world.run_until(lambda: world.leader.get_status().ready_regions == 2, RECOVERY_TIMEOUT_S)
 
 
+def test_throttling_warning_ends_with_any_launch_in_the_region(start_world):
+    config = build_config(6, 1, min_ready_replicas=1, policy="even-spread")
+    world = start_world(set_zones(config, "r0", "abcdef"), is_converged=False)
+    market = world.markets["r0"]
+    market.launch_error = ThrottledError("injected")
+    world.run_for(200)
+    market.launch_error = None
+    market.on_launch = lambda _: setattr(market, "launch_error", ThrottledError("brief"))
+    world.run_until(world.list_machines, RECOVERY_TIMEOUT_S)
+    world.run_for(1)
+    assert "injected" not in get_warnings(world)
+
+
 def test_machine_of_a_closed_slot_is_adopted_and_not_launched_again(start_world):
     world = start_world(build_config(3, 1, load_time_s=200), is_converged=False)
     market = world.markets["r0"]

@@ -147,13 +147,21 @@ class Launcher:
             pending.task.cancel()
         if not self._was_refused_since(record.offering, min(pending.queued_at, record.created_at)):
             self.refusal_times.pop(record.offering, None)
-            self._failures.pop(record.offering, None)
+            self._clear_failures(record.offering)
             self._success_times[record.offering] = self._observer.get_time()
             self.backoff.record_success(record.offering)
         if pending.reason is not None:
             self._decisions.record("launch", pending.reason, record.offering, slot_id=slot_id)
         self._events.append(MarketEvent(self._observer.get_time(), record.offering, "launched"))
         return record
+
+    def _clear_failures(self, offering: Offering) -> None:
+        """A success also ends the throttling of the region's other offerings."""
+        for other, failure in list(self._failures.items()):
+            if other == offering or (
+                other.region == offering.region and isinstance(failure.error, ThrottledError)
+            ):
+                del self._failures[other]
 
     def _start_task(self, pending: _PendingLaunch) -> None:
         self._pending[pending.record.slot_id] = pending
