@@ -255,4 +255,5 @@ def test_plan_is_valid_for_any_snapshot(name, groups, events, unavailable, launc
         assert len(retired_ids) == len(plan.retirements)
         serving = [item for item in replicas if item.state == "ready" and item.notice_deadline is None]
         remaining = Counter(item.offering.region for item in serving if item.slot_id not in retired_ids)
-        assert remaining.total() == len(serving) or (remaining.total() >= 6 and len(remaining) >= 3)
+        assert remaining.total() >= min(len(serving), 6)
+        assert len(remaining) >= min(len({item.offering.region for item in serving}), 3)

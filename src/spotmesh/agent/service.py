@@ -99,6 +99,7 @@ class Agent:
             stream_count=replica.stream_count,
             speed=replica.meter.speed,
             notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
+            router_link_count=len(replica.sessions),
             engine_error=replica.engine.last_error,
             is_reclaim_likely=isinstance(self._machine, ReclaimForecast) and self._machine.is_reclaim_likely,
             request_count=sum(len(session.generations) for session in replica.sessions),

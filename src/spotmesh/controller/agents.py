@@ -15,6 +15,8 @@ SPEED_SMOOTHING_S = 4.0
 MIN_FULL_SPEED = 0.85
 """A healthy engine's smoothed speed stays above this, so the noise of the measurement buys no machines."""
 RETENTION_S = 600.0
+STABLE_UPTIME_S = 300.0
+"""An engine that fails after serving for this long is not in a crash loop."""
 
 
 class AgentConnection(Protocol):
@@ -33,8 +35,18 @@ class Agent:
     directive: SlotDirective | None = None
     """The last one sent on this connection."""
     closed_by_peer_at: float | None = None
-    """When the agent's end closed the connection. Unlike silence, this shows that its process ended."""
+    """When the agent's end closed the connection. Its process may have ended, or a proxy reset the link."""
     smoothed_speed: float = 1.0
+    state_since: float = -math.inf
+    """When report.state last changed, if this process saw the change."""
+    failure_count: int = 0
+    """How often the engine has failed since it last served for STABLE_UPTIME_S."""
+    failed_uptime_s: float = math.inf
+    """How long the engine had served before the last of those failures."""
+
+    @property
+    def is_crash_looping(self) -> bool:
+        return self.failure_count > 1
 
     @property
     def is_hung(self) -> bool:
@@ -87,6 +99,14 @@ class AgentRegistry:
             agent.connection, agent.directive, agent.closed_by_peer_at = connection, None, None
         weight = -math.expm1(-min(now - agent.reported_at, REPORT_TIMEOUT_S) / SPEED_SMOOTHING_S)
         agent.report, agent.reported_at = report, now
+        if previous.state == "ready":
+            uptime_s = now - agent.state_since
+            if uptime_s >= STABLE_UPTIME_S:
+                agent.failure_count, agent.failed_uptime_s = 0, math.inf
+            if report.state == "loading":
+                agent.failure_count, agent.failed_uptime_s = agent.failure_count + 1, uptime_s
+        if previous.state != report.state:
+            agent.state_since = now
         if report.state == "loading":
             agent.working_at, agent.smoothed_speed = now, 1.0
         elif agent.is_hung:

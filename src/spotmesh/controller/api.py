@@ -30,7 +30,9 @@ def create_routes(
             raise web.HTTPServiceUnavailable(text="the controller is starting\n")
         return _create_json_response(get_status())
 
-    async def serve_replicas(_: web.Request) -> web.Response:
+    async def serve_replicas(request: web.Request) -> web.Response:
+        if "current" in request.query and not observer.mirror.is_current:
+            raise web.HTTPServiceUnavailable(text="the control store is unreachable\n")
         entries = map(create_replica_entry, observer.mirror.records.values())
         return _create_json_response(list(filter(None, entries)))
 

@@ -1,7 +1,7 @@
 """Backs off from the offerings and revisions whose machines do not become ready. No I/O.
 
 While launches can go elsewhere, a failing offering is closed for a delay, and then gets one probe at a time
-that the policy does not count. A failing revision gives way to the revision that is serving. With nowhere
+that the policy does not count. A failing revision gives way to the last one that served. With nowhere
 else to go, the policy launches all that it needs once per delay, and after three such rounds a probe first.
 """
 
@@ -10,18 +10,18 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
 
+import msgspec
+
 from spotmesh.config.service import FleetConfig
-from spotmesh.controller.agents import AgentRegistry
 from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.keys import FailureStreak
+from spotmesh.controller.proving import PROVING_DURATION_S
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 
 MIN_DELAY_S = 30.0
 MAX_DELAY_S = 300.0
 MIN_REPEATED_FAILURES = 2
 MAX_FULL_ROUNDS = 3
-PROVING_DURATION_S = 10.0
-"""A boot has succeeded once the replica has been able to generate for this long."""
 BATCH_DURATION_S = 10.0
 """A success ends a streak unless its machine was launched more than this before the one that failed."""
 RETENTION_S = 1800.0
@@ -36,6 +36,8 @@ class Restrictions:
     closed_offerings: set[Offering] = field(default_factory=set)
     probed_offerings: set[Offering] = field(default_factory=set)
     """These take one launch."""
+    probed_regions: set[str] = field(default_factory=set)
+    """These take one launch in all their offerings together."""
     probe_slot_ids: set[str] = field(default_factory=set)
     """The policy must not count these."""
     launch_limit: int = sys.maxsize
@@ -50,11 +52,19 @@ class BootFailures:
         get_time: Callable[[], float],
         decisions: DecisionLog,
         streaks: Iterable[FailureStreak],
+        fallback_revision: str | None,
     ) -> None:
+        self.fallback_revision = fallback_revision
         self._config = config
         self._get_time = get_time
         self._decisions = decisions
-        self._streaks = {(streak.revision, streak.offering): streak for streak in streaks}
+        self._streaks: dict[tuple[str, Offering | None], FailureStreak] = {}
+        for streak in streaks:
+            # The former leader's clock may have been ahead.
+            offset_s = min(get_time() - streak.failed_at, 0.0)
+            self._streaks[streak.revision, streak.offering] = msgspec.structs.replace(
+                streak, launched_at=streak.launched_at + offset_s, failed_at=streak.failed_at + offset_s
+            )
         self._failed_slot_ids: set[str] = set()
 
     def export_streaks(self) -> tuple[FailureStreak, ...]:
@@ -81,7 +91,7 @@ class BootFailures:
             if streak is None or record.created_at > streak.failed_at:
                 self._extend_streak(record, record.offering, cause)
 
-    def record_successes(self, records: Mapping[str, SlotRecord], registry: AgentRegistry) -> None:
+    def record_successes(self, records: Mapping[str, SlotRecord], proven_ids: Set[str]) -> None:
         self._failed_slot_ids = {slot_id for slot_id in self._failed_slot_ids if slot_id in records}
         now = self._get_time()
         self._streaks = {
@@ -91,30 +101,24 @@ class BootFailures:
             return
         oldest_time = min(streak.launched_at for streak in self._streaks.values()) - BATCH_DURATION_S
         for record in records.values():
-            if record.state != "ready" or record.created_at < oldest_time:
-                continue
-            agent = registry.get_agent(record)
-            if (
-                agent is None
-                or agent.is_hung
-                or agent.working_at - record.state_changed_at < PROVING_DURATION_S
-            ):
+            if record.slot_id not in proven_ids or record.created_at < oldest_time:
                 continue
             for offering in (None, *_list_zone_offerings(record.offering)):
                 streak = self._streaks.get((record.revision, offering))
                 if streak is not None and record.created_at >= streak.launched_at - BATCH_DURATION_S:
                     del self._streaks[record.revision, offering]
 
-    def choose_revision(self, revision: str, records: Mapping[str, SlotRecord]) -> str:
-        """Return the revision of new machines: `revision`, unless it keeps failing while another serves."""
-        if not self._is_failing(revision):
+    def choose_revision(self, revision: str, records: Mapping[str, SlotRecord], proven_ids: Set[str]) -> str:
+        """Return the revision of new machines: `revision`, unless its rollout is incomplete and failing."""
+        counts = Counter(record.revision for record in records.values() if record.slot_id in proven_ids)
+        is_serving = counts.pop(revision, 0) > 0
+        if counts:
+            self.fallback_revision = counts.most_common(1)[0][0]
+        elif is_serving and not (self.fallback_revision and self._get_offering_streaks(revision)):
+            self.fallback_revision = revision
+        if is_serving or not self._is_failing(revision):
             return revision
-        ready_counts = Counter(
-            record.revision
-            for record in records.values()
-            if record.state == "ready" and record.slot_id not in self._failed_slot_ids
-        )
-        return revision if ready_counts[revision] or not ready_counts else ready_counts.most_common(1)[0][0]
+        return self.fallback_revision or revision
 
     def choose_probe_offering(
         self, revision: str, offerings: Set[Offering], records: Mapping[str, SlotRecord]
@@ -128,6 +132,11 @@ class BootFailures:
             return streak.round_count if streak else 0, offering.capacity_type != "spot", offering
 
         return min(offerings, key=get_rank, default=None)
+
+    def list_fallback_offerings(self, revision: str) -> list[Offering]:
+        """Return the offerings in which `revision` fails to boot, and fallback_revision does not."""
+        streaks = self._get_offering_streaks(revision)
+        return sorted(streaks.keys() - self._get_offering_streaks(self.fallback_revision or revision).keys())
 
     def get_restrictions(
         self, revision: str, selling_offerings: Set[Offering], records: Mapping[str, SlotRecord]

@@ -10,15 +10,16 @@ from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
 from spotmesh.controller.agents import REPORT_TIMEOUT_S, Agent
-from spotmesh.controller.boot_failures import PROVING_DURATION_S, has_never_loaded
+from spotmesh.controller.boot_failures import has_never_loaded
 from spotmesh.controller.markets import MAX_LISTING_DELAY_S, Listing
 from spotmesh.controller.observer import Observer
+from spotmesh.controller.proving import PROVING_DURATION_S
 from spotmesh.protocol.slots import Offering, SlotRecord
 
 REDIAL_TIMEOUT_S = 1.75
 """A live agent whose link closed dials again within 1.5 s."""
 LOSS_TIMEOUT_S = 5.0
-"""A replica that has been silent or hung for this long gets a successor."""
+"""A replica that has been silent, hung or restarting its engine for this long gets a successor."""
 MAX_SETTLING_S = 20.0
 """The same, while the silence may be this controller's own fault."""
 UNSTABLE_LINK_TIMEOUT_S = 40.0
@@ -30,11 +31,16 @@ MIN_REPORTING_SHARE = 0.25
 """With fewer agents reporting, silence more likely shows a fault of this controller."""
 ISOLATED_SILENCE_TIMEOUT_S = 3600.0
 """Applies when no agent of the region reports, so that this controller may be the one that is cut off."""
+SILENT_REGION_RETENTION_S = 300.0
+"""A region stays silent for this long after its last silent replica ended, unless an agent reports."""
 MIN_UNLISTED_AGE_S = 300.0
 """A listing that omits an older machine is not merely lagging."""
 MIN_RECOVERY_TIMEOUT_S = 90.0
 FULL_FLEET_RECOVERY_TIMEOUT_S = 15.0
 """Applies at max_replicas, where a hung replica occupies its successor's slot."""
+FULL_FLEET_SILENCE_TIMEOUT_S = 45.0
+"""The same for a silent replica that no router reaches. The floor must return in a load time plus 60 s."""
+MAX_ENGINE_FAILURES = 3
 SLOW_SPEED_SHARE = 0.75
 """Of the fleet's upper quartile, so that a rated speed that no replica reaches replaces none."""
 TERMINATION_SHARE = 0.1
@@ -50,16 +56,24 @@ class Assessment:
     """Missing slots whose engines failed at their start, and may yet be ready in time."""
     replaced: set[str] = field(default_factory=set)
     """Slots that serve until a successor is ready."""
+    at_risk: set[str] = field(default_factory=set)
+    """Replaced slots that their cloud expects to reclaim."""
+    crash_looping: list[str] = field(default_factory=list)
+    """Missing slots whose engines keep failing. They are retired once the fleet does not need them."""
     capacities: dict[str, float] = field(default_factory=dict)
     """By slot, the share of its rated load that it can serve. The default is 1."""
     lost: list[SlotRecord] = field(default_factory=list)
     """Missing slots whose agents' processes have ended."""
+    abandoned: list[SlotRecord] = field(default_factory=list)
+    """Missing slots that have been silent for FULL_FLEET_SILENCE_TIMEOUT_S."""
     failed_boots: list[tuple[SlotRecord, str]] = field(default_factory=list)
     """Missing slots that never served, each with the cause."""
     expired: list[tuple[SlotRecord, str]] = field(default_factory=list)
     """Slots to terminate, each with the reason."""
     offerings_at_risk: set[Offering] = field(default_factory=set)
     """Where a replica is being replaced because its cloud expects to reclaim it."""
+    silent_regions: set[str] = field(default_factory=set)
+    """Where replicas fell silent without a known cause, and no agent reports. They may be cut off."""
     regions_to_list: dict[str, None] = field(default_factory=dict)
     """Where a listing may confirm that a machine is gone."""
 
@@ -77,6 +91,7 @@ class HealthMonitor:
         """Per region, since when at least one of its agents has been reporting."""
         self._reachable_since: dict[str, float] = {}
         """Per region, since when its API has been reachable."""
+        self._region_silent_at: dict[str, float] = {}
         self._slow_since: dict[str, float] = {}
         self._hung_since: dict[str, float] = {}
         """For the slots that have a successor because of a hang."""
@@ -90,6 +105,7 @@ class HealthMonitor:
     def assess_replicas(
         self, records: Mapping[str, SlotRecord], reachable_regions: Set[str], now: float
     ) -> Assessment:
+        """`records` are those of the configured regions."""
         reporting_counts = Counter[str]()
         silent: list[tuple[SlotRecord, Agent | None]] = []
         suspects: list[tuple[SlotRecord, Agent]] = []
@@ -104,6 +120,7 @@ class HealthMonitor:
             if (
                 record.state != "ready"
                 or agent.is_hung
+                or agent.failure_count
                 or record.slot_id in self._hung_since
                 or agent.capacity < 1
                 or agent.report.is_reclaim_likely
@@ -113,27 +130,59 @@ class HealthMonitor:
         self._reachable_since = {name: self._reachable_since.get(name, now) for name in reachable_regions}
         self._refill_tokens(reporting_counts.total() + len(silent), now)
         assessment = Assessment()
-        self._assess_silent_replicas(silent, reporting_counts.total(), assessment, now)
         is_fleet_full = len(records) >= self._observer.config.max_replicas
+        self._assess_silent_replicas(silent, reporting_counts.total(), is_fleet_full, assessment, now)
+        self._region_silent_at = {
+            name: time
+            for name, time in self._region_silent_at.items()
+            if name not in reporting_counts and now - time < SILENT_REGION_RETENTION_S
+        }
+        assessment.silent_regions.update(self._region_silent_at)
         hung_since, self._hung_since = self._hung_since, {}
         serving = []
         for record, agent in suspects:
             is_recovering = record.slot_id in hung_since and now - agent.hung_at < HANG_RECOVERY_S
+            if agent.failure_count:
+                self._assess_engine_failures(record, agent, is_fleet_full, assessment, now)
             if record.state == "loading":
                 self._assess_load(record, agent, is_fleet_full, assessment, now)
             elif is_recovering or (agent.is_hung and now - agent.working_at >= LOSS_TIMEOUT_S):
                 self._hung_since[record.slot_id] = hung_since.get(record.slot_id, agent.working_at)
                 self._assess_hang(record, agent, is_fleet_full, assessment, now)
-            elif agent.is_ready(now):
+            elif agent.is_ready(now) and record.slot_id not in assessment.missing:
                 serving.append((record, agent))
         self._assess_serving_replicas(serving, assessment, now)
         self._previous = assessment
         return assessment
 
+    def select_silent_slots(self, floor_deficit: int, target_deficit: int, now: float) -> list[SlotRecord]:
+        """Return the silent slots that a fleet at max_replicas needs. The floor's are not rate-limited."""
+        observer = self._observer
+        if not self._previous.abandoned:
+            return []
+        # A machine that this controller cannot hear may still serve a router.
+        names = {report.router_name for report in observer.routers.list_latest_reports(now)}
+        heard_count = sum(
+            agent.report.state == "ready" and agent.is_reporting(now)
+            for agent in observer.registry.agents.values()
+        )
+        if (
+            not names
+            or observer.config.routers.keys() - names
+            or observer.routers.count_reached_replicas(now) > heard_count
+        ):
+            return []
+        return [
+            record
+            for index, record in enumerate(self._previous.abandoned)
+            if index < floor_deficit or (index < target_deficit and self._take_token())
+        ]
+
     def _assess_silent_replicas(
         self,
         silent: list[tuple[SlotRecord, Agent | None]],
         reporting_count: int,
+        is_fleet_full: bool,
         assessment: Assessment,
         now: float,
     ) -> None:
@@ -161,7 +210,9 @@ class HealthMonitor:
                 assessment.expired.append((record, reason))
                 continue
             if record.state == "loading":
-                self._assess_load(record, None, False, assessment, now)
+                # It may have finished loading while this process could not hear its agent.
+                if silence_s >= MAX_SETTLING_S:
+                    self._assess_load(record, None, is_fleet_full, assessment, now)
                 if agent is None and has_never_loaded(record):
                     continue
             if agent is not None and silence_s < MIN_RECOVERY_TIMEOUT_S:
@@ -179,6 +230,11 @@ class HealthMonitor:
                 assessment.missing.add(record.slot_id)
                 if has_exited:
                     assessment.lost.append(record)
+                elif agent is not None and record.notice_deadline is None:
+                    self._region_silent_at[record.offering.region] = now
+                reachable_s = now - self._reachable_since.get(record.offering.region, now)
+                if min(silence_s, reachable_s) >= FULL_FLEET_SILENCE_TIMEOUT_S:
+                    assessment.abandoned.append(record)
 
     def _track_absence(self, record: SlotRecord, unlisted_since: Mapping[str, float], now: float) -> bool:
         """Return whether every complete listing of the last MAX_LISTING_DELAY_S has omitted the machine."""
@@ -200,7 +256,8 @@ class HealthMonitor:
     def _get_silence_expiry_reason(
         self, record: SlotRecord, silence_s: float, is_unlisted: bool, now: float
     ) -> str | None:
-        if record.notice_deadline is not None and now >= record.notice_deadline:
+        deadline = record.notice_deadline
+        if deadline is not None and now >= deadline and self._observer.has_agent_reports():
             return "its preemption notice expired"
         if is_unlisted and silence_s >= MAX_LISTING_DELAY_S:
             return "its agent is silent, and the market no longer lists it"
@@ -226,12 +283,47 @@ class HealthMonitor:
         elif duration_s > self._overdue_after_s:
             cause = f"not ready after {self._overdue_after_s:.0f} s"
         else:
+            # Whether a restart succeeds is known only a load time later, which is too late for the floor.
+            if not is_first_load and duration_s >= LOSS_TIMEOUT_S:
+                assessment.missing.add(record.slot_id)
             return
         assessment.missing.add(record.slot_id)
         if is_first_load and (agent or record.created_at >= self._observer.get_observation_start()):
             assessment.failed_boots.append((record, cause))
+        if agent is not None and not agent.report.engine_error:
+            # state_changed_at may be from a former leader's clock.
+            duration_s = min(duration_s, now - self._observer.started_at)
         if record.offering.region in self._reachable_since and (
             duration_s > self._load_timeout_s or (is_fleet_full and self._take_token())
+        ):
+            assessment.expired.append((record, cause))
+
+    def _assess_engine_failures(
+        self, record: SlotRecord, agent: Agent, is_fleet_full: bool, assessment: Assessment, now: float
+    ) -> None:
+        slot_id, has_served = record.slot_id, agent.failed_uptime_s >= PROVING_DURATION_S
+        cause = f"the engine failed {agent.failed_uptime_s:.0f} s after it was ready"
+        if agent.report.engine_error:
+            cause += f": {agent.report.engine_error}"
+        if agent.is_crash_looping or not has_served:
+            assessment.failed_boots.append((record, cause))
+        if not agent.is_crash_looping:
+            if slot_id in self._previous.missing and now - agent.state_since < PROVING_DURATION_S:
+                assessment.missing.add(slot_id)
+            return
+        assessment.missing.add(slot_id)
+        assessment.crash_looping.append(slot_id)
+        # It is terminated before its successor serves only if it serves nothing, or holds the needed slot.
+        if agent.failure_count >= MAX_ENGINE_FAILURES:
+            is_expired = is_fleet_full or not has_served
+        else:
+            is_expired = is_fleet_full and not has_served
+        if (
+            is_expired
+            and record.state == "loading"
+            and self._observer.mirror.settings.mode == "running"
+            and record.offering.region in self._reachable_since
+            and self._take_token()
         ):
             assessment.expired.append((record, cause))
 
@@ -267,12 +359,12 @@ class HealthMonitor:
             if agent.capacity < slow_speed:
                 self._slow_since[slot_id] = slow_since.get(slot_id, now)
             is_persistently_slow = now - self._slow_since.get(slot_id, now) >= self._recovery_timeout_s
-            if (is_at_risk or is_persistently_slow) and (
-                slot_id in self._previous.replaced or self._take_token()
-            ):
+            if is_at_risk:
                 assessment.replaced.add(slot_id)
-                if is_at_risk:
-                    assessment.offerings_at_risk.add(record.offering)
+                assessment.at_risk.add(slot_id)
+                assessment.offerings_at_risk.add(record.offering)
+            elif is_persistently_slow and (slot_id in self._previous.replaced or self._take_token()):
+                assessment.replaced.add(slot_id)
 
     def _refill_tokens(self, replica_count: int, now: float) -> None:
         burst = max(MIN_TERMINATION_BURST, TERMINATION_SHARE * replica_count)

@@ -58,3 +58,5 @@ class LeaderSummary(msgspec.Struct, frozen=True):
     unavailable_offerings: tuple[Offering, ...] = ()
     failure_streaks: tuple[FailureStreak, ...] = ()
     warnings: tuple[str, ...] = ()
+    fallback_revision: str | None = None
+    """The last revision that served. It is launched while a rollout's revision fails."""

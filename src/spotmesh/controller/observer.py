@@ -10,10 +10,12 @@ from spotmesh.controller.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.demand import DemandEstimator, compute_stream_slowdown
 from spotmesh.controller.markets import Market
 from spotmesh.controller.mirror import StoreMirror
+from spotmesh.controller.record_times import RecordTimes
 from spotmesh.controller.settings_backup import SettingsSigner
 from spotmesh.controller.tombstones import Tombstones
 from spotmesh.controller.traffic import RouterRegistry
 from spotmesh.protocol.control import AgentReport, DemandReport
+from spotmesh.protocol.slots import SlotRecord
 from spotmesh.providers.base import CloudProvider
 from spotmesh.store.base import Store
 
@@ -44,9 +46,8 @@ class Observer:
         self.registry = AgentRegistry(get_time, self.changed.set)
         self.closed_slots = Tombstones(get_time, CLOSED_SLOT_RETENTION_S)
         """Records that any leader deleted."""
-        self.mirror = StoreMirror(
-            store, self.registry.send_directive, self.closed_slots.add_record, self.changed.set
-        )
+        self.record_times = RecordTimes(get_time)
+        self.mirror = StoreMirror(store, self._record_slot_change, self._record_slot_close, self.changed.set)
         self._signer = SettingsSigner(config.name, admin_token)
         self.estimator = DemandEstimator(config, config.routers)
         self.routers = RouterRegistry(config)
@@ -77,13 +78,20 @@ class Observer:
         )
 
     def count_ready_replicas(self) -> Counter[str]:
-        """Count by region. The count needs neither the store nor a market."""
+        """Count by region those that routers can use. The count needs neither the store nor a market."""
         now = self.get_time()
         return Counter(
             agent.report.identity.offering.region
             for agent in self.registry.agents.values()
-            if agent.is_ready(now)
+            if agent.is_ready(now) and self._is_known_to_routers(agent.report)
         )
+
+    def _is_known_to_routers(self, report: AgentReport) -> bool:
+        """Routers learn an address only from a stored record. This process's copy of it may be stale."""
+        record = self.mirror.records.get(report.identity.slot_id)
+        if record is None:
+            return report.router_link_count != 0
+        return record.address is not None or bool(report.router_link_count)
 
     def _compute_stream_slowdown(self) -> float:
         now, agents = self.get_time(), self.registry.agents.values()
@@ -100,6 +108,14 @@ class Observer:
         if any(item.state == "ready" and (item.slot_id, item.machine_id) not in agents for item in records):
             return None
         return sum(agent.report.request_count or agent.report.stream_count for agent in agents.values())
+
+    def _record_slot_change(self, record: SlotRecord) -> None:
+        self.record_times.add_record(record, is_watched=self.mirror.is_current)
+        self.registry.send_directive(record)
+
+    def _record_slot_close(self, record: SlotRecord) -> None:
+        self.record_times.remove_record(record)
+        self.closed_slots.add_record(record)
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
         self.registry.record_report(connection, report)
@@ -127,4 +143,5 @@ class Observer:
                     self.get_time(), self._compute_stream_slowdown(), self._count_open_requests()
                 )
                 self.registry.remove_expired(self.mirror.records)
+                self.record_times.remove_expired(self.mirror.records)
                 self.changed.set()

@@ -3,10 +3,13 @@
 import math
 from collections import Counter
 
-from spotmesh.controller.boot_failures import BootFailures, Restrictions
-from spotmesh.controller.health import Assessment, HealthMonitor
+from spotmesh.controller.boot_failures import BootFailures, Restrictions, has_never_loaded
+from spotmesh.controller.health import FULL_FLEET_SILENCE_TIMEOUT_S, Assessment, HealthMonitor
 from spotmesh.controller.launcher import Launcher
+from spotmesh.controller.markets import MAX_LISTING_DELAY_S
 from spotmesh.controller.observer import Observer
+from spotmesh.controller.proving import list_working_slots
+from spotmesh.controller.retirements import RetirementGate
 from spotmesh.controller.sweep import Sweeper
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
@@ -42,6 +45,12 @@ class Reconciler:
         self._terminator = terminator
         self._sweeper = sweeper
         self._health = HealthMonitor(observer)
+        self._gate = RetirementGate(observer)
+        table.records = {
+            slot_id: observer.record_times.convert_times(record) for slot_id, record in table.records.items()
+        }
+        self._lost_slot_ids = observer.record_times.observations.keys() - table.records.keys()
+        """Slots that the store had, and lost before this term."""
         self._offerings = {
             Offering(name, zone, capacity_type)
             for name, region in self._config.regions.items()
@@ -53,46 +62,88 @@ class Reconciler:
         return [
             *self._boot_failures.list_warnings(self._observer.revision, self._launch_revision),
             *self._launcher.list_warnings(self._observer.get_time()),
+            *self._gate.warnings,
             *list(self._terminator.errors.values())[:1],
         ]
 
     def run_pass(self) -> None:
         now = self._observer.get_time()
         self._sweeper.apply_observations(now)
+        self._close_unconfigured_slots(now)
         reachable_regions = {name for name, market in self._observer.markets.items() if market.is_reachable}
-        assessment = self._health.assess_replicas(self._table.records, reachable_regions, now)
+        assessment = self._health.assess_replicas(self._get_configured_records(), reachable_regions, now)
         for record in assessment.lost:
             self._sweeper.record_loss(record)
         for record, cause in assessment.failed_boots:
             self._boot_failures.record_failure(record, cause)
-        for record, reason in assessment.expired:
+        for record, reason in dict(assessment.expired).items():
             self._terminator.terminate_slot(record, reason)
         for region in assessment.regions_to_list:
             self._observer.markets[region].request_listing()
-        self._boot_failures.record_successes(self._table.records, self._observer.registry)
+        proven_ids, trusted_ids = list_working_slots(
+            self._observer, self._table.records, assessment.missing, now
+        )
+        self._boot_failures.record_successes(self._table.records, proven_ids)
         is_teardown = self._observer.mirror.settings.mode == "teardown"
-        for record in list(self._table.records.values()):
-            if record.offering.region not in self._config.regions:
-                continue
+        for record in self._get_configured_records().values():
             if record.state == "draining":
                 self._terminator.advance_drain(record, now)
             elif is_teardown and record.state in ("loading", "ready"):
-                if self._is_working(record):
-                    self._terminator.retire_slot(record, "teardown")
-                else:
-                    self._terminator.terminate_slot(record, "teardown")
+                self._tear_down_slot(record, record.slot_id in assessment.missing, now)
         if is_teardown:
             self._events.clear()
             self.plan = Plan([], [], 0.0, 0)
         elif self._observer.has_inventory():
             self._launch_revision = self._boot_failures.choose_revision(
-                self._observer.revision, self._table.records
+                self._observer.revision, self._table.records, proven_ids
             )
             snapshot, restrictions = self._build_snapshot(assessment, reachable_regions, now)
+            self._gate.track_demand(snapshot, self._table.records)
             self.plan = self._policy.plan(snapshot)
+            self._launch_fallback_revision(snapshot, reachable_regions)
             self._apply_launches(self.plan.launches, snapshot, restrictions)
-            self._apply_retirements(self.plan.retirements, snapshot)
+            failures = [Retire(slot_id, "its engine keeps failing") for slot_id in assessment.crash_looping]
+            for retirement in self._gate.select_retirements(
+                [*failures, *self.plan.retirements], self.plan, snapshot, self._table.records, trusted_ids
+            ):
+                self._terminator.retire_slot(self._table.records[retirement.slot_id], retirement.reason)
             self._probe_failing_revision(snapshot)
+            self._free_silent_slots(snapshot, self.plan, reachable_regions)
+
+    def _close_unconfigured_slots(self, now: float) -> None:
+        """No market can confirm that such a machine is gone, so the operator does, with a cordon."""
+        observer = self._observer
+        regions = set(observer.mirror.settings.cordoned_regions) - self._config.regions.keys()
+        for record in [item for item in self._table.records.values() if item.offering.region in regions]:
+            agent = observer.registry.get_agent(record)
+            heard_at = max(agent.reported_at if agent else 0.0, observer.get_observation_start())
+            if now - heard_at >= FULL_FLEET_SILENCE_TIMEOUT_S:
+                self._terminator.abandon_slot(
+                    record, "its agent is silent, and its region is cordoned and unconfigured"
+                )
+
+    def _get_configured_records(self) -> dict[str, SlotRecord]:
+        records, regions = self._table.records, self._config.regions
+        return {slot_id: record for slot_id, record in records.items() if record.offering.region in regions}
+
+    def _count_free_slots(self, now: float) -> int:
+        """A silent machine in an unconfigured region takes no slot, because nothing could free that slot."""
+        used_count = 0
+        for record in self._table.records.values():
+            if record.offering.region in self._config.regions:
+                used_count += 1
+            elif agent := self._observer.registry.get_agent(record):
+                used_count += agent.is_reporting(now)
+        return max(self._config.max_replicas - used_count, 0)
+
+    def _tear_down_slot(self, record: SlotRecord, is_missing: bool, now: float) -> None:
+        """Skip the drain only if the replica has no answer to finish. Wait while that is unknown."""
+        agent = self._observer.registry.get_agent(record)
+        has_answers = agent is not None and agent.report.stream_count > 0 and not agent.is_hung
+        if record.state == "loading" or has_answers or (agent is not None and agent.is_ready(now)):
+            self._terminator.retire_slot(record, "teardown")
+        elif is_missing:
+            self._terminator.terminate_slot(record, "teardown")
 
     def _build_snapshot(
         self, assessment: Assessment, reachable_regions: set[str], now: float
@@ -101,9 +152,11 @@ class Reconciler:
         usable_regions = reachable_regions.difference(settings.cordoned_regions)
         usable_offerings = {offering for offering in self._offerings if offering.region in usable_regions}
         usable_offerings -= self._launcher.get_unresolved_offerings(now).keys()
-        restrictions = self._boot_failures.get_restrictions(
-            self._launch_revision, usable_offerings - self._launcher.refusal_times.keys(), records
-        )
+        selling_offerings = usable_offerings - self._launcher.refusal_times.keys()
+        restrictions = self._boot_failures.get_restrictions(self._launch_revision, selling_offerings, records)
+        other_offerings = selling_offerings - restrictions.closed_offerings - restrictions.probed_offerings
+        if any(offering.region not in assessment.silent_regions for offering in other_offerings):
+            self._restrict_silent_regions(assessment.silent_regions, restrictions)
         replicas = self._list_replicas(assessment, restrictions, reachable_regions)
         is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
         self.offerings_in_backoff = (
@@ -113,7 +166,11 @@ class Reconciler:
         )
         events = [event for event in self._events if event.offering in self._offerings]
         self._events.clear()
-        launch_limit = min(max(self._config.max_replicas - len(records), 0), restrictions.launch_limit)
+        lost_launches = self._list_lost_launches()
+        replicas += lost_launches
+        launch_limit = min(
+            max(self._count_free_slots(now) - len(lost_launches), 0), restrictions.launch_limit
+        )
         snapshot = Snapshot(
             now=now,
             replicas=replicas,
@@ -122,8 +179,34 @@ class Reconciler:
             unavailable_offerings=self.offerings_in_backoff | (self._offerings - usable_offerings),
             launch_limit=launch_limit if settings.mode == "running" else 0,
             is_paused=settings.mode != "running",
+            cordoned_regions=settings.cordoned_regions,
         )
         return snapshot, restrictions
+
+    def _restrict_silent_regions(self, regions: set[str], restrictions: Restrictions) -> None:
+        """Allow each region one uncounted launch, until an agent's report shows that it is not cut off."""
+        for region in regions:
+            offerings = {offering for offering in self._offerings if offering.region == region}
+            restrictions.probed_regions.add(region)
+            for record in self._table.records.values():
+                if record.offering.region == region and has_never_loaded(record):
+                    restrictions.probe_slot_ids.add(record.slot_id)
+                    restrictions.closed_offerings |= offerings
+
+    def _list_lost_launches(self) -> list[Replica]:
+        """Return the launches that the store lost, and that no listing can have shown yet."""
+        observations = self._observer.record_times.observations
+        self._lost_slot_ids = {
+            key for key in self._lost_slot_ids if key in observations and key not in self._table.records
+        }
+        replicas = []
+        for slot_id in sorted(self._lost_slot_ids):
+            record, observed_at, _ = observations[slot_id]
+            if record.offering in self._offerings and has_never_loaded(record):
+                listing = self._observer.markets[record.offering.region].listing
+                if listing is None or listing.requested_at <= observed_at + MAX_LISTING_DELAY_S:
+                    replicas.append(Replica(slot_id, record.offering, "launching", observed_at))
+        return replicas
 
     def _list_replicas(
         self, assessment: Assessment, restrictions: Restrictions, reachable_regions: set[str]
@@ -154,6 +237,7 @@ class Reconciler:
                 offering, needs_replacement = Offering(offering.region, zone, offering.capacity_type), True
             replica = Replica(record.slot_id, offering, state, record.created_at, record.notice_deadline)
             replica.needs_replacement = needs_replacement
+            replica.is_reclaim_likely = record.slot_id in assessment.at_risk
             replica.capacity = assessment.capacities.get(record.slot_id, 1.0)
             replicas.append(replica)
             if record.revision != revision and not is_rollout_suspended:
@@ -166,67 +250,77 @@ class Reconciler:
         return replicas
 
     def _apply_launches(self, launches: list[Launch], snapshot: Snapshot, restrictions: Restrictions) -> None:
-        remaining_count, closed_offerings = snapshot.launch_limit, set(snapshot.unavailable_offerings)
+        remaining_count = min(snapshot.launch_limit, self._count_free_slots(snapshot.now))
+        closed_offerings = set(snapshot.unavailable_offerings)
         for launch in launches:
             offering, count = launch.offering, min(launch.count, remaining_count)
             if count <= 0 or offering in closed_offerings:
                 continue
-            if offering in restrictions.probed_offerings:
+            if offering.region in restrictions.probed_regions:
+                closed_offerings.update(item for item in self._offerings if item.region == offering.region)
+                count = 1
+            elif offering in restrictions.probed_offerings:
                 closed_offerings.add(offering)
                 count = 1
             remaining_count -= count
             self._launcher.launch_replicas(Launch(offering, count, launch.reason), self._launch_revision)
 
+    def _launch_fallback_revision(self, snapshot: Snapshot, reachable_regions: set[str]) -> None:
+        """Restore a region that the floor lacks, and in which the rollout's revision does not boot."""
+        revision, counts = self._boot_failures.fallback_revision, _count_held_replicas(snapshot)
+        if revision is None or not snapshot.launch_limit or not self._get_region_deficit(counts):
+            return
+        regions = reachable_regions.difference(counts, self._observer.mirror.settings.cordoned_regions)
+        closed_offerings = self._launcher.backoff.get_unavailable(snapshot.now, is_below_floor=True)
+        for offering in self._boot_failures.list_fallback_offerings(self._launch_revision):
+            if offering.region in regions and offering in self._offerings - closed_offerings:
+                reason = f"floor: revision {self._launch_revision} does not boot in {offering.region}"
+                self._launcher.launch_replicas(Launch(offering, 1, reason), revision)
+                return
+
+    def _free_silent_slots(self, snapshot: Snapshot, plan: Plan, reachable_regions: set[str]) -> None:
+        if snapshot.is_paused or snapshot.launch_limit or self._count_free_slots(snapshot.now):
+            return
+        counts = _count_held_replicas(snapshot)
+        closing_count = sum(
+            record.state == "terminating" and record.offering.region in reachable_regions
+            for record in self._table.records.values()
+        )
+        floor_deficit = max(
+            self._config.min_ready_replicas - counts.total(), self._get_region_deficit(counts)
+        )
+        for record in self._health.select_silent_slots(
+            floor_deficit - closing_count, plan.target_replicas - counts.total() - closing_count, snapshot.now
+        ):
+            self._terminator.terminate_slot(record, "its agent is silent, and its successor needs the slot")
+
     def _probe_failing_revision(self, snapshot: Snapshot) -> None:
         """Keep trying a suspended rollout's revision, one machine at a time."""
         revision, records = self._observer.revision, self._table.records
-        can_launch = snapshot.launch_limit > 0 and len(records) < self._config.max_replicas
-        if can_launch and revision != self._launch_revision:
+        if (
+            revision != self._launch_revision
+            and snapshot.launch_limit
+            and self._count_free_slots(snapshot.now)
+        ):
             offerings = self._offerings - snapshot.unavailable_offerings
             if offering := self._boot_failures.choose_probe_offering(revision, offerings, records):
                 reason = f"tests whether revision {revision} becomes ready"
                 self._launcher.launch_replicas(Launch(offering, 1, reason), revision)
 
-    def _apply_retirements(self, retirements: list[Retire], snapshot: Snapshot) -> None:
-        """Skip what is unsafe now. The policy asks again in a later pass."""
-        if not retirements:
-            return
-        ready_counts = _count_durable_replicas(
-            [
-                replica
-                for replica in snapshot.replicas
-                if self._is_working(self._table.records[replica.slot_id])
-            ]
-        )
-        # Below the floor, the oldest loading replicas are the fastest way back to it.
-        loading_replicas = sorted(
-            (item for item in snapshot.replicas if item.state == "loading" and item.notice_deadline is None),
-            key=lambda replica: replica.created_at,
-        )
-        deficit = max(self._config.min_ready_replicas - ready_counts.total(), 0)
-        protected_ids = {item.slot_id for item in loading_replicas[:deficit] if not item.needs_replacement}
-        for retirement in retirements:
-            record = self._table.records[retirement.slot_id]
-            if record.state not in ("loading", "ready") or record.slot_id in protected_ids:
-                continue
-            if record.state == "ready":
-                # An agent that does not report cannot be drained, and may be serving.
-                if not self._is_working(record):
-                    continue
-                if record.notice_deadline is None:
-                    remaining_counts = ready_counts - Counter([record.offering.region])
-                    if not self._holds_floor(remaining_counts):
-                        continue
-                    ready_counts = remaining_counts
-            self._terminator.retire_slot(record, retirement.reason)
-
-    def _is_working(self, record: SlotRecord) -> bool:
-        agent = self._observer.registry.get_agent(record)
-        return agent is not None and not agent.is_hung and agent.is_reporting(self._observer.get_time())
-
     def _holds_floor(self, ready_counts: Counter[str]) -> bool:
-        floor = self._config.min_ready_replicas
-        return ready_counts.total() >= floor and len(ready_counts) >= min(self._config.min_regions, floor)
+        return ready_counts.total() >= self._config.min_ready_replicas and not self._get_region_deficit(
+            ready_counts
+        )
+
+    def _get_region_deficit(self, counts: Counter[str]) -> int:
+        return max(min(self._config.min_regions, self._config.min_ready_replicas) - len(counts), 0)
+
+
+def _count_held_replicas(snapshot: Snapshot) -> Counter[str]:
+    """Count, by region, the replicas in any state that are not under notice."""
+    return Counter(
+        replica.offering.region for replica in snapshot.replicas if replica.notice_deadline is None
+    )
 
 
 def _count_durable_replicas(replicas: list[Replica]) -> Counter[str]:

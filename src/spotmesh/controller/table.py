@@ -62,9 +62,15 @@ class SlotTable:
         """Read the records. The fence keeps every former leader from changing them afterwards."""
         self._sequence_value = await read_value(self._store, SEQUENCE_KEY)
         result = await self._store.read_range(SLOT_PREFIX, get_prefix_end(SLOT_PREFIX))
-        self.records = {
-            record.slot_id: record for record in (decode_slot(entry.value) for entry in result.entries)
-        }
+        self.records = {}
+        for entry in result.entries:
+            try:
+                record = decode_slot(entry.value)
+            except msgspec.DecodeError as error:
+                # The sweep adopts the machine, if there is one, which replaces the value.
+                logger.error("ignoring the slot record %s: %s", entry.key, error)
+            else:
+                self.records[record.slot_id] = record
 
     def create(self, record: SlotRecord) -> SlotRecord:
         return self._replace(None, msgspec.structs.replace(record, state_changed_at=self._get_time()))

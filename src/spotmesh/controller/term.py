@@ -76,7 +76,11 @@ class Term:
         async with asyncio.TaskGroup() as tasks:
             events: list[MarketEvent] = []
             boot_failures = BootFailures(
-                observer.config, observer.get_time, decisions, summary.failure_streaks
+                observer.config,
+                observer.get_time,
+                decisions,
+                summary.failure_streaks,
+                summary.fallback_revision,
             )
             launcher = Launcher(
                 observer, table, decisions, events, boot_failures, tasks, self._rng, summary.refusal_times
@@ -155,6 +159,7 @@ class Term:
             refusal_times=tuple(launcher.refusal_times.items()),
             unavailable_offerings=tuple(sorted(reconciler.offerings_in_backoff)),
             failure_streaks=boot_failures.export_streaks(),
+            fallback_revision=boot_failures.fallback_revision,
             warnings=tuple(reconciler.list_warnings()),
         )
 

@@ -20,6 +20,8 @@ class Replica(msgspec.Struct, gc=False):
     """In a cordoned region, on an old revision or unhealthy: start a successor, then retire this one."""
     capacity: float = 1.0
     """The share of its rated load that a ready replica can serve: below 1 while its engine is slow."""
+    is_reclaim_likely: bool = False
+    """With needs_replacement: its successor starts at once, however many others are loading."""
 
 
 class Demand(msgspec.Struct, frozen=True):
@@ -60,6 +62,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     """How many more machines max_replicas allows; 0 while launches are paused."""
     is_paused: bool = False
     """An operator has paused launches, so no replica can get a successor."""
+    cordoned_regions: Sequence[str] = ()
 
 
 class Launch(msgspec.Struct, frozen=True):
@@ -73,6 +76,8 @@ class Retire(msgspec.Struct, frozen=True):
 
     slot_id: str
     reason: str
+    frees_slot: bool = False
+    """The fleet is at max_replicas, and the floor needs this slot in a region that has no replica."""
 
 
 class Plan(msgspec.Struct, frozen=True):

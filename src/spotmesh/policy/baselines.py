@@ -1,7 +1,9 @@
 """The two simplest policies: all on-demand, and spot spread evenly with no fallback."""
 
 import math
+from collections.abc import Sequence
 
+from spotmesh.policy.base import Snapshot
 from spotmesh.policy.draft import FleetDraft
 from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.planner import FleetSize, Planner
@@ -32,7 +34,16 @@ class OnDemandPolicy(Planner):
 
 
 class EvenSpreadPolicy(Planner):
-    """Each zone has an equal quota. Only the floor makes up for what a zone refuses."""
+    """Each zone that is not cordoned has an equal quota. Only the floor makes up for what a zone refuses."""
+
+    _zones: Sequence[int] = ()
+
+    def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
+        self._zones = [
+            zone
+            for zone in self._topology.spot_pools
+            if self._topology.offerings[zone].region not in snapshot.cordoned_regions
+        ]
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         needed = math.ceil(forecast.replicas)
@@ -46,12 +57,14 @@ class EvenSpreadPolicy(Planner):
 
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
         self._remove_surplus(
-            draft, draft.held.on_demand, self._topology.on_demand_pools, 0, "spot meets the floor"
+            draft, draft.held.on_demand, self._topology.on_demand_pools, size.minimum, "spot meets the floor"
         )
         tolerated_size = size.target + get_scale_in_margin(size.target)
         for zone in self._topology.spot_pools:
             surplus = draft.held.by_pool[zone] - self._get_quota(zone, tolerated_size)
-            self._remove_surplus(draft, surplus, range(zone, zone + 1), 0, "above the zone's equal share")
+            self._remove_surplus(
+                draft, surplus, range(zone, zone + 1), size.minimum, "above the zone's equal share"
+            )
 
     def _get_quota(self, zone: int, target: int) -> int:
-        return (target + zone) // self._topology.zone_count
+        return (target + self._zones.index(zone)) // len(self._zones) if zone in self._zones else 0

@@ -72,6 +72,8 @@ class FleetDraft:
         self._launch_counts: dict[tuple[int, str], int] = {}
         pools = topology.pool_by_offering
         self._closed_pools = {pools[item] for item in snapshot.unavailable_offerings if item in pools}
+        self.avoided_pools: Set[int] = frozenset()
+        """Pools that may sell, but that the policy has closed."""
         self._group_replicas(snapshot.replicas, load_time_s)
 
         ready_counts = [len(replicas) for replicas in self.ready_replicas]
@@ -79,6 +81,8 @@ class FleetDraft:
         for pool, _ in self.starting_replicas:
             held_counts[pool] += 1
         self.surge = math.ceil(MAX_SURGE_SHARE * (sum(ready_counts) + len(self.outdated_replicas)))
+        self.outdated_replicas.sort(key=lambda item: not item[1].is_reclaim_likely)
+        self.surge = max(self.surge, sum(replica.is_reclaim_likely for _, replica in self.outdated_replicas))
         for index, (pool, replica) in enumerate(self.outdated_replicas):
             ready_counts[pool] += 1
             if index >= self.surge:
@@ -119,11 +123,16 @@ class FleetDraft:
         for pool, replica in sorted(slow_replicas, key=lambda item: -item[1].capacity):
             ready_replicas[pool].append(replica)
 
-    def close_pools(self, pools: Iterable[int]) -> None:
-        self._closed_pools.update(pools)
+    def reserve_slots(self, count: int) -> None:
+        """Keep `count` slots from the later launches of this pass."""
+        self._launch_limit -= count
+
+    def is_available(self, pool: int) -> bool:
+        """Whether the pool could be called, given a free slot."""
+        return pool not in self._closed_pools
 
     def is_open(self, pool: int) -> bool:
-        return self._launch_limit > 0 and pool not in self._closed_pools
+        return self._launch_limit > 0 and pool not in self._closed_pools and pool not in self.avoided_pools
 
     def is_refusing(self, pool: int) -> bool:
         return pool in self._refusing_pools
@@ -159,13 +168,13 @@ class FleetDraft:
                 launched_count += self.launch_replica(pool, reason)
         return launched_count
 
-    def retire_ready(self, pool: int, reason: str) -> None:
-        self.retirements.append(Retire(self.ready_replicas[pool].pop().slot_id, reason))
+    def retire_ready(self, pool: int, reason: str, *, frees_slot: bool = False) -> None:
+        self.retirements.append(Retire(self.ready_replicas[pool].pop().slot_id, reason, frees_slot))
         self.ready.add_replicas(pool, -1)
         self.held.add_replicas(pool, -1)
 
-    def cancel_starting(self, pool: int, replica: Replica, reason: str) -> None:
-        self.retirements.append(Retire(replica.slot_id, reason))
+    def cancel_starting(self, pool: int, replica: Replica, reason: str, *, frees_slot: bool = False) -> None:
+        self.retirements.append(Retire(replica.slot_id, reason, frees_slot))
         self.starting_replicas.remove((pool, replica))
         self.held.add_replicas(pool, -1)
 

@@ -15,16 +15,26 @@ FLOOR_SLACK_SHARE = 0.025
 """Covers machines that fail to load or crash while the fleet is at its floor."""
 
 
+class Shortfall(NamedTuple):
+    """What a requirement lacks. A surplus of one count does not make up for the other."""
+
+    replica_count: int = 0
+    region_count: int = 0
+
+
 class Requirement(NamedTuple):
     regions: frozenset[int]
     replica_count: int
     region_count: int
     reason: str
 
+    def get_shortfall(self, counts_by_region: Sequence[int]) -> Shortfall:
+        counts = [counts_by_region[region] for region in self.regions if counts_by_region[region] > 0]
+        return Shortfall(max(self.replica_count - sum(counts), 0), max(self.region_count - len(counts), 0))
+
     def get_deficit(self, counts_by_region: Sequence[int]) -> int:
         """Return how many more replicas would meet the requirement."""
-        counts = [counts_by_region[region] for region in self.regions]
-        return max(self.replica_count - sum(counts), self.region_count - len(counts) + counts.count(0), 0)
+        return max(self.get_shortfall(counts_by_region))
 
     def get_useful_regions(self, counts_by_region: Sequence[int]) -> Iterable[int]:
         """Return the regions in which one more replica helps to meet the requirement."""
@@ -117,27 +127,31 @@ def meet_requirements(
             pool for pool in candidates if priorities[topology.region_by_pool[pool]] == best_priority
         ]
         # A batch this small relative to every deficit cannot take a cloud beyond its share.
-        deficit = min(get_deficits(requirements, counts_by_region))
+        deficit = min(item.get_deficit(counts_by_region) for item in requirements)
         count = 1 if lacks_regions else max(deficit // (2 * len(topology.clouds)), 1)
         draft.launch_replicas(count, best_pools, rank, reasons[topology.region_by_pool[best_pools[0]]])
 
 
-def get_deficits(requirements: Sequence[Requirement], counts_by_region: Sequence[int]) -> list[int]:
-    return [requirement.get_deficit(counts_by_region) for requirement in requirements]
+def get_shortfalls(requirements: Sequence[Requirement], counts_by_region: Sequence[int]) -> list[Shortfall]:
+    return [requirement.get_shortfall(counts_by_region) for requirement in requirements]
 
 
 def can_remove_replica(
     requirements: Sequence[Requirement],
     counts_by_region: Sequence[int],
     region: int,
-    allowed_deficits: Sequence[int] | None = None,
+    allowed_shortfalls: Sequence[Shortfall] | None = None,
 ) -> bool:
-    """Return True if one replica less in `region` raises no deficit above `allowed_deficits` (default 0)."""
+    """Return True unless one replica less in `region` increases a shortfall beyond `allowed_shortfalls`.
+
+    A shortfall that the removal leaves unchanged, such as another region being empty, does not prevent it.
+    """
     reduced_counts = list(counts_by_region)
     reduced_counts[region] -= 1
     for index, requirement in enumerate(requirements):
-        if region in requirement.regions:
-            deficit = requirement.get_deficit(reduced_counts)
-            if deficit > (allowed_deficits[index] if allowed_deficits else 0):
+        if region in requirement.regions and any(shortfall := requirement.get_shortfall(reduced_counts)):
+            current = requirement.get_shortfall(counts_by_region)
+            allowed = allowed_shortfalls[index] if allowed_shortfalls else Shortfall()
+            if any(count > max(limits) for count, *limits in zip(shortfall, current, allowed, strict=True)):
                 return False
     return True

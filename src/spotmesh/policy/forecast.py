@@ -81,6 +81,7 @@ class DemandForecaster:
         self._workload_model = WorkloadModel(config.replica, self._timescale_s)
         self._relative_error = 0.0
         """The highest of the recent samples."""
+        self._has_own_sample = False
 
     @property
     def has_measurement(self) -> bool:
@@ -120,6 +121,12 @@ class DemandForecaster:
 
     def _add_sample(self, now: float, replicas: float) -> None:
         state = self.state
+        if not self._has_own_sample:
+            # initial_replicas or a restored forecast may be far too low, and no bucket is complete yet.
+            self._has_own_sample = True
+            if replicas > state.replicas:
+                state.replicas = replicas
+                state.deviation = max(state.deviation, self._get_prior_deviation(replicas))
         if state.first_sample_at is None:
             state.first_sample_at = now
             state.recent_estimates.append((now, state.replicas))

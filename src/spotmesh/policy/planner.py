@@ -14,11 +14,12 @@ from spotmesh.policy.base import Plan, Retire, Snapshot
 from spotmesh.policy.draft import FleetDraft, PoolRank
 from spotmesh.policy.floor import (
     Requirement,
+    Shortfall,
     build_balance_requirements,
     build_floor_requirements,
     can_remove_replica,
-    get_deficits,
     get_floor_size,
+    get_shortfalls,
     meet_requirements,
 )
 from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
@@ -35,6 +36,8 @@ MAX_CANCEL_DELAY_S = 10.0
 """A loading replica that is needed may be exchanged for one that started at most this much later."""
 MAX_RETIREMENTS_PER_STEP = 50
 """Bounds the duration of a pass. The next pass continues."""
+FULL_FLEET_DELAY_S = 5.0
+"""A fleet frees slots for the floor once it has been full for this long. A refusal may free one sooner."""
 
 
 class PolicyState(msgspec.Struct):
@@ -43,6 +46,7 @@ class PolicyState(msgspec.Struct):
     hazard: HazardState | None = None
     shortfall_share: Ratio | None = None
     storm: StormState | None = None
+    reserves_region_slots: bool = False
 
 
 class FleetSize(NamedTuple):
@@ -71,6 +75,10 @@ class Planner(abc.ABC):
         self._refusing_pools: set[int] = set()
         self._max_size = config.max_replicas
         self._has_inherited_fleet: bool | None = None
+        self._region_floor = self._floor[0]._replace(replica_count=0)
+        self._reserves_region_slots = False
+        """Slots were freed for the regions that the floor lacks, and stay free until those have replicas."""
+        self._full_since: float | None = None
 
     def plan(self, snapshot: Snapshot) -> Plan:
         if self._has_inherited_fleet is None:
@@ -91,13 +99,18 @@ class Planner(abc.ABC):
             self._max_size -= max(1, int(ROLLOUT_RESERVE_SHARE * self._max_size))
 
         self._observe_snapshot(snapshot, draft, forecast)
+        self._use_reserved_slots(draft)
         self._meet_floor(draft, forecast)
         size = self._scale_out(draft, forecast)
         if is_replacing:
             self._retire_outdated(draft, size)
         # An inherited fleet was sized for a demand that this policy has not seen yet.
-        if self._forecaster.has_measurement or not self._has_inherited_fleet:
-            self._scale_in(draft, size)
+        is_demand_known = self._forecaster.has_measurement or not self._has_inherited_fleet
+        if not snapshot.is_paused:
+            if is_demand_known:
+                self._scale_in(draft, size)
+            self._free_slot_for_successor(draft)
+            self._free_slots_for_regions(draft)
         target = min(max(size.target, self._floor_size), self._config.max_replicas)
         return Plan(draft.get_launches(), draft.retirements, demand_forecast.replicas, target)
 
@@ -112,7 +125,9 @@ class Planner(abc.ABC):
 
     def _get_state(self) -> PolicyState:
         refusing_offerings = [self._topology.offerings[pool] for pool in sorted(self._refusing_pools)]
-        return PolicyState(self._forecaster.state, refusing_offerings)
+        return PolicyState(
+            self._forecaster.state, refusing_offerings, reserves_region_slots=self._reserves_region_slots
+        )
 
     def _set_state(self, state: PolicyState) -> None:
         if state.forecast.first_sample_at is not None:
@@ -120,6 +135,7 @@ class Planner(abc.ABC):
         pools = self._topology.pool_by_offering
         self._refusing_pools = {pools[item] for item in state.refusing_offerings if item in pools}
         self._has_inherited_fleet = False
+        self._reserves_region_slots = state.reserves_region_slots
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:  # noqa: B027
         """Learn from `snapshot`, before any decision."""
@@ -154,22 +170,87 @@ class Planner(abc.ABC):
         # Spot alone should meet the floor, so that on-demand bought for the floor is replaced too.
         meet_requirements(draft, self._preferred_requirements, held.spot_by_region, self._spot_pools, rank)
         meet_requirements(draft, self._requirements, held.by_region, self._fallback_pools, rank)
+        if draft.avoided_pools:
+            self._meet_in_any_pool(draft, self._floor[0])
+
+    def _meet_in_any_pool(self, draft: FleetDraft, requirement: Requirement) -> None:
+        """Launch on spot, then on the fallback, and last in the zones that the policy avoids."""
+        counts, rank, avoided_pools = draft.held.by_region, self._get_rank(draft), draft.avoided_pools
+        meet_requirements(draft, [requirement], counts, self._spot_pools, rank)
+        meet_requirements(draft, [requirement], counts, self._fallback_pools, rank)
+        draft.avoided_pools = frozenset()
+        meet_requirements(draft, [requirement], counts, sorted(avoided_pools), rank)
+        draft.avoided_pools = avoided_pools
+
+    def _use_reserved_slots(self, draft: FleetDraft) -> None:
+        if self._reserves_region_slots:
+            self._meet_in_any_pool(draft, self._region_floor)
+            draft.reserve_slots(self._region_floor.get_deficit(draft.held.by_region))
+            self._reserves_region_slots = self._region_floor.get_deficit(draft.ready.by_region) > 0
+
+    def _free_slots_for_regions(self, draft: FleetDraft) -> None:
+        """At max_replicas, give up replicas of the fullest regions for the regions that the floor lacks.
+
+        Only a launch call shows whether a region sells, and each call needs a slot.
+        """
+        counts, regions = draft.held.by_region, self._topology.region_by_pool
+        deficit = self._region_floor.get_deficit(counts)
+        slot_count = min(deficit, draft.held.total + deficit - self._config.max_replicas)
+        if slot_count <= 0:
+            self._full_since = None
+            return
+        if self._full_since is None:
+            self._full_since = draft.now
+        if draft.now - self._full_since < FULL_FLEET_DELAY_S or not any(
+            draft.is_available(pool) and not counts[region] for pool, region in enumerate(regions)
+        ):
+            return
+        self._reserves_region_slots = True
+        reason = f"frees a slot at max_replicas for the {self._region_floor.reason}"
+        for _ in range(slot_count):
+            loading_replicas = [
+                (pool, replica)
+                for pool, replica in draft.starting_replicas
+                if replica.state == "loading" and counts[regions[pool]] > 1
+            ]
+            pools = [
+                pool for pool, items in enumerate(draft.ready_replicas) if items and counts[regions[pool]] > 1
+            ]
+            if loading_replicas:
+                pool, replica = max(loading_replicas, key=lambda item: item[1].created_at)
+                draft.cancel_starting(pool, replica, reason, frees_slot=True)
+            elif pools:
+                pool = max(pools, key=lambda pool: (counts[regions[pool]], self._topology.prices[pool]))
+                draft.retire_ready(pool, reason, frees_slot=True)
+
+    def _free_slot_for_successor(self, draft: FleetDraft) -> None:
+        """Continue a replacement at max_replicas when a requirement needs each of the outdated replicas."""
+        if not draft.outdated_replicas or draft.retirements or draft.ready.total < self._config.max_replicas:
+            return
+        reason, regions = "frees a slot at max_replicas for a successor", self._topology.region_by_pool
+        current = [(pool, items[-1]) for pool, items in enumerate(draft.ready_replicas) if items]
+        # max_replicas may leave no slot beyond the reserve for the loss of a cloud.
+        for requirements in (self._requirements, self._floor[:1]):
+            for pool, replica in draft.outdated_replicas + current:
+                if can_remove_replica(requirements, draft.ready.by_region, regions[pool]):
+                    draft.retirements.append(Retire(replica.slot_id, reason))
+                    return
 
     def _retire_outdated(self, draft: FleetDraft, size: FleetSize) -> None:
         """Retire replicas that need replacement, as far as their successors are ready."""
         open_regions = {
-            region for pool, region in enumerate(self._topology.region_by_pool) if draft.is_open(pool)
+            region for pool, region in enumerate(self._topology.region_by_pool) if draft.is_available(pool)
         }
         # A cordon may leave no way to survive the loss of a cloud. The floor itself still holds.
-        cordon_deficits = [0, *get_deficits(self._requirements[1:], draft.held.by_region)]
+        cordon_shortfalls = [Shortfall(), *get_shortfalls(self._requirements[1:], draft.held.by_region)]
         replaced_replicas = sorted(draft.outdated_replicas[: draft.surge], key=lambda item: item[1].capacity)
         surplus = draft.ready.total - size.target - sum(1 - item.capacity for _, item in replaced_replicas)
         for pool, replica in replaced_replicas:
             if surplus < replica.capacity - 1e-9:
                 return
             region = self._topology.region_by_pool[pool]
-            allowed_deficits = cordon_deficits if open_regions and region not in open_regions else None
-            if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_deficits):
+            allowed_shortfalls = cordon_shortfalls if open_regions and region not in open_regions else None
+            if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_shortfalls):
                 reason = f"replaced: the other ready replicas meet the target of {size.target}"
                 draft.retirements.append(Retire(replica.slot_id, reason))
                 surplus -= replica.capacity

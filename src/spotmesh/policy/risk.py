@@ -80,7 +80,7 @@ class RiskPolicy(Planner):
                 self._preempted_at = snapshot.now
                 if not draft.ready.by_pool[pool]:
                     self._churn_backoff.record_total_loss(pool, snapshot.now)
-        draft.close_pools(self._churn_backoff.get_closed_zones(snapshot.now))
+        draft.avoided_pools = set(self._churn_backoff.get_closed_zones(snapshot.now))
         self._storm.observe_events(snapshot.now, snapshot.events, self._hazard, draft.held.spot_by_region)
         if self._hazard.observe_events(
             snapshot.now, snapshot.events, draft.held.by_pool, self._storm.state.probability

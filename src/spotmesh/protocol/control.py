@@ -49,6 +49,8 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     rated_streams: int | None = None
     """In the agent's configuration, which differs from the controller's until a rollout follows a change."""
     settings_backup: SettingsBackup | None = None
+    router_link_count: int | None = None
+    """Open links from routers' workers."""
 
 
 class DemandReport(msgspec.Struct, frozen=True, tag=True):
@@ -91,6 +93,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """Why requests with an ID cannot complete: a shard is unreachable or cannot write."""
     instance_id: str = ""
     """Differs between the processes that share router_name while one replaces the other."""
+    is_directory_current: bool = True
+    """False while the router gets the slot records from neither the store nor a controller."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

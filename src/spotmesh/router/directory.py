@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import math
+import time
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -17,6 +19,7 @@ from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
 
 RETRY_INTERVAL_S = 0.5
 PEER_POLL_INTERVAL_S = 2.0
+MAX_COPY_AGE_S = 2 * PEER_POLL_INTERVAL_S
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +31,13 @@ class DirectoryUpdate(msgspec.Struct, tag=True):
     """None leaves the known demand unchanged."""
 
 
+async def _fetch_entries(admin_address: str, security: SecurityConfig, path: str) -> list[ReplicaEntry]:
+    try:
+        return msgspec.json.decode(await call_admin(admin_address, security, path), type=list[ReplicaEntry])
+    except (AdminError, msgspec.DecodeError):
+        return []
+
+
 class Directory:
     """The ready replicas. While the store is unavailable, the last known ones remain."""
 
@@ -37,8 +47,13 @@ class Directory:
         self.is_loaded = False
         self._demand: GeographyDemand | None = None
         self._has_read_store = False
+        self._copied_at = -math.inf
         self._store = store
         self._on_update = on_update
+
+    @property
+    def has_recent_entries(self) -> bool:
+        return self.is_current or time.monotonic() - self._copied_at < MAX_COPY_AGE_S
 
     def build_snapshot(self) -> DirectoryUpdate:
         """Return what a new worker needs."""
@@ -52,22 +67,28 @@ class Directory:
 
     async def follow_peers(self, admin_addresses: Sequence[str], security: SecurityConfig) -> None:
         """Until the store's first answer, copy the entries of the first peer that knows any."""
-
-        async def fetch_entries(address: str) -> list[ReplicaEntry]:
-            try:
-                reply = await call_admin(address, security, REPLICAS_PATH)
-                return msgspec.json.decode(reply, type=list[ReplicaEntry])
-            except (AdminError, msgspec.DecodeError):
-                return []
-
         await asyncio.sleep(PEER_POLL_INTERVAL_S)
         while not self._has_read_store:
-            entries = next(filter(None, await asyncio.gather(*map(fetch_entries, admin_addresses))), None)
+            calls = [_fetch_entries(address, security, REPLICAS_PATH) for address in admin_addresses]
+            entries = next(filter(None, await asyncio.gather(*calls)), None)
             if entries and not self._has_read_store:
                 if not self.is_loaded:
                     logger.warning("serving from a peer's replicas; the control store has not answered")
-                self._apply_entries(dict.fromkeys(self.entries) | {each.slot_id: each for each in entries})
+                self._replace_entries(entries)
             await asyncio.sleep(PEER_POLL_INTERVAL_S)
+
+    async def follow_controller(self, admin_address: str, security: SecurityConfig) -> None:
+        """While this router cannot read the store, copy the controller's entries if the controller can."""
+        while True:
+            await asyncio.sleep(PEER_POLL_INTERVAL_S)
+            if not self.is_current:
+                entries = await _fetch_entries(admin_address, security, f"{REPLICAS_PATH}?current")
+                if entries and not self.is_current:
+                    self._copied_at, self._has_read_store = time.monotonic(), True
+                    self._replace_entries(entries)
+
+    def _replace_entries(self, entries: list[ReplicaEntry]) -> None:
+        self._apply_entries(dict.fromkeys(self.entries) | {each.slot_id: each for each in entries})
 
     async def _retry_slots(self) -> None:
         while True:

@@ -64,7 +64,9 @@ class RouterSummary:
                 reasons.append(f"router {name} {verb} {share:.1%} of its attempts: {describe_causes(rates)}")
         return reasons
 
-    def build_demand_report(self, counters: Counters, interval_s: float, instance_id: str) -> DemandReport:
+    def build_demand_report(
+        self, counters: Counters, interval_s: float, instance_id: str, is_directory_current: bool
+    ) -> DemandReport:
         """counters covers the last interval_s."""
         totals = counters.totals
         generating_count = self.open_stream_count - sum(report.committing_count for report in self._reports)
@@ -77,6 +79,7 @@ class RouterSummary:
         return DemandReport(
             router_name=self._name,
             instance_id=instance_id,
+            is_directory_current=is_directory_current,
             region=self._config.routers[self._name].region,
             interval_s=interval_s,
             open_stream_count=max(0, generating_count - flex_count),

@@ -91,7 +91,8 @@ class Supervisor:
                 link = maintain_link(
                     controller.address, self._credentials, lambda: _ControllerLink(self._controller_links)
                 )
-                background.append(tasks.create_task(link))
+                polling = self._directory.follow_controller(controller.admin_address, self._config.security)
+                background += [tasks.create_task(link), tasks.create_task(polling)]
             workers = tasks.create_task(self._pool.run())
             background.append(tasks.create_task(self._serve_operators()))
             try:
@@ -235,7 +236,7 @@ class Supervisor:
             await self._wait_for_worker_reports()
             counters, self._recent_counters = self._recent_counters, Counters()
             report = self._summarize().build_demand_report(
-                counters, time.monotonic() - started_at, self._instance_id
+                counters, time.monotonic() - started_at, self._instance_id, self._directory.has_recent_entries
             )
             self._traffic.add_report(report, time.monotonic())
             for link in self._controller_links:

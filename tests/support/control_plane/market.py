@@ -25,6 +25,8 @@ class FakeMachine:
     terminated_at: float = math.inf
     termination_cause: str | None = None
     notice_deadline: float | None = None
+    max_uptime_s: float = math.inf
+    """The engine exits this long after each load."""
     speed: float = 1.0
     stream_count: int = 0
     engine_error: str | None = None
@@ -34,6 +36,7 @@ class FakeMachine:
     is_draining: bool = False
     is_silent: bool = False
     rated_streams: int | None = None
+    router_link_count: int | None = None
     settings_backup: object = None
     connections: dict = field(default_factory=dict)
 
@@ -57,6 +60,7 @@ class FakeMachine:
             engine_error=self.engine_error,
             is_reclaim_likely=self.is_reclaim_likely,
             rated_streams=self.rated_streams,
+            router_link_count=self.router_link_count,
             settings_backup=self.settings_backup,
         )
 
@@ -157,6 +161,13 @@ class FakeMarket:
             self._send_reports(machine)
         self._world.schedule(notice_s, self.end_machine, machine, "reclaimed")
 
+    def reset_links(self, machine, silence_s):
+        """Close the agent's links to the controllers as a proxy would. It dials again after silence_s."""
+        for controller in list(machine.connections):
+            self._close_connection(machine, controller, is_timeout=False)
+        machine.is_silent = True
+        self._world.schedule(silence_s, setattr, machine, "is_silent", False)
+
     def end_machine(self, machine, cause):
         if machine.is_running:
             machine.terminated_at, machine.termination_cause = self._world.now, cause
@@ -166,6 +177,8 @@ class FakeMarket:
     def _run_agent(self, machine):
         if not machine.is_confirmed and self._world.now - machine.launched_at >= CONFIRMATION_TIMEOUT_S:
             self.end_machine(machine, "unconfirmed")
+        if self._world.now - machine.ready_at >= machine.max_uptime_s:
+            machine.ready_at = self._world.now + self._world.config.replica.load_time_s
         if machine.is_running:
             self._send_reports(machine)
             self._world.schedule(1.0, self._run_agent, machine)

@@ -58,15 +58,19 @@ def build_config(replica_count=6, region_count=3, *, load_time_s=10, policy="on-
 
 
 class SimulatedController(Process):
-    def __init__(self, world, name):
+    def __init__(self, world, name, clock_offset_s):
         super().__init__()
         self.name = name
         self.unreachable_peers = set()
         """Any of `store`, `agents`, `routers`, region names and router names."""
         self._world = world
         self.store = world.wrap_store(StoreClient(world.store, self))
-        providers = {region: MarketClient(market, region, self) for region, market in world.markets.items()}
-        self.observer = world.observer_class(world.config, self.store, providers, world.loop.time)
+        providers = {
+            region: MarketClient(world.markets[region], region, self) for region in world.config.regions
+        }
+        self.observer = world.observer_class(
+            world.config, self.store, providers, lambda: world.now + clock_offset_s
+        )
         rng = random.Random(world.rng.getrandbits(64))
         self.candidate = Candidate(name, self.observer, self.store, rng, self._fetch_peer_statuses)
         self._tasks = [self.start_task(self.observer.run()), self.start_task(self.candidate.run())]
@@ -177,8 +181,14 @@ class World:
     def schedule(self, delay_s, callback, *arguments):
         self.loop.call_later(delay_s, callback, *arguments, context=self._context)
 
-    def start_controller(self, name):
-        self.controllers[name] = SimulatedController(self, name)
+    def start_controller(self, name, clock_offset_s=0.0):
+        self.controllers[name] = SimulatedController(self, name, clock_offset_s)
+
+    def restart_controllers(self, after_s=1, **config_changes):
+        self.config = replace(self.config, **config_changes)
+        for controller in self.controllers.values():
+            if controller.is_alive:
+                controller.crash(after_s)
 
     def run_for(self, duration_s):
         end_time = self.now + duration_s
@@ -211,6 +221,13 @@ class World:
 
     def list_ready_machines(self):
         return [machine for machine in self.list_running_machines() if machine.get_state(self.now) == "ready"]
+
+    def list_serving_machines(self):
+        return [machine for machine in self.list_ready_machines() if machine.speed and not machine.is_silent]
+
+    def holds_floor(self):
+        regions = [machine.identity.offering.region for machine in self.list_serving_machines()]
+        return len(regions) >= self.config.min_ready_replicas and len(set(regions)) >= self.config.min_regions
 
     def _report_demand(self):
         stream_count = int((self.demand_replicas - 0.5) * self.config.replica.rated_streams)

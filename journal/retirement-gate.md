@@ -1,0 +1,15 @@
+# One gate for every retirement
+
+Model testers found many ways in which the controller drained a healthy fleet. In most, missing information counted as capacity: a silent
+replica, an engine that had been ready for a second, a replica that no router knew, or a forecast that had been lost.
+
+A policy needs the optimistic count, or a 3 s silence would buy machines. So the counts are separate. Launches use the policy's, and
+`controller/retirements.py` checks each retirement against verified replicas alone. Showing unverified replicas to the policy as loading was
+rejected without a trial, because `spothedge` buys on-demand for every spot replica that is not ready.
+
+The first version required 10 s of work from every successor. At a load time of 5 s that would more than double each step of a rollout. Now the
+first replica of a revision takes 10 s, and later ones a quarter of the load time if that is shorter.
+
+tests/controller/test_busy_fleet.py runs seeded faults and commands at six times the floor. 9 of its 12 seeds fail without the gate and the
+fixes that came with it. With the gate's first version, 9 of 60 seeds failed, all under `even-spread`, whose own plan went below the demand or
+never ended a cordon. The gate now enforces the demand whatever the policy accepts, and 200 seeds passed.

@@ -1,0 +1,196 @@
+"""While a market sells, the floor returns within one load time plus 60 s, and no deficit blocks the fleet."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.control_plane.world import build_config
+from tests.support.policy import POLICY_NAMES
+
+
+def build_single_cloud_config(replica_count, region_count, **options):
+    config = build_config(replica_count, region_count, **options)
+    return replace(config, regions={name: replace(item, cloud="c") for name, item in config.regions.items()})
+
+
+def set_capacity(world, region, count):
+    world.markets[region].capacity = {"spot": count, "on-demand": count}
+
+
+def list_revisions(world):
+    return {machine.identity.revision for machine in world.list_running_machines()}
+
+
+def get_warnings(world):
+    return " | ".join(world.leader.get_status().warnings)
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize(("floor", "final_demand"), [(2, 1), (2, 20), (8, 20)])
+def test_full_fleet_regains_a_missing_region(start_world, policy, floor, final_demand):
+    config = build_config(8, 2, policy=policy, min_ready_replicas=floor, min_regions=2, max_replicas=8)
+    world = start_world(config, is_converged=False)
+    set_capacity(world, "r1", 0)
+    world.demand_replicas = 20
+    world.run_for(300)
+    assert len(world.list_machines()) <= 12
+    world.demand_replicas = final_demand
+    set_capacity(world, "r1", 100)
+    world.run_until(world.holds_floor, 70)
+    if final_demand == 1:
+        world.run_until(lambda: len(world.list_running_machines()) <= 5, 200)
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("is_cordon", [False, True])
+def test_empty_region_blocks_neither_a_rollout_nor_scale_in(start_world, policy, is_cordon):
+    config = build_config(12, policy=policy, min_ready_replicas=2, min_regions=2)
+    world = start_world(config, is_converged=is_cordon)
+    if is_cordon:
+        world.change_settings(cordon_region="r2")
+    else:
+        set_capacity(world, "r2", 0)
+    world.run_for(100)
+    world.demand_replicas = 1
+    world.run_until(lambda: len(world.list_running_machines()) <= 5, 200)
+    world.change_settings(revision="2")
+    world.run_until(lambda: not world.holds_floor() or list_revisions(world) == {"2"}, 200)
+    assert world.holds_floor()
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("policy", ["risk", "spothedge", "on-demand"])
+def test_rollout_at_max_replicas_replaces_the_only_replica_of_a_region(start_world, policy, seed):
+    config = build_single_cloud_config(
+        4, 3, policy=policy, min_ready_replicas=3, min_regions=3, max_replicas=4
+    )
+    world = start_world(config, seed=seed)
+    world.change_settings(revision="2")
+    world.run_until(lambda: not world.holds_floor() or list_revisions(world) == {"2"}, 400)
+    assert world.holds_floor()
+
+
+def test_zone_that_keeps_reclaiming_is_used_when_no_other_sells(start_world):
+    world = start_world(build_config(2, 1, policy="risk", min_ready_replicas=2))
+    market = world.markets["r0"]
+    market.capacity["on-demand"] = 0
+    for _ in range(5):
+        for machine in market.machines:
+            market.reclaim_machine(machine, 0)
+        world.run_for(1)
+        world.run_until(world.holds_floor, 70)
+        world.run_for(15)
+
+
+def test_engine_that_cannot_restart_gets_its_successor_at_once(start_world):
+    world = start_world(build_config(3, 1, load_time_s=360, min_ready_replicas=3), is_converged=False)
+    world.run_for(400)
+    machine = world.list_machines()[0]
+    machine.ready_at, machine.engine_error = math.inf, "exit code 1"
+    world.run_until(world.holds_floor, 420)
+
+
+def test_engine_that_restarts_once_keeps_its_machine(start_world):
+    world = start_world(build_config(3, 1, load_time_s=100, min_ready_replicas=3))
+    world.run_for(30)
+    machines = world.list_machines()
+    machines[0].ready_at = world.now + 30
+    world.run_for(60)
+    assert world.list_running_machines() == machines
+
+
+@pytest.mark.parametrize("max_replicas", [3, 12])
+@pytest.mark.parametrize("uptime_s", [2, 30])
+def test_engine_in_a_crash_loop_is_replaced(start_world, max_replicas, uptime_s):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=max_replicas))
+    machine = world.list_machines()[0]
+    machine.max_uptime_s = uptime_s
+    world.run_until(lambda: not machine.is_running and world.holds_floor(), 70 + 3 * uptime_s)
+
+
+def break_revision(world, regions, **faults):
+    def break_machine(machine):
+        if machine.identity.revision == "2":
+            vars(machine).update(faults)
+
+    for region in regions:
+        world.markets[region].on_launch = break_machine
+    world.change_settings(revision="2")
+
+
+@pytest.mark.parametrize(("uptime_s", "min_old_count"), [(2, 8), (8, 8), (20, 6), (60, 6)])
+def test_revision_that_crashes_after_its_load_suspends_the_rollout(start_world, uptime_s, min_old_count):
+    world = start_world(build_config(8, load_time_s=60, min_ready_replicas=3))
+    break_revision(world, world.markets, max_uptime_s=uptime_s)
+    for _ in range(900):
+        world.run_for(1)
+        old_count = sum(machine.identity.revision == "1" for machine in world.list_serving_machines())
+        assert old_count >= min_old_count
+    assert old_count == 8
+    assert len(world.list_running_machines()) <= 12
+    assert "the rollout is suspended" in get_warnings(world)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_suspended_rollout_launches_the_old_revision_after_its_last_replica_is_lost(
+    start_world, has_failover
+):
+    world = start_world(build_config(2, 1, min_ready_replicas=2))
+    break_revision(world, world.markets, ready_at=math.inf, engine_error="exit code 1")
+    world.run_until(lambda: "suspended" in get_warnings(world), 60)
+    world.run_for(3)
+    if has_failover:
+        world.leader.crash()
+    for machine in world.list_ready_machines():
+        world.markets["r0"].reclaim_machine(machine, 0)
+    world.run_for(1)
+    world.run_until(world.holds_floor, 70)
+
+
+def test_old_revision_restores_a_region_in_which_the_new_one_does_not_boot(start_world):
+    world = start_world(build_single_cloud_config(4, 2, min_ready_replicas=2, min_regions=2))
+    break_revision(world, ["r1"], ready_at=math.inf, engine_error="exit code 1")
+    world.run_for(200)
+    for machine in world.markets["r1"].machines:
+        world.markets["r1"].reclaim_machine(machine, 0)
+    world.run_for(1)
+    world.run_until(world.holds_floor, 70)
+
+
+@pytest.mark.parametrize("is_reached_by_routers", [False, True])
+def test_silent_replicas_give_up_their_slots_at_max_replicas_unless_they_serve(
+    start_world, is_reached_by_routers
+):
+    world = start_world(build_single_cloud_config(12, 2, min_ready_replicas=12, max_replicas=12))
+    silent_machines = list(world.markets["r0"].machines)
+    for machine in silent_machines:
+        machine.is_silent = True
+    world.routers["router"] = {} if is_reached_by_routers else {"ready_replica_count": 6}
+    world.run_for(70)
+    assert world.holds_floor() != is_reached_by_routers
+    assert {machine.is_running for machine in silent_machines} == {is_reached_by_routers}
+
+
+def test_every_rebalance_recommendation_starts_a_successor_at_once(start_world):
+    world = start_world(build_config(24, policy="spothedge"))
+    machine_count = len(world.list_machines())
+    for machine in world.markets["r0"].machines:
+        machine.is_reclaim_likely = True
+    world.run_until(lambda: len(world.list_machines()) >= machine_count + 8, 3)
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize(("region_count", "is_cut_off"), [(4, True), (3, False)])
+def test_floor_does_not_wait_for_launches_in_a_silent_region(start_world, policy, region_count, is_cut_off):
+    config = build_single_cloud_config(
+        3, region_count, policy=policy, min_ready_replicas=3, min_regions=3, load_time_s=100
+    )
+    regions = {name: replace(item, zones=["a", "b"]) for name, item in config.regions.items()}
+    regions["r0"] = replace(regions["r0"], spot_price=5, on_demand_price=20)
+    world = start_world(replace(config, regions=regions))
+    market = world.markets["r0"]
+    market.on_launch = lambda machine: setattr(machine, "is_silent", is_cut_off)
+    for machine in market.machines:
+        machine.is_silent = True
+    world.run_until(world.holds_floor, 115)
