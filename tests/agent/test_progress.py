@@ -164,3 +164,61 @@ def test_prompt_without_a_token_in_a_working_engine_may_move_but_does_not_fail()
     engine.add_prompt("short", 1)
     engine.run(20, 32)
     assert engine.meter.list_stalls(4, 600, engine.now) == [("short", 0)]
+
+
+@pytest.mark.parametrize("step_s", [0.5, 3])
+def test_prefill_that_outlasts_its_estimate_is_not_a_hang_while_the_engine_reports_work(step_s):
+    engine = Engine(2)
+    engine.add_prompt("long", 1000)
+    for _ in range(30):
+        assert engine.run(step_s) == 1
+        assert not engine.list_stalled_keys()
+        engine.meter.record_work(engine.now)
+    assert engine.run(2 * step_s + 1) == 0
+
+
+def test_prompt_that_queues_behind_silent_answers_is_not_a_hang_while_the_engine_reports_work():
+    engine = Engine()
+    engine.add_prompt("whole reply", 1)
+    engine.meter.expect_silence("whole reply")
+    for key in range(30):
+        engine.meter.record_work(engine.now)
+        engine.add_prompt(key, 1)
+        assert engine.run(1) == 1
+    assert engine.run(2) == 0
+
+
+def test_reported_work_does_not_explain_silent_streams_beside_a_short_prompt():
+    engine = Engine(5)
+    engine.add_prompt("probe", 3)
+    engine.meter.record_work(engine.now)
+    assert engine.run(0.5) == 0
+
+
+@pytest.mark.parametrize(("has_work_reports", "duration_s"), [(False, 72), (True, 13)])
+def test_comments_do_not_extend_a_long_prefill(has_work_reports, duration_s):
+    engine = Engine()
+    engine.meter.has_work_reports = has_work_reports
+    engine.add_prompt("long", 3000)
+    for _ in range(duration_s):
+        engine.meter.record_activity("long", engine.now)
+        engine.run(1)
+    assert engine.meter.needs_probe
+    engine.meter.record_start("probe", 3, engine.now)
+    assert engine.run(1) == 0
+
+
+@pytest.mark.xfail(reason="known-12", strict=True)
+def test_engine_without_work_reports_is_not_hung_before_its_first_comment():
+    engine = Engine()
+    engine.add_prompt("short", 1)
+    assert engine.run(1) == 1
+
+
+@pytest.mark.xfail(reason="known-30", strict=True)
+def test_streams_that_another_requests_long_prefill_pauses_may_move():
+    engine = Engine(2)
+    engine.run(1, 32)
+    engine.add_prompt("long", 30_000)
+    engine.run(20)
+    assert engine.list_stalled_keys() == [0, 1]

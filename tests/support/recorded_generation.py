@@ -92,6 +92,9 @@ class RecordedGeneration:
     def record_activity(self):
         self.activity_count += 1
 
+    def record_work(self):
+        pass
+
     def allow_silence(self):
         pass
 

@@ -1,6 +1,6 @@
 """The interface between an agent and the model server behind it."""
 
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from spotmesh.protocol.frames import CutCause, Start
 
@@ -31,6 +31,9 @@ class Generation(Protocol):
 
     def record_activity(self) -> None:
         """The engine sent something other than a token, such as a comment or its prefill progress."""
+
+    def record_work(self) -> None:
+        """The engine reported progress of a prefill. Unlike a comment, that shows that its model runs."""
 
     def allow_silence(self) -> None:
         """The engine may keep part of the answer to itself for any time, as some do with a tool call."""
@@ -83,3 +86,17 @@ class Engine(Protocol):
         """Stop generating. The engine makes no further call on this generation."""
 
     async def close(self) -> None: ...
+
+
+@runtime_checkable
+class MonitoredEngine(Protocol):
+    """An Engine that can tell more about its work than its streams show."""
+
+    @property
+    def reports_work(self) -> bool:
+        """False if detect_work() can only tell whether the server responds."""
+
+    async def detect_work(self, is_full: bool) -> bool:
+        """is_full: answers that are silent by design may occupy all slots, so that any other must queue."""
+
+    def estimate_max_prompt_tokens(self, request: Start) -> int: ...

@@ -64,9 +64,10 @@ class ForwardedGeneration:
     def flush_interval_s(self) -> float:
         return self._outbox.flush_interval_s
 
-    def record_start(self, now: float) -> None:
+    def record_start(self, now: float, max_prompt_tokens: int = 0) -> None:
         """Call before the engine starts it."""
-        self._progress = self._meter.record_start(self, self.request.workload.prompt_token_count, now)
+        token_count = max(max_prompt_tokens, self.request.workload.prompt_token_count)
+        self._progress = self._meter.record_start(self, token_count, now)
 
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
         self._progress.token_count += token_count
@@ -105,6 +106,9 @@ class ForwardedGeneration:
 
     def record_activity(self) -> None:
         self._meter.record_activity(self, time.monotonic())
+
+    def record_work(self) -> None:
+        self._meter.record_work(time.monotonic())
 
     def allow_silence(self) -> None:
         self._progress.may_be_silent = True

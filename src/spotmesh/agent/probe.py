@@ -9,22 +9,29 @@ from spotmesh.agent.engine import OutputSource, TokenCounts
 from spotmesh.agent.replica import Replica
 from spotmesh.protocol.control import HUNG_SPEED
 from spotmesh.protocol.frames import CutCause, Start
-from spotmesh.protocol.load import Workload
+from spotmesh.protocol.load import Endpoint, Workload
 
 PROBE_INTERVAL_S = 2.0
 IDLE_PROBE_INTERVAL_S = 3.0
 """A hang must show in the service's status within 5 s, also without traffic."""
 PROBE_TOKEN_COUNT = 16
 HEALTHY_SPEED = 0.8
+_PROMPT = "1, 2, 3, 4,"
+_PROMPT_FIELDS: dict[Endpoint, dict[str, object]] = {
+    "completions": {"prompt": _PROMPT},
+    "chat": {"messages": [{"role": "user", "content": _PROMPT}]},
+}
 
 
 class _Probe:
     """Implements spotmesh.agent.engine.Generation."""
 
-    def __init__(self, replica: Replica, model: str, token_count: int, now: float) -> None:
-        body = {"model": model, "prompt": "1, 2, 3, 4,", "max_tokens": token_count, "stream": True}
-        self.request = Start(0, "probe", "completions", msgspec.json.encode(body), Workload(3), "probe", 0)
-        self.has_ended = False
+    def __init__(
+        self, replica: Replica, model: str, endpoint: Endpoint, token_count: int, now: float
+    ) -> None:
+        body = {"model": model, **_PROMPT_FIELDS[endpoint], "max_tokens": token_count, "stream": True}
+        self.request = Start(0, "probe", endpoint, msgspec.json.encode(body), Workload(3), "probe", 0)
+        self.has_ended = self.was_refused = False
         self._meter = replica.meter
         self.progress = replica.meter.record_start(self, self.request.workload.prompt_token_count, now)
 
@@ -34,6 +41,9 @@ class _Probe:
             self._meter.record_first_token(self, time.monotonic())
 
     def record_activity(self) -> None:
+        pass
+
+    def record_work(self) -> None:
         pass
 
     def expect_silence(self) -> None:
@@ -51,9 +61,11 @@ class _Probe:
             self._meter.reset_speed()
 
     def respond(self, status: int, body: bytes) -> None:
+        self.was_refused = True
         self.end()
 
     def cut(self, cause: CutCause, message: str = "") -> None:
+        self.was_refused = cause == "engine_failure"
         self.end()
 
     def end(self) -> None:
@@ -67,12 +79,13 @@ class Prober:
     def __init__(self, replica: Replica, model: str) -> None:
         self._replica = replica
         self._model = model
+        self._endpoint: Endpoint = "completions"
         self._probe: _Probe | None = None
         self._started_at = -math.inf
         self._measured_at = time.monotonic()
 
     def run_tick(self, now: float) -> None:
-        replica, meter = self._replica, self._replica.meter
+        meter = self._replica.meter
         is_due = now - self._started_at >= PROBE_INTERVAL_S
         if self._probe is not None and not self._probe.has_ended:
             if now > self._probe.progress.due_at + PROBE_INTERVAL_S:
@@ -84,9 +97,6 @@ class Prober:
         elif meter.speed < HEALTHY_SPEED:
             if is_due:
                 self._start_probe(PROBE_TOKEN_COUNT, now)
-        elif replica.stream_count >= replica.bounds.rated_streams:
-            # Streams that are silent by design may fill all of the engine's slots, so a probe would queue.
-            return
         elif now - self._measured_at >= IDLE_PROBE_INTERVAL_S:
             self._start_probe(1, now)
 
@@ -99,5 +109,8 @@ class Prober:
         self._measured_at = now
         if token_count == PROBE_TOKEN_COUNT:
             self._started_at = now
-        self._probe = _Probe(self._replica, self._model, token_count, now)
+        if self._probe is not None and self._probe.was_refused:
+            # A server may have only one of the two endpoints.
+            self._endpoint = "chat" if self._endpoint == "completions" else "completions"
+        self._probe = _Probe(self._replica, self._model, self._endpoint, token_count, now)
         self._replica.engine.start(self._probe)

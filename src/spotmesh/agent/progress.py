@@ -40,6 +40,10 @@ class Progress:
     has_long_prompt: bool
     is_predicted_long: bool
     """The prompt is long even without the part that is probably cached."""
+    worked_at: float
+    """When the engine last reported work while this prompt waited."""
+    excused_until: float = -math.inf
+    """Until then, that report explains why the prompt has no token."""
     token_count: int = 0
     may_be_silent: bool = False
     """The engine may keep the answer to itself for any time, as some do with a tool call."""
@@ -59,6 +63,11 @@ class ProgressMeter:
         """Up to the last sample."""
         self.probed_prefill_tokens_per_s = math.inf
         """The engine's rate on a cold prompt at its start, since the rated figure may be far too high."""
+        self.has_work_reports = False
+        """The engine reports its work, so comments alone explain only a short silence."""
+        self.needs_work_report = False
+        """The last sample had no token, although a generation awaited its first or was silent by design."""
+        self._worked_at = -math.inf
         self._replica = replica
         self._prefill = prefill
         self._progresses: dict[Hashable, Progress] = {}
@@ -88,11 +97,16 @@ class ProgressMeter:
         tokens_per_s = min(self._prefill.tokens_per_s, self.probed_prefill_tokens_per_s)
         cold_s = DURATION_TOLERANCE * prompt_token_count / tokens_per_s
         wait_s = self._prefill.get_wait_s(now) * self._prefill.tokens_per_s / tokens_per_s
+        if not self._accepts_activity:
+            # The estimate grows for as long as a prompt is overdue, so a probe would never be due.
+            wait_s = 0.0
         due_at = now + wait_s + cold_s + DURATION_TOLERANCE * self._replica.first_token_s
         progress = self._progresses[key] = Progress(
             due_at=due_at,
             silent_since=due_at,
             active_at=now,
+            worked_at=now,
+            excused_until=self._worked_at + DURATION_TOLERANCE * MIN_ACTIVITY_INTERVAL_S,
             has_long_prompt=cold_s > SPEED_WINDOW_S,
             is_predicted_long=min(cold_s, wait_s) > SPEED_WINDOW_S,
         )
@@ -114,6 +128,25 @@ class ProgressMeter:
         if self.speed < HUNG_SPEED and self._accepts_activity:
             self.reset_speed()
 
+    def record_work(self, now: float) -> None:
+        """The engine's model has advanced, so the prompts without a token are being read or are queued."""
+        self._worked_at = self._generated_at = now
+        prompts = [
+            each for each in self._progresses.values() if each.first_token_at is None and not each.is_silent
+        ]
+        for progress in prompts:
+            interval_s = max(now - progress.worked_at, MIN_ACTIVITY_INTERVAL_S)
+            progress.excused_until = max(progress.excused_until, now + DURATION_TOLERANCE * interval_s)
+            progress.worked_at = now
+        if prompts:
+            # The others are queued behind this one, and may still move.
+            prompts[0].due_at = max(prompts[0].due_at, prompts[0].excused_until)
+            if self.speed < HUNG_SPEED:
+                self.reset_speed()
+
+    def is_silent(self, key: Hashable) -> bool:
+        return self._progresses[key].is_silent
+
     def expect_silence(self, key: Hashable) -> None:
         """The engine will send nothing before its whole reply."""
         progress = self._progresses[key]
@@ -132,6 +165,9 @@ class ProgressMeter:
         """Take one sample. The speed keeps its value while there is nothing to measure."""
         token_count, stream_s, waiting = self._collect_tokens(now)
         self.token_count += token_count
+        self.needs_work_report = not token_count and any(
+            each.first_token_at is None or each.may_be_silent for each in waiting
+        )
         is_prefilling = any(_is_long_prefill(progress, token_count, now) for progress in waiting)
         if token_count or is_prefilling or (not self.is_measuring and self.speed >= HUNG_SPEED):
             self._generated_at = now
@@ -179,7 +215,9 @@ class ProgressMeter:
         is_decoding = any(progress.first_token_at is not None for progress in measured)
         silence_s = now - self._generated_at
         max_silence_s = (
-            MAX_DECODE_SILENCE_S + self._replica.first_token_s if is_decoding else MAX_PREFILL_SILENCE_S
+            MAX_DECODE_SILENCE_S + self._replica.first_token_s
+            if is_decoding or self.has_work_reports
+            else MAX_PREFILL_SILENCE_S
         )
         self._accepts_activity = silence_s < max_silence_s
         has_activity = any(progress.has_activity and now <= progress.due_at for progress in measured)
@@ -218,7 +256,9 @@ class ProgressMeter:
                 now
                 - max(
                     self._sampled_at,
-                    progress.due_at if progress.first_token_at is None else progress.first_token_at,
+                    max(progress.due_at, progress.excused_until)
+                    if progress.first_token_at is None
+                    else progress.first_token_at,
                 ),
             )
             for progress in waiting
@@ -241,6 +281,6 @@ class ProgressMeter:
 
 def _is_long_prefill(progress: Progress, engine_token_count: int, now: float) -> bool:
     """A prompt that was predicted to be cached may not be, so it explains silence, but not slowness."""
-    if now > progress.due_at or progress.first_token_at is not None:
+    if now > max(progress.silent_since, progress.excused_until) or progress.first_token_at is not None:
         return False
     return progress.is_predicted_long if engine_token_count else progress.has_long_prompt

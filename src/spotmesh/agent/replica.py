@@ -10,7 +10,7 @@ from typing import Literal, cast
 
 from spotmesh.agent.answer.errors import end_with_error
 from spotmesh.agent.capacity import Capacity
-from spotmesh.agent.engine import Engine
+from spotmesh.agent.engine import Engine, MonitoredEngine
 from spotmesh.agent.generation import ForwardedGeneration, NonStreamingGeneration
 from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
@@ -43,6 +43,7 @@ class Replica:
     def __init__(self, config: FleetConfig, identity: MachineIdentity, engine: Engine) -> None:
         self.identity = identity
         self.engine = engine
+        self.monitored_engine = engine if isinstance(engine, MonitoredEngine) else None
         self.capacity = Capacity(config)
         self.bounds = self.capacity.bounds
         self.meter = ProgressMeter(config.replica, self.capacity.prefill, time.monotonic())
@@ -62,6 +63,16 @@ class Replica:
     @property
     def stream_count(self) -> int:
         return self.capacity.stream_count
+
+    @property
+    def is_full_of_silent_streams(self) -> bool:
+        silent_count = sum(
+            generation.request.workload.stream_count
+            for session in self.sessions
+            for generation in session.generations.values()
+            if self.meter.is_silent(generation)
+        )
+        return silent_count >= self.bounds.rated_streams
 
     @property
     def has_backlog(self) -> bool:
@@ -180,7 +191,8 @@ class WorkerSession:
             return False
         self.generations[request.stream_id] = generation
         replica.evict_flex_streams()
-        generation.record_start(now)
+        monitored = replica.monitored_engine
+        generation.record_start(now, monitored.estimate_max_prompt_tokens(request) if monitored else 0)
         try:
             replica.engine.start(generation)
         except Exception as error:

@@ -7,7 +7,7 @@ import logging
 import time
 
 from spotmesh.agent.credit import CREDIT_LIFETIME_S
-from spotmesh.agent.engine import Engine
+from spotmesh.agent.engine import Engine, MonitoredEngine
 from spotmesh.agent.generation import ForwardedGeneration
 from spotmesh.agent.links import ControllerLink, WorkerLink
 from spotmesh.agent.probe import Prober
@@ -26,6 +26,7 @@ HANDOVER_MARGIN_S = 2.0
 """How long before the machine's death the remaining streams move. Covers a notice that was read late."""
 SHUTDOWN_TIMEOUT_S = 20.0
 TICKS_PER_STALL_CHECK = 4
+WORK_POLL_INTERVAL_S = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +72,8 @@ class Agent:
                 )
             tasks.create_task(self._await_confirmation())
             tasks.create_task(self._supervise_engine())
+            if self._replica.monitored_engine:
+                tasks.create_task(self._watch_work(self._replica.monitored_engine))
             tasks.create_task(self._await_notice())
             tasks.create_task(self._report_periodically())
 
@@ -150,6 +153,15 @@ class Agent:
             replica.is_engine_ready = False
             replica.cut_streams("engine_failure")
             self._announce_change()
+
+    async def _watch_work(self, engine: MonitoredEngine) -> None:
+        replica, meter = self._replica, self._replica.meter
+        while True:
+            await asyncio.sleep(WORK_POLL_INTERVAL_S)
+            meter.has_work_reports = engine.reports_work
+            is_needed = replica.is_engine_ready and meter.needs_work_report
+            if is_needed and await engine.detect_work(replica.is_full_of_silent_streams):
+                meter.record_work(time.monotonic())
 
     async def _await_notice(self) -> None:
         remaining_s = await self._machine.wait_for_notice()

@@ -29,7 +29,9 @@ from spotmesh.agent.http_engine.server_process import ServerProcess
 from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange
 from spotmesh.agent.http_engine.typed.probe import probe_hidden_truncation, probe_shapes
 from spotmesh.agent.http_engine.typed.relay import Shape
+from spotmesh.agent.http_engine.work_monitor import WorkMonitor, estimate_max_prompt_tokens
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
+from spotmesh.protocol.frames import Start
 from spotmesh.runtime.credentials import read_secrets
 
 POLL_INTERVAL_S = 0.5
@@ -69,10 +71,21 @@ class HttpEngine:
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = ServerClient(self._url, model, api_key)
+        self._monitor = WorkMonitor(self._client, config.health_path)
 
     @property
     def can_resume(self) -> bool:
         return self.traits.continues_messages or self.traits.continues_token_ids
+
+    @property
+    def reports_work(self) -> bool:
+        return self._monitor.has_source
+
+    async def detect_work(self, is_full: bool) -> bool:
+        return await self._monitor.detect_work(is_full)
+
+    def estimate_max_prompt_tokens(self, request: Start) -> int:
+        return estimate_max_prompt_tokens(request)
 
     async def wait_until_ready(self) -> None:
         await self._process.restart()
@@ -91,6 +104,7 @@ class HttpEngine:
                         )
                     self.max_model_len = await fetch_max_model_len(self._client)
                     self.prefill_tokens_per_s = await measure_prefill_rate(self._client)
+                    await self._monitor.find_source()
             except (EngineError, RequestRejectedError, TimeoutError) as error:
                 cause = str(error) or type(error).__name__
             else:

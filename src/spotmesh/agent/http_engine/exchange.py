@@ -128,7 +128,9 @@ class Exchange:
         return token_count
 
     async def _relay_answer(self, fields: JsonObject, *, is_continuation: bool = False) -> None:
-        relay = StreamRelay(self._answer, self._traits, self._generation.record_activity)
+        relay = StreamRelay(
+            self._answer, self._traits, self._generation.record_activity, self._generation.record_work
+        )
         await self._read_stream(fields, relay)
         token_id = relay.get_stop_token_id()
         if relay.has_invalid_call():

@@ -34,7 +34,14 @@ def _get_other_fields(fields: JsonObject, names: Set[str]) -> JsonObject:
 class StreamRelay:
     """Call finish_answer() after the server's [DONE]."""
 
-    def __init__(self, answer: Answer, traits: EngineTraits, record_activity: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        answer: Answer,
+        traits: EngineTraits,
+        record_activity: Callable[[], None],
+        record_work: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._record_work = record_work
         self._record_activity = record_activity
         request = answer.request
         self._answer = answer
@@ -67,6 +74,8 @@ class StreamRelay:
 
     def handle_payload(self, payload: bytes) -> None:
         fields, reply = parse_reply(payload)
+        if "prompt_progress" in fields:
+            self._record_work()
         if counts := reply.get_prompt_counts():
             self._answer.record_prompt(*counts)
         choices = reply.choices or [Choice()]
