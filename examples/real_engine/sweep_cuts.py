@@ -21,7 +21,7 @@ import aiohttp
 import openai
 from aiohttp import web
 from service import MODEL, PORT, Service
-from sweep_requests import REQUESTS, find_defect
+from sweep_requests import REQUESTS, find_corrupted_word, find_defect
 
 END_OF_TURN = "<|im_end|>"
 MIN_CONTINUED_SHARE = 0.98
@@ -92,9 +92,9 @@ def parse_choices(events):
     return [choice for reply in replies for choice in reply["choices"]]
 
 
-def build_expected_message(proxy, kind, cut):
-    """Return the prefix that the server was given, followed by what it then generated."""
-    request, (fields, events) = REQUESTS[kind], proxy.last_exchanges[f"{kind}/{cut}"]
+def build_prefix_message(proxy, kind, cut):
+    """Return the part of the answer that the server was given."""
+    request, (fields, _) = REQUESTS[kind], proxy.last_exchanges[f"{kind}/{cut}"]
     message = {}
     if token_ids := fields.get("kv_transfer_params", {}).get("prompt_token_ids"):
         uncut_events = proxy.events_by_kind[kind]
@@ -110,6 +110,12 @@ def build_expected_message(proxy, kind, cut):
         add_delta(message, last | {"content": last["content"].removeprefix(prefill)})
         if message.get("content") and "reasoning_content" in message:
             message["reasoning_content"] += "\n"
+    return message
+
+
+def build_expected_message(proxy, kind, cut):
+    """Return the prefix that the server was given, followed by what it then generated."""
+    message, (fields, events) = build_prefix_message(proxy, kind, cut), proxy.last_exchanges[f"{kind}/{cut}"]
     choices = parse_choices(events)
     for choice in choices:
         add_delta(message, choice.get("delta", {"content": choice.get("text")}))
@@ -150,6 +156,8 @@ async def judge_cut(client, proxy, kind, cut, temperature, uncut):
         return "identical"
     (message, _, usage), (uncut_message, _, uncut_usage) = answer, uncut
     defect = find_defect(REQUESTS[kind], message, uncut_message)
+    if not temperature:
+        defect = defect or find_corrupted_word(build_prefix_message(proxy, kind, cut), message, uncut_message)
     if message != build_expected_message(proxy, kind, cut):
         defect = "not the prefix that the server continued, plus its continuation"
     if usage[0] != uncut_usage[0] or usage[1] > REQUESTS[kind]["max_tokens"]:

@@ -1,6 +1,7 @@
 """A coding assistant's kinds of request, and the check of an answer that was continued."""
 
 import json
+import re
 
 NO_REASONING = {"chat_template_kwargs": {"enable_thinking": False}}
 PATH_SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}}, "required": ["path"]}
@@ -87,6 +88,19 @@ def find_defect(request, message, uncut_message):
             return "the JSON does not match the schema"
     except json.JSONDecodeError:
         return "invalid JSON"
+    return None
+
+
+def find_corrupted_word(prefix_message, message, uncut_message):
+    """At temperature 0, a word that the cut interrupts or follows must be that of the uncut answer."""
+    for label in prefix_message.keys() - {"role"}:
+        if partial_word := re.search(r"\w+\Z", prefix_message[label], re.ASCII):
+            word, uncut_word = (
+                re.match(r"\w*", each.get(label, "")[partial_word.start() :], re.ASCII)[0]
+                for each in (message, uncut_message)
+            )
+            if word != uncut_word:
+                return f"the cut turned {uncut_word!r} into {word!r}"
     return None
 
 

@@ -222,3 +222,12 @@ def test_streams_that_another_requests_long_prefill_pauses_may_move():
     engine.add_prompt("long", 30_000)
     engine.run(20)
     assert engine.list_stalled_keys() == [0, 1]
+
+
+def test_interval_between_events_of_many_tokens_is_not_a_hang():
+    engine = Engine(1)
+    for _ in range(5):
+        engine.decoding[0].token_count += 32
+        engine.decoding[0].event_token_count = 32
+        assert engine.run(1) >= 1
+    assert engine.run(1) == 0

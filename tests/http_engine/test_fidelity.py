@@ -3,7 +3,9 @@
 import random
 
 import pytest
+from aiohttp import web
 
+from spotmesh.agent.http_engine.typed import exchange
 from tests.http_engine.fidelity import (
     PATHS,
     assemble_answer,
@@ -92,6 +94,12 @@ async def test_random_answers_equal_the_engines_own_after_up_to_three_cuts(name,
             id="reasoning and a stop string in one event",
         ),
         pytest.param({"is_vllm": False}, "cout << a << b;", {"tools": TOOLS}, id="start of markup"),
+        pytest.param(
+            {"is_vllm": True},
+            f"So it is\n{CALL}",
+            {"stop": ["is\n<call>"]},
+            id="stop string that ends in markup",
+        ),
         pytest.param(
             {"is_vllm": True},
             "(run)ls(/run) and more",
@@ -274,3 +282,73 @@ async def test_held_text_before_a_call_does_not_wait_for_the_ledger(endpoint):
     async with open_server(is_vllm=False, script=f"So:\n{CALL}") as (_, engine):
         generation = await run_attempts(engine, endpoint, build_body(endpoint, tools=TOOLS))
     assert rb'":\n"' in generation.last_events and b'"run"' not in generation.last_events
+
+
+async def test_continuation_that_the_engine_would_drop_as_hidden_reasoning_is_replayed():
+    options = {
+        "script": "<think>a\n</think>So it is",
+        "accepts_token_ids": False,
+        "starts_in_reasoning": True,
+    }
+    async with open_server(is_vllm=True, **options) as (server, engine):
+        await check_every_cut(server, engine, "chat", build_body("chat", include_reasoning=False))
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "fields"),
+    [
+        ("responses", {"include_reasoning": False}),
+        ("responses", {"truncation": "auto"}),
+        ("completions", {"truncate_prompt_tokens": 2}),
+        ("completions", {"n_indent": 4}),
+        ("chat", {"add_generation_prompt": False}),
+    ],
+)
+async def test_answer_whose_continuation_the_engine_would_alter_is_sealed(endpoint, fields):
+    async with open_server(is_vllm=True, script="So it is") as (_, engine):
+        assert (await run_attempts(engine, endpoint, build_body(endpoint, **fields))).is_sealed
+
+
+async def test_whole_reply_that_ends_inside_a_call_is_the_engines_own():
+    async with open_server(is_vllm=True, script=f"So{CALL}{CALL}") as (server, engine):
+        for limit in range(2, 26):
+            body = build_body("chat", limit=limit, stream=False, tools=TOOLS)
+            check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "fields"), [("chat", {"logprobs": True}), ("messages", {}), ("responses", {})]
+)
+async def test_speed_counts_the_tokens_of_an_event_and_a_client_cannot_enlarge_events(endpoint, fields):
+    async with open_server(is_vllm=True, script=" word" * 41, group_sizes=[20]) as (server, engine):
+        generation = await run_attempts(
+            engine, endpoint, build_body(endpoint, stream_interval=1000, **fields)
+        )
+    assert len(generation.token_times) == 41 and "stream_interval" not in server.requests[0]
+
+
+@pytest.mark.parametrize("endpoint", ["messages", "responses"])
+async def test_invalid_request_that_breaks_its_stream_is_not_a_failure_of_the_engine(endpoint, monkeypatch):
+    def reject_request(path, fields):
+        if not fields["stream"]:
+            raise web.HTTPBadRequest(text="invalid schema")
+        return []
+
+    monkeypatch.setattr(exchange, "REJECTION_TIMEOUT_S", 60, raising=False)
+    async with open_server(is_vllm=True) as (server, engine):
+        server.create_answer = reject_request
+        outcome = (await run_attempts(engine, endpoint, build_body(endpoint))).outcome.result()
+    assert outcome[0] == 400 and outcome[1]["error"]["message"] == "invalid schema"
+
+
+@pytest.mark.xfail(reason="known-29", strict=True)
+@pytest.mark.parametrize("fields", [{"n": 2}, {"logprobs": True}])
+async def test_stream_with_several_choices_or_log_probabilities_resumes(fields):
+    async with open_server(is_vllm=True, script="So it is") as (server, engine):
+        await check_every_cut(server, engine, "chat", build_body("chat", **fields))
+
+
+@pytest.mark.xfail(reason="known-13", strict=True)
+async def test_penalty_of_a_sampled_answer_covers_the_text_before_a_cut():
+    async with open_server(is_vllm=True, script="So it is") as (server, engine):
+        await check_every_cut(server, engine, "chat", build_body("chat", presence_penalty=1, temperature=1))

@@ -11,8 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from examples.real_engine.sweep_requests import REQUESTS, find_defect
+from examples.real_engine.sweep_requests import REQUESTS, find_corrupted_word, find_defect
 from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.answer.transcript import decode_transcript
 from tests.http_engine.harness import STREAM_FIELDS, attach_engine, run_generation
 from tests.support.recorded_server import serve_recording
 
@@ -63,6 +64,16 @@ async def test_answer_continues(name, kind):
         assert generation.outcome.result() == "finished", generation.cut_message
         assert not generation.is_sealed and generation.ending[:2] == uncut.ending[:2]
         assert find_defect(REQUESTS[kind], generation.message, uncut.message) is None
+        prefix = decode_transcript(generation.request.transcript)
+        assert find_corrupted_word(prefix.texts, generation.message, uncut.message) is None
+
+
+@pytest.mark.parametrize(
+    ("text", "is_corrupted"), [("in Auguust, a", True), ("in Augu, a", True), ("in August or", False)]
+)
+def test_sweep_flags_a_corrupted_word_and_not_other_wording(text, is_corrupted):
+    messages = [{"content": each} for each in ("in Augu", text, "in August, a")]
+    assert bool(find_corrupted_word(*messages)) == is_corrupted
 
 
 async def record_server(name, upstream_url):

@@ -41,6 +41,8 @@ class ParsingServer:
     """The tokens in each event, repeated."""
     accepts_token_ids: bool = True
     has_running_counts: bool = True
+    starts_in_reasoning: bool = False
+    """Like vLLM's deepseek_r1 parser, take a continuation for reasoning unless its prompt has </think>."""
     paths: tuple[str, ...] = ("/v1/chat/completions", "/v1/completions", "/v1/messages", "/v1/responses")
     max_model_len: int = 4096
     cut_counts: list[int] = field(default_factory=list)
@@ -48,6 +50,7 @@ class ParsingServer:
     abort_count: int | None = None
     """The server shuts down after this many tokens, and aborts all later requests."""
     requests: list = field(default_factory=list)
+    _last_text: str = ""
     _ids_by_token: dict = field(default_factory=dict)
 
     @property
@@ -84,6 +87,10 @@ class ParsingServer:
         choice = events[-2]["choices"][0]
         if "delta" in choice:
             choice["message"] = {"role": "assistant", **choice.pop("delta")}
+            text = self._last_text
+            if self.is_vllm and text.count("<call>") > text.count("</call>"):
+                choice["message"].pop("tool_calls", None)
+                choice["message"]["content"] = text.rpartition("</think>")[2]
             if items := choice["message"].get("tool_calls"):
                 choice["message"]["tool_calls"] = [
                     {"function": {name: text for item in group for name, text in item["function"].items()}}
@@ -193,6 +200,8 @@ class ParsingServer:
         given_text = self.decode_ids(given_ids) if is_chat else ""
         if self.is_vllm:
             given_text = "".join(re.findall("</?think>", given_text))
+        if self.starts_in_reasoning and given_ids and not given_text and QUESTION in str(fields):
+            given_text = "<think>"
         sizes = itertools.cycle(self.group_sizes if QUESTION in self.decode_ids(prompt_ids) else [1])
         events, sent_text, sent_count, due_count = [], given_text, 0, 1
         for count, (text, reason, stop) in enumerate(
@@ -200,7 +209,7 @@ class ParsingServer:
         ):
             if not reason and (count < due_count or not fields.get("stream")):
                 continue
-            if reason == "stop" and "<call>" in text and is_chat:
+            if reason == "stop" and parse_output(text)[2] and is_chat:
                 reason = "tool_calls"
             choice = {"index": 0, "finish_reason": reason, "stop_reason": stop if self.is_vllm else None}
             if is_chat:
@@ -221,6 +230,7 @@ class ParsingServer:
             sent_text, sent_count, due_count = given_text + text, count, count + next(sizes)
             if reason:
                 break
+        self._last_text = text
         if self.is_vllm and fields.get("return_token_ids"):
             events[0]["prompt_token_ids"] = prompt_ids
         return [*events, {"choices": [], "usage": usage}]

@@ -70,7 +70,9 @@ class ForwardedGeneration:
         self._progress = self._meter.record_start(self, token_count, now)
 
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
-        self._progress.token_count += token_count
+        progress = self._progress
+        progress.token_count += token_count
+        progress.event_token_count = token_count
         if not self._is_batched:
             self._record_early_tokens(token_count, source)
         elif source is not None:

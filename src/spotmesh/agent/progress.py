@@ -45,6 +45,8 @@ class Progress:
     excused_until: float = -math.inf
     """Until then, that report explains why the prompt has no token."""
     token_count: int = 0
+    event_token_count: int = 0
+    """Of its last event. The next may take as long to fill."""
     may_be_silent: bool = False
     """The engine may keep the answer to itself for any time, as some do with a tool call."""
     is_silent: bool = False
@@ -251,19 +253,16 @@ class ProgressMeter:
     def _sum_silence_s(self, waiting: list[Progress], now: float) -> float:
         """Where only generations that may be silent are, a probe decides."""
         return sum(
-            max(
-                0.0,
-                now
-                - max(
-                    self._sampled_at,
-                    max(progress.due_at, progress.excused_until)
-                    if progress.first_token_at is None
-                    else progress.first_token_at,
-                ),
-            )
+            max(0.0, now - max(self._sampled_at, self._get_token_due_time(progress)))
             for progress in waiting
             if not (progress.is_silent or progress.may_be_silent)
         )
+
+    def _get_token_due_time(self, progress: Progress) -> float:
+        if progress.first_token_at is None:
+            return max(progress.due_at, progress.excused_until)
+        event_s = (progress.event_token_count - 1) / self._replica.tokens_per_s
+        return progress.silent_since + event_s if event_s > SAMPLE_INTERVAL_S else progress.first_token_at
 
     def _add_sample(self, token_count: int, expected_count: float) -> None:
         samples = self._samples

@@ -19,7 +19,14 @@ from spotmesh.agent.answer.continuation import (
     continue_from_token_ids,
     find_text_obstacle,
 )
-from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, build_arguments_delta, merge_delta
+from spotmesh.agent.answer.deltas import (
+    CONTENT,
+    REASONING_LABELS,
+    TEXT_LABELS,
+    JsonObject,
+    build_arguments_delta,
+    merge_delta,
+)
 from spotmesh.agent.answer.errors import NotResumableError
 from spotmesh.agent.answer.held_text import MARKUP_OPENERS, HeldText, Piece
 from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
@@ -81,6 +88,7 @@ class Answer:
         "_verifier",
         "_withheld",
         "_withheld_delta",
+        "has_new_output",
         "prefix",
         "request",
     )
@@ -104,6 +112,7 @@ class Answer:
 
     def _reset(self, prefix: Prefix) -> None:
         self.prefix = prefix
+        self.has_new_output = False
         self._state = _State.DELIVERING
         self._verifier: ContinuationVerifier | None = None
         self._replay: Replay | None = None
@@ -157,6 +166,7 @@ class Answer:
     def plan_replay(self) -> JsonObject:
         """After ReplayDivergedError, call cancel_replay() and plan again."""
         self._check_prefix()
+        self._reset(self.prefix)
         self._replay, self._is_replayed = Replay(self.prefix), True
         return self.request.fields
 
@@ -217,6 +227,7 @@ class Answer:
 
     def add_piece(self, piece: Piece) -> None:
         token_count = piece.token_count
+        self._remove_hidden_reasoning(piece.delta)
         if self._replay:
             piece = self._replay.remove_prefix(piece)
             if self._replay.is_complete:
@@ -241,6 +252,7 @@ class Answer:
     def finish(self, ending: Ending) -> None:
         self._withhold_pieces()
         last_piece = ending.last_piece or Piece({}, 0)
+        self._remove_hidden_reasoning(last_piece.delta)
         if self._replay:
             last_piece = self._replay.remove_prefix(last_piece)
             if not self._replay.is_complete:
@@ -284,6 +296,13 @@ class Answer:
             "total_tokens": prompt_tokens + completion_tokens,
         }
 
+    def _remove_hidden_reasoning(self, delta: JsonObject) -> None:
+        if self.request.omits_reasoning:
+            if self._verifier:
+                self._verifier.check_labels(delta)
+            for label in REASONING_LABELS:
+                delta.pop(label, None)
+
     def _find_unresumable_kind(self, delta: JsonObject) -> WithheldOutput | str | None:
         request = self.request
         if kind := request.find_withheld_kind(delta):
@@ -299,7 +318,7 @@ class Answer:
         return find_text_obstacle(request, self._traits, has_reasoning=has_reasoning, has_content=has_content)
 
     def _deliver_pieces(self, pieces: list[Piece]) -> None:
-        output = self._output
+        output, self.has_new_output = self._output, True
         for delta, token_count, token_ids, extras, may_hide_tokens in pieces:
             if self._state is _State.SEALED:
                 output.add_delta(delta, extras, None)

@@ -30,7 +30,7 @@ STOP_RULE_FIELDS = ("n_indent", "t_max_predict_ms", "stop_regex")
 """A continuation would apply these rules to its own text only."""
 _OPAQUE_FIELDS = (
     *("echo", "use_beam_search", "return_token_ids", "return_hidden_states", "n_probs", "audio"),
-    *("return_meta_info", "return_prompt_token_ids", *STOP_RULE_FIELDS),
+    *("return_meta_info", "truncate_prompt_tokens", "return_prompt_token_ids", *STOP_RULE_FIELDS),
 )
 _LOGPROBS_FIELDS = ("logprobs", "prompt_logprobs")
 
@@ -79,9 +79,12 @@ class AnswerRequest:
 
 def decode_fields(body: bytes) -> JsonObject:
     try:
-        return msgspec.json.decode(body, type=JsonObject)
+        fields = msgspec.json.decode(body, type=JsonObject)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         raise RequestRejectedError(400, "The request body is not a valid JSON object.") from None
+    # vLLM would send that many tokens per event, and look hung in between. The answer is the same without it.
+    fields.pop("stream_interval", None)
+    return fields
 
 
 def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | None = None) -> AnswerRequest:

@@ -7,6 +7,10 @@ from spotmesh.agent.answer.request import AnswerRequest
 from spotmesh.agent.answer.transcript import Prefix
 
 
+class MislabelledContinuationError(NotResumableError):
+    """The engine's parser takes the continued content for reasoning."""
+
+
 class ContinuationVerifier:
     """Every method raises NotResumableError if the engine does not continue the prefix."""
 
@@ -24,12 +28,15 @@ class ContinuationVerifier:
         if self._adds_message and prompt_tokens <= self._prefix.prompt_tokens:
             raise NotResumableError("the chat template dropped the prefix")
 
+    def check_labels(self, delta: JsonObject) -> None:
+        if self._prefix.last_label == CONTENT and not delta.keys().isdisjoint(REASONING_LABELS):
+            raise MislabelledContinuationError("reasoning follows content in a continuation")
+
     def check_delta(self, delta: JsonObject, token_count: int) -> None:
         """Also remove the echo of the prefix from delta."""
         if self._unconfirmed_prompt_tokens:
             raise NotResumableError("the engine did not confirm the prefix's token IDs")
-        if self._prefix.last_label == CONTENT and not delta.keys().isdisjoint(REASONING_LABELS):
-            raise NotResumableError("reasoning follows content in a continuation")
+        self.check_labels(delta)
         if self._needs_closing_token and token_count == 1 and delta.keys() == {CONTENT}:
             raise NotResumableError("the engine labels the rest of the reasoning as content")
         self._needs_closing_token &= not token_count

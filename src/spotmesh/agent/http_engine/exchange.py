@@ -18,6 +18,7 @@ from spotmesh.agent.answer.replay import ReplayDivergedError, is_replay_preferre
 from spotmesh.agent.answer.request import get_single_prompt
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
+from spotmesh.agent.answer.verifier import MislabelledContinuationError
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
 from spotmesh.agent.http_engine.endings import rule_out_abort
@@ -80,8 +81,12 @@ class Exchange:
             prefix.token_count = request.get_token_limit() or prefix.token_count
             prefix.prompt_tokens = prefix.prompt_tokens or await self._fetch_prompt_count(Prefix())
             answer.finish(Ending("length", 0))
-        else:
+            return
+        try:
             await self._relay_answer(fields, is_continuation=True)
+        except MislabelledContinuationError:
+            if answer.has_new_output or not await self._try_replay():
+                raise
 
     async def _try_replay(self) -> bool:
         with contextlib.suppress(ReplayDivergedError):
@@ -133,6 +138,10 @@ class Exchange:
         )
         await self._read_stream(fields, relay)
         token_id = relay.get_stop_token_id()
+        if not self._request.is_streaming and (relay.may_end_inside_call() or relay.has_invalid_call()):
+            # vLLM has another parser for whole replies, which returns a damaged call as text.
+            await self._relay_opaque_answer()
+            return
         if relay.has_invalid_call():
             await rule_out_abort(self._client, self._generation, self._traits)
             if is_continuation:

@@ -2,19 +2,25 @@
 
 from collections.abc import Collection
 
-from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.deltas import JsonObject, list_arguments
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResumableError, ReplyTooLargeError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.answer.request import AnswerRequest
 from spotmesh.agent.engine import Generation, TokenCounts
-from spotmesh.agent.http_engine.replies import Choice, Usage, parse_reply
+from spotmesh.agent.http_engine.replies import Choice, Usage, estimate_token_count, parse_reply
 from spotmesh.config.engine import WithheldOutput
 
 
 def _get_token_counts(usage: Usage | None) -> TokenCounts:
     usage = usage or Usage()
     return TokenCounts(usage.prompt_tokens, usage.completion_tokens or 0, usage.cached_tokens)
+
+
+def _estimate_event_tokens(choices: list[Choice]) -> int:
+    deltas = [choice.get_output() for choice in choices]
+    parts = [part for delta in deltas for part in (*delta.items(), *list_arguments(delta))]
+    return estimate_token_count(" ".join(text for _, text in parts if isinstance(text, str)))
 
 
 class OpaqueRelay:
@@ -66,10 +72,10 @@ class OpaqueRelay:
             if len(self._finish_events) > MAX_REPLY_BYTES:
                 raise ReplyTooLargeError
             if any(choice.get_output() for choice in choices):
-                self._generation.record_tokens(1, None)
+                self._generation.record_tokens(_estimate_event_tokens(choices), None)
         elif self._output.is_sealed or any(choice.get_output() for choice in choices):
             self._output.seal()
-            self._output.add_events(b"".join(self._opening_events) + event, 1)
+            self._output.add_events(b"".join(self._opening_events) + event, _estimate_event_tokens(choices))
             self._opening_events.clear()
         else:
             self._opening_events.append(event)

@@ -4,7 +4,6 @@ from collections.abc import Callable, Set
 
 from spotmesh.agent.answer.answer import Answer, Ending, Piece
 from spotmesh.agent.answer.deltas import (
-    REASONING_LABELS,
     TEXT_LABELS,
     JsonObject,
     build_arguments_delta,
@@ -67,6 +66,7 @@ class StreamRelay:
         self._pending_piece: Piece | None = None
         """The latest text, while it may be the part of a token that precedes a stop string."""
         self._token_count = 0
+        self._ends_in_text = True
         self._last_choice: Choice | None = None
         self._last_piece: Piece | None = None
         self._end_extras = Extras({}, {})
@@ -103,10 +103,19 @@ class StreamRelay:
 
     def has_invalid_call(self) -> bool:
         """Return whether the server reports a success for a call whose arguments are not JSON."""
+        return bool(self._last_choice) and not self._is_truncated() and self._arguments.has_invalid_json()
+
+    def may_end_inside_call(self) -> bool:
+        """Return whether the token limit or a stop string ended the answer in a call or in its markup."""
+        return (
+            self._is_truncated() and bool(self._answer.request.fields.get("tools")) and not self._ends_in_text
+        )
+
+    def _is_truncated(self) -> bool:
         choice = self._last_choice
-        if choice is None or choice.finish_reason == "length" or isinstance(choice.stop_reason, str):
-            return False
-        return self._arguments.has_invalid_json()
+        return choice is not None and (
+            choice.finish_reason == "length" or isinstance(choice.stop_reason, str)
+        )
 
     def get_stop_token_id(self) -> int | None:
         """Return the token that ended the answer, if include_stop_str_in_output may have added its text."""
@@ -138,8 +147,8 @@ class StreamRelay:
         request, token_count = self._answer.request, self._count_new_tokens(reply, choice, delta)
         for call_index, text in list_arguments(delta):
             self._arguments.add_text(call_index, text)
-        if request.omits_reasoning:
-            delta = {label: value for label, value in delta.items() if label not in REASONING_LABELS}
+        if delta or token_count:
+            self._ends_in_text = bool(delta) and delta.keys() <= TEXT_LABELS
         token_ids = (request.uses_token_ids and choice.token_ids) or ()
         may_hold_text = request.is_chat or bool(request.stop_strings)
         return Piece(delta, token_count, token_ids, may_hide_tokens=token_count > 1 and may_hold_text)

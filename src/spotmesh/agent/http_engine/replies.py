@@ -1,5 +1,7 @@
 """The parts of a server's replies that the agent interprets. All other fields pass through."""
 
+import re
+
 import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
@@ -20,6 +22,8 @@ REQUEST_ERROR_TYPES = frozenset({"invalid_request_error", "BadRequestError", "va
 MAX_ERROR_MESSAGE_LENGTH = 1000
 
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+_find_token_like_parts = re.compile(r"[A-Za-z]+|\w|[^\w\s]{1,3}").findall
+_MAX_ESTIMATED_LENGTH = 4096
 
 
 class PromptDetails(msgspec.Struct):
@@ -80,6 +84,11 @@ class Reply(msgspec.Struct):
         if (timings := self.timings) and timings.predicted_n and timings.cache_n is not None:
             return timings.cache_n + timings.prompt_n, timings.cache_n
         return None
+
+
+def estimate_token_count(text: str) -> int:
+    """For the engine's speed, given an event without a count. It may hold many tokens."""
+    return max(1, len(_find_token_like_parts(text, 0, _MAX_ESTIMATED_LENGTH)))
 
 
 def create_reply_error(status: int | None, body: bytes) -> Exception:

@@ -1,5 +1,7 @@
 """Runs one generation of /v1/messages or /v1/responses against the server's own endpoint."""
 
+import asyncio
+import contextlib
 import math
 from collections.abc import Collection, Set
 
@@ -9,6 +11,7 @@ from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import (
     ContinuationRejectedError,
     EngineError,
+    EngineUnavailableError,
     NotResumableError,
     RequestRejectedError,
 )
@@ -34,8 +37,16 @@ from spotmesh.agent.http_engine.typed.relay import Shape, TypedRelay, convert_ma
 from spotmesh.agent.http_engine.typed.responses import ResponsesDialect
 
 DIALECTS: dict[str, type[Dialect]] = {"messages": MessagesDialect, "responses": ResponsesDialect}
-_UNSUPPORTED_FIELDS = (*GRAMMAR_FIELDS, *STOP_RULE_FIELDS, "top_logprobs", "max_tokens", "n_predict")
+_UNSUPPORTED_FIELDS = (
+    *GRAMMAR_FIELDS,
+    *STOP_RULE_FIELDS,
+    "truncate_prompt_tokens",
+    "top_logprobs",
+    "max_tokens",
+    "n_predict",
+)
 """Unless it is the API's own limit, a continuation would apply such a field from its start again."""
+REJECTION_TIMEOUT_S = 0.5
 
 
 class TypedExchange:
@@ -119,12 +130,23 @@ class TypedExchange:
             if prefix.blocks:
                 raise ContinuationRejectedError(str(error)) from None
             raise
+        except EngineError as error:
+            if not (relay.has_output or prefix.blocks or isinstance(error, EngineUnavailableError)):
+                await self._check_rejection(fields)
+            raise
         has_invalid_call = not dialect.is_truncated and relay.arguments.has_invalid_json()
         if dialect.may_hide_abort or has_invalid_call:
             await rule_out_abort(self._client, generation, self._traits)
         if has_invalid_call and prefix.blocks:
             raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
         relay.finish_answer()
+
+    async def _check_rejection(self, fields: JsonObject) -> None:
+        """vLLM finds some invalid requests only after their stream has begun, and reports a failure."""
+        fields = fields | {"stream": False, self._dialect.limit_field: 1}
+        with contextlib.suppress(EngineError, TimeoutError):
+            async with asyncio.timeout(REJECTION_TIMEOUT_S):
+                await self._client.fetch_body(self._dialect.path, fields)
 
     async def _plan_continuation(self, prefix: Prefix, shapes: Set[Shape]) -> JsonObject:
         """Also correct prefix.token_count, which so far counts events."""
@@ -170,6 +192,10 @@ class TypedExchange:
         has_prefill = last_item.get("role") == "assistant" or last_item.get("type") == "reasoning"
         has_unsupported_field = any(
             fields.get(name) for name in _UNSUPPORTED_FIELDS if name != dialect.limit_field
+        )
+        # The server may drop a continuation that it takes for hidden reasoning, or truncate the prefix.
+        has_unsupported_field |= (
+            fields.get("include_reasoning") is False or fields.get("truncation") == "auto"
         )
         max_stop_length = 0 if self._traits.delays_text_for_stop else MAX_STOP_LENGTH
         return not (has_prefill or has_unsupported_field or sum(map(len, stop_strings)) > max_stop_length)

@@ -16,7 +16,7 @@ from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.large_json import decode_object
-from spotmesh.agent.http_engine.replies import create_reply_error
+from spotmesh.agent.http_engine.replies import create_reply_error, estimate_token_count
 from spotmesh.agent.http_engine.sse import ServerEvent
 from spotmesh.agent.http_engine.typed.continuation import Entry, Prefix, Splicer
 from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
@@ -141,7 +141,7 @@ class TypedRelay:
             self._is_withholding |= "tool_calls" in self._withheld
             self._is_held_resumable, self._has_other_output = False, True
             # A client may run a tool on the event that closes its call, so only a delta releases events.
-            self._record_token(is_released="delta" in event)
+            self._record_tokens(arguments_text, is_released="delta" in event)
         else:
             self._closed_count += role is Role.CLOSING
             self._is_withholding |= role is Role.FINAL
@@ -157,7 +157,7 @@ class TypedRelay:
         tail = text._replace(text=text.text[len(head.text) :])
         self._hold_text(event | self._format_text(head) if tail.text else event, head, 1)
         # After the token that reaches the limit, a continuation would have nothing to generate.
-        self._record_token(is_released=is_released and self._token_count != self._token_limit)
+        self._record_tokens(text.text, is_released=is_released and self._token_count != self._token_limit)
         if tail.text:
             self._hold_text(self._format_text(tail), tail, 0)
 
@@ -182,15 +182,15 @@ class TypedRelay:
             is_in_order = self._closed_count <= text.block_index == len(self._shape) - 1
             self._is_held_resumable = is_in_order and self._shape in self._shapes
 
-    def _record_token(self, *, is_released: bool) -> None:
-        self.has_output = True
+    def _record_tokens(self, text: str, *, is_released: bool) -> None:
+        self.has_output, token_count = True, estimate_token_count(text)
         if self._is_withholding or not is_released:
-            self._generation.record_tokens(1, None)
+            self._generation.record_tokens(token_count, None)
             return
         if not self._is_held_resumable:
             self._output.seal()
             self._held_entries.clear()
-        self._output.add_events(_format_events(self._held_events), 1, b"".join(self._held_entries))
+        self._output.add_events(_format_events(self._held_events), token_count, b"".join(self._held_entries))
         self._held_events.clear()
         self._held_entries.clear()
         self._text_event_count = 0

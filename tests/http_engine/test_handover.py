@@ -1,0 +1,61 @@
+"""A notice hands an answer over in mid-stream on every API, through a router and two agents."""
+
+import asyncio
+import json
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from spotmesh.agent.http_engine.engine import HttpEngine
+from spotmesh.config.engine import EngineConfig
+from tests.http_engine.fidelity import PATHS, assemble_answer, build_body
+from tests.support.data_plane import API_KEY, start_data_plane
+from tests.support.parsing_server import QUESTION, ParsingServer
+
+SLOW_ENGINE_CONFIG = {
+    "model": "coder",
+    "ttft_target_s": 90,
+    "replica": {"tokens_per_s": 0.01, "first_token_s": 30},
+}
+
+
+class PausingServer(ParsingServer):
+    """Its first scripted stream pauses after five events, until its connection closes."""
+
+    has_paused = False
+
+    async def _handle_request(self, request):
+        reply = await super()._handle_request(request)
+        if self.has_paused or QUESTION not in await request.text():
+            return reply
+        self.has_paused, response = True, web.StreamResponse()
+        await response.prepare(request)
+        await response.write(b"".join(reply.body.splitlines(keepends=True)[:10]))
+        while request.transport:
+            await asyncio.sleep(0.01)
+        return response
+
+
+@pytest.mark.parametrize("endpoint", PATHS)
+async def test_answer_is_the_engines_own_after_a_handover(tmp_path, endpoint):
+    server, body = (
+        PausingServer(is_vllm=False, script="one two three four five six seven"),
+        build_body(endpoint),
+    )
+    async with server.serve() as url:
+        engines = [HttpEngine(EngineConfig(url=url), "coder", "1") for _ in range(2)]
+        async with (
+            start_data_plane(tmp_path, engines=engines, **SLOW_ENGINE_CONFIG) as plane,
+            aiohttp.request(
+                "POST", f"http://{plane.address}{PATHS[endpoint]}", json=body, headers={"x-api-key": API_KEY}
+            ) as response,
+        ):
+            data = await response.content.readuntil(b"two")
+            plane.get_busy_replica().machine.notice.set_result(0)
+            data += await response.content.read()
+            assert sum(handle.replica.start_counts["resumed"] for handle in plane.replicas) == 1
+    events = [json.loads(line[6:]) for line in data.splitlines() if line.startswith(b"data: {")]
+    assert assemble_answer(endpoint, events) == assemble_answer(
+        endpoint, server.create_answer(PATHS[endpoint], body)
+    )
