@@ -352,3 +352,14 @@ async def test_stream_with_several_choices_or_log_probabilities_resumes(fields):
 async def test_penalty_of_a_sampled_answer_covers_the_text_before_a_cut():
     async with open_server(is_vllm=True, script="So it is") as (server, engine):
         await check_every_cut(server, engine, "chat", build_body("chat", presence_penalty=1, temperature=1))
+
+
+async def test_token_ids_whose_text_the_engine_had_not_sent_are_withdrawn():
+    body = build_body("chat")
+    async with open_server(is_vllm=True, script="<think>a b<c<d e f\n</think>So", group_sizes=[3, 2]) as (
+        server,
+        engine,
+    ):
+        server.cut_counts = [2, 2]
+        check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+    assert ["kv_transfer_params" in request for request in server.requests] == [False, True, True]

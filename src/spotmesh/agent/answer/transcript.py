@@ -17,6 +17,7 @@ RESTART_ENTRY = b'"restart"\n'
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
     token_count: int
+    """Negative if it withdraws tokens whose text was not delivered."""
     texts: str | dict[str, str]
     """By label. A string is content."""
     token_ids: list[int] = []
@@ -82,6 +83,7 @@ def decode_transcript(transcript: bytes) -> Prefix:
             prefix.has_output, prefix.may_hide_tokens = True, entry.may_hide_tokens
             prefix.token_count += entry.token_count
             prefix.token_ids += entry.token_ids
+            del prefix.token_ids[prefix.token_count :]
             prefix.prompt_tokens = prefix.prompt_tokens or entry.prompt_tokens
     prefix.texts = {label: "".join(pieces) for label, pieces in parts.items()}
     return prefix

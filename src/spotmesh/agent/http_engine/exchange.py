@@ -6,7 +6,7 @@ from collections.abc import Collection
 import msgspec
 
 from spotmesh.agent.answer.answer import Answer, Ending
-from spotmesh.agent.answer.continuation import continue_from_text, has_token_ids
+from spotmesh.agent.answer.continuation import continue_from_text, continue_from_token_ids, has_token_ids
 from spotmesh.agent.answer.deltas import CONTENT, JsonObject
 from spotmesh.agent.answer.errors import (
     ContinuationRejectedError,
@@ -27,6 +27,8 @@ from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
 from spotmesh.agent.http_engine.tokenizer import has_special_token, tokenize_suffix
 from spotmesh.config.engine import WithheldOutput
+
+MAX_HIDDEN_TOKENS = 8
 
 
 class Exchange:
@@ -101,9 +103,14 @@ class Exchange:
             return None
         prompt_ids = await self._client.fetch_prompt_ids(self._request.fields)
         self._generation.record_activity()
-        return answer.plan_from_token_ids(
-            prompt_ids, await self._client.fetch_token_text(answer.prefix.token_ids)
-        )
+        token_ids = answer.prefix.token_ids
+        # The last tokens of an event may be part of a character, or markup that a parser still holds.
+        for count in range(len(token_ids), 0, -1)[: 1 + MAX_HIDDEN_TOKENS * answer.prefix.may_hide_tokens]:
+            text = await self._client.fetch_token_text(token_ids[:count])
+            if continue_from_token_ids(self._request, answer.prefix, prompt_ids, text):
+                answer.correct_token_count(count)
+                return answer.plan_from_token_ids(prompt_ids, text)
+        return None
 
     async def _plan_from_text(self) -> JsonObject | None:
         """Return None if the prefix turns out to have reached the token limit."""
