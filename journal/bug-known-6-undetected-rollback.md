@@ -17,3 +17,8 @@ case without the wait grants the ID twice. That case and `test_rollback_that_no_
 expected to fail.
 
 **Costs and limits.** While a router is down, a restarted ledger takes over up to 2 s later.
+
+**A second cause.** That test also showed that a late worker did not halt the shard at all. It adopted the head of the
+longer, forked log, and its next request overwrote the checkpoint before the server had verified it. A session now
+keeps its first checkpoint too. `test_late_worker_halts_a_rolled_back_log_that_has_grown_past_its_checkpoint` fails
+without that.

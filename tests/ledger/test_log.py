@@ -214,6 +214,15 @@ def test_server_that_starts_after_an_unrecorded_trim_waits_for_it_and_keeps_uuid
     assert shard.commit(cold_log, b"new", 4) is Verdict.GRANTED
 
 
+@pytest.mark.xfail(reason="known-25", raises=AssertionError, strict=True)
+def test_restart_on_a_full_store_does_not_delay_expiry(shard):
+    log = shard.start_log()
+    shard.advance(log, 20)
+    retry_while_full(shard, log, 60)
+    retry_while_full(shard, shard.start_log(), 60)
+    assert get_batch_key(1) not in shard.store.values
+
+
 def test_discarding_the_log_of_a_full_store_frees_it_first(shard):
     log, uuid7 = shard.start_log(), format_uuid7(shard.time.get_wall_s())
     shard.commit(log, uuid7, 1)

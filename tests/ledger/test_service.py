@@ -321,6 +321,23 @@ async def test_id_whose_grant_never_reached_its_worker_can_be_retried(
     assert await complete_id(client, b"id") is Verdict.GRANTED
 
 
+async def test_late_worker_halts_a_rolled_back_log_that_has_grown_past_its_checkpoint(
+    deployment, client, short_timeouts
+):
+    store = deployment.stores[0]
+    backup = dict(store.values)
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    await deployment.stop("s0-0", client)
+    store.values = backup
+    deployment.start_servers("s0-0")
+    new_client = await deployment.start_client()
+    for number in range(5):
+        await complete_id(new_client, b"%d" % number)
+    deployment.tasks[client] = asyncio.create_task(client.run())
+    assert await complete_id(client, b"id") is Verdict.UNAVAILABLE
+    await deployment.wait_for_text("s0-0", "/readyz", RECOVERY_COMMAND)
+
+
 async def test_ids_spread_over_shards_and_each_completes_once(deployment):
     deployment.configure(shard_count=2)
     deployment.start_servers("s0-0", "s1-0")

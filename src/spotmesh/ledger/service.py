@@ -135,7 +135,9 @@ class LedgerService:
         self._update_router_clocks()
         log, was_writer = self.log, self.log.is_writer
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
-        unverified = [session.checkpoint for session in self.sessions if not log.contains(session.checkpoint)]
+        unverified = [
+            item for session in self.sessions for item in session.checkpoints if not log.contains(item)
+        ]
         is_append = not unverified and log.is_current and self._has_pending_write()
         try:
             self._stall_margin_s = STALL_MARGIN_S
@@ -240,7 +242,7 @@ class LedgerService:
         attempts = [
             (session, session.unanswered_claims)
             for session in self.sessions
-            if session.unanswered_claims and self.log.contains(session.checkpoint)
+            if session.unanswered_claims and all(map(self.log.contains, session.checkpoints))
         ]
         if not attempts:
             return

@@ -21,7 +21,8 @@ class Session(Link[Request]):
     def __init__(self, claim_owners: dict[bytes, int], on_change: Callable[["Session"], None]) -> None:
         """claim_owners maps a key to the token that holds its soft claim. All sessions share it."""
         super().__init__()
-        self.checkpoint = Checkpoint()
+        self.checkpoints: list[Checkpoint] = []
+        """The worker's first and latest. It may adopt this server's head before the first is verified."""
         self.request_count = 0
         self.is_selected = False
         self.clock_offset_s: float | None = None
@@ -36,7 +37,8 @@ class Session(Link[Request]):
         self._on_change(self)
 
     def handle_message(self, message: Request) -> None:
-        self.checkpoint = message.checkpoint
+        if message.checkpoint.position:
+            self.checkpoints[1:] = [message.checkpoint]
         self.request_count += 1
         self.is_selected = message.is_selected
         if message.wall_time_ms:
