@@ -13,3 +13,15 @@ first replica of a revision takes 10 s, and later ones a quarter of the load tim
 tests/controller/test_busy_fleet.py runs seeded faults and commands at six times the floor. 9 of its 12 seeds fail without the gate and the
 fixes that came with it. With the gate's first version, 9 of 60 seeds failed, all under `even-spread`, whose own plan went below the demand or
 never ended a cordon. The gate now enforces the demand whatever the policy accepts, and 200 seeds passed.
+
+## Cost
+
+`spotmesh simulate` with the default policy, one run each. The simulator runs the policy but not the gate, so these figures omit the gate's
+delay of up to 10 s per retirement.
+
+| Scenario | Relative cost at ce442ee | At a3ca0d8 | Unserved per million at ce442ee | At a3ca0d8 |
+| --- | --- | --- | --- | --- |
+| ample | 0.4185 | 0.4184 | 64.1 | 65.0 |
+| tight | 0.4116 | 0.4117 | 90.4 | 91.7 |
+
+No run missed the floor.

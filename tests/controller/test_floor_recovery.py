@@ -194,3 +194,32 @@ def test_floor_does_not_wait_for_launches_in_a_silent_region(start_world, policy
     for machine in market.machines:
         machine.is_silent = True
     world.run_until(world.holds_floor, 115)
+
+
+def test_engine_that_cannot_restart_gives_up_its_slot_at_max_replicas(start_world):
+    world = start_world(build_config(3, 1, load_time_s=100, min_ready_replicas=3, max_replicas=3))
+    world.run_for(30)
+    machine = world.list_machines()[0]
+    machine.ready_at, machine.engine_error = math.inf, "exit code 1"
+    world.run_for(3)
+    machine.engine_error = "exit code 1 before the server was ready"
+    world.run_until(world.holds_floor, 157)
+
+
+def test_silence_long_after_an_earlier_one_starts_a_successor_at_once(start_world):
+    world = start_world(build_config(load_time_s=100))
+    machine = world.list_machines()[0]
+    for is_silent, duration_s in [(True, 8), (False, 45)]:
+        machine.is_silent = is_silent
+        world.run_for(duration_s)
+    machine.is_silent, machine_count = True, len(world.list_machines())
+    world.run_until(lambda: len(world.list_machines()) > machine_count, 8)
+
+
+def test_rollout_does_not_wait_for_loads_of_a_revision_that_never_served(start_world):
+    world = start_world(build_config(8, 1, load_time_s=100, min_ready_replicas=8), is_converged=False)
+    world.run_for(10)
+    for machine in world.list_machines():
+        machine.ready_at = math.inf
+    world.change_settings(revision="2")
+    world.run_until(world.holds_floor, 110)

@@ -154,7 +154,7 @@ def test_leader_whose_clock_is_ahead_keeps_loading_machines(start_world, is_watc
     machines = world.list_machines()
     world.leader.crash()
     world.run_until(lambda: world.list_ready_machines() == machines, 40)
-    assert not is_watching or world.list_machines() == machines
+    assert world.list_machines() == machines
 
 
 def test_leader_whose_clock_is_behind_ends_inherited_drains(start_world):
@@ -186,12 +186,12 @@ def test_undecodable_record_is_rebuilt(start_world):
     assert world.is_converged()
 
 
-def test_machine_that_never_loads_is_terminated_by_a_restarted_controller(start_world):
+def test_restart_of_the_controllers_does_not_extend_the_load_timeout(start_world):
     world = start_world(build_config(), is_converged=False)
     world.run_for(6)
     machine = world.list_machines()[0]
     machine.ready_at = math.inf
-    world.restart_controllers()
+    world.restart_controllers(after_s=50)
     world.run_until(lambda: not machine.is_running, 80)
 
 

@@ -227,3 +227,9 @@ def test_only_replica_of_a_zone_is_not_retired_and_launched_again(state):
     plan = policy.plan(Snapshot(1000, canaries + others, Demand(60 * 400, 0, {}), [], set(), 0))
     retired_ids = {retirement.slot_id for retirement in plan.retirements}
     assert retired_ids and retired_ids.isdisjoint(replica.slot_id for replica in canaries)
+
+
+@pytest.mark.xfail(reason="known-34", strict=True, raises=AssertionError)
+def test_shortage_in_a_steep_ramp_ends_within_a_load_time_and_a_minute():
+    result, _ = run_policy(build_scenario([(0, 10), (100, 10), (400, 50)], load_time_s=360))
+    assert (result.ready_replicas < result.needed_replicas).sum() <= 360 + 60

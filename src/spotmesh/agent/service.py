@@ -39,6 +39,7 @@ class Agent:
         self._address = machine.address
         self._controller_links: set[Link[SlotDirective]] = set()
         self._settings_backup: SettingsBackup | None = None
+        self._started_at = time.monotonic()
         self._confirmed = asyncio.Event()
         self._notice_deadline: float | None = None
 
@@ -102,6 +103,7 @@ class Agent:
             stream_count=replica.stream_count,
             speed=replica.meter.speed,
             notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
+            uptime_s=time.monotonic() - self._started_at,
             router_link_count=len(replica.sessions),
             engine_error=replica.engine.last_error,
             is_reclaim_likely=isinstance(self._machine, ReclaimForecast) and self._machine.is_reclaim_likely,

@@ -43,6 +43,8 @@ class Agent:
     """How often the engine has failed since it last served for STABLE_UPTIME_S."""
     failed_uptime_s: float = math.inf
     """How long the engine had served before the last of those failures."""
+    has_failed_start: bool = False
+    """The engine has reported a new error during its current load."""
 
     @property
     def is_crash_looping(self) -> bool:
@@ -106,7 +108,9 @@ class AgentRegistry:
             if report.state == "loading":
                 agent.failure_count, agent.failed_uptime_s = agent.failure_count + 1, uptime_s
         if previous.state != report.state:
-            agent.state_since = now
+            agent.state_since, agent.has_failed_start = now, False
+        elif report.state == "loading" and report.engine_error not in (None, previous.engine_error):
+            agent.has_failed_start = True
         if report.state == "loading":
             agent.working_at, agent.smoothed_speed = now, 1.0
         elif agent.is_hung:

@@ -110,11 +110,13 @@ class BootFailures:
 
     def choose_revision(self, revision: str, records: Mapping[str, SlotRecord], proven_ids: Set[str]) -> str:
         """Return the revision of new machines: `revision`, unless its rollout is incomplete and failing."""
-        counts = Counter(record.revision for record in records.values() if record.slot_id in proven_ids)
+        proven = [record for record in records.values() if record.slot_id in proven_ids]
+        counts = Counter(record.revision for record in proven)
+        min_regions = min(self._config.min_regions, self._config.min_ready_replicas)
         is_serving = counts.pop(revision, 0) > 0
         if counts:
             self.fallback_revision = counts.most_common(1)[0][0]
-        elif is_serving and not (self.fallback_revision and self._get_offering_streaks(revision)):
+        elif is_serving and len({record.offering.region for record in proven}) >= min_regions:
             self.fallback_revision = revision
         if is_serving or not self._is_failing(revision):
             return revision

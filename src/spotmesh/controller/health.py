@@ -23,8 +23,8 @@ LOSS_TIMEOUT_S = 5.0
 MAX_SETTLING_S = 20.0
 """The same, while the silence may be this controller's own fault."""
 UNSTABLE_LINK_TIMEOUT_S = 40.0
-"""The same, for an agent that returned after it got a successor within UNSTABLE_LINK_RETENTION_S."""
-UNSTABLE_LINK_RETENTION_S = 1800.0
+"""The same, after a loss, until the agent has reported again for UNSTABLE_LINK_RETENTION_S."""
+UNSTABLE_LINK_RETENTION_S = 30.0
 HANG_RECOVERY_S = 15.0
 """A replica that got a successor after a hang counts again once it has generated for this long."""
 MIN_REPORTING_SHARE = 0.25
@@ -96,7 +96,7 @@ class HealthMonitor:
         self._hung_since: dict[str, float] = {}
         """For the slots that have a successor because of a hang."""
         self._lost_at: dict[str, float] = {}
-        """When each slot was last missing because of silence."""
+        """For the slots that were missing because of silence, when each was last silent."""
         self._unlisted_since: dict[str, float] = {}
         self._listed_ids: dict[str, tuple[Listing, set[str | None]]] = {}
         self._token_count = 0.0
@@ -213,7 +213,8 @@ class HealthMonitor:
                 # It may have finished loading while this process could not hear its agent.
                 if silence_s >= MAX_SETTLING_S:
                     self._assess_load(record, None, is_fleet_full, assessment, now)
-                if agent is None and has_never_loaded(record):
+                is_expired = bool(assessment.expired) and assessment.expired[-1][0] is record
+                if is_expired or (agent is None and has_never_loaded(record)):
                     continue
             if agent is not None and silence_s < MIN_RECOVERY_TIMEOUT_S:
                 assessment.regions_to_list[record.offering.region] = None
@@ -224,7 +225,7 @@ class HealthMonitor:
                 is_settled and not is_minority and (has_exited or silence_s >= LOSS_TIMEOUT_S)
             )
             if record.slot_id in self._lost_at:
-                is_lost = silence_s >= UNSTABLE_LINK_TIMEOUT_S
+                is_lost, self._lost_at[record.slot_id] = silence_s >= UNSTABLE_LINK_TIMEOUT_S, now
             if (is_lost and not is_cut_off) or record.slot_id in self._previous.missing:
                 self._lost_at[record.slot_id] = now
                 assessment.missing.add(record.slot_id)
@@ -276,10 +277,16 @@ class HealthMonitor:
         self, record: SlotRecord, agent: Agent | None, is_fleet_full: bool, assessment: Assessment, now: float
     ) -> None:
         duration_s, is_first_load = now - record.state_changed_at, has_never_loaded(record)
+        # state_changed_at may be from the clock of a leader that ended before this process started.
+        duration_s = min(
+            duration_s, max(now - self._observer.started_at, agent.report.uptime_s if agent else 0)
+        )
         if agent is not None and agent.report.engine_error and is_first_load:
             cause = f"the engine failed at its start: {agent.report.engine_error}"
             if duration_s <= self._overdue_after_s:
                 assessment.restarting.add(record.slot_id)
+        elif agent is not None and agent.has_failed_start:
+            cause = f"the engine failed at its restart: {agent.report.engine_error}"
         elif duration_s > self._overdue_after_s:
             cause = f"not ready after {self._overdue_after_s:.0f} s"
         else:
@@ -290,9 +297,6 @@ class HealthMonitor:
         assessment.missing.add(record.slot_id)
         if is_first_load and (agent or record.created_at >= self._observer.get_observation_start()):
             assessment.failed_boots.append((record, cause))
-        if agent is not None and not agent.report.engine_error:
-            # state_changed_at may be from a former leader's clock.
-            duration_s = min(duration_s, now - self._observer.started_at)
         if record.offering.region in self._reachable_since and (
             duration_s > self._load_timeout_s or (is_fleet_full and self._take_token())
         ):

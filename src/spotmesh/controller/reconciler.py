@@ -242,6 +242,9 @@ class Reconciler:
             replicas.append(replica)
             if record.revision != revision and not is_rollout_suspended:
                 outdated_replicas.append(replica)
+                # A revision that has never served may not boot, so its successors do not wait for their turn.
+                if state != "ready" and record.revision != self._boot_failures.fallback_revision:
+                    replica.needs_replacement |= has_never_loaded(record)
         # The order is stable, so the same replicas stay selected until they are retired.
         outdated_replicas.sort(key=lambda replica: (replica.state == "ready", replica.slot_id))
         fleet_size = self.plan.target_replicas if self.plan else len(replicas)

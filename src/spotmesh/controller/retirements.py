@@ -60,12 +60,9 @@ class RetirementGate:
             self.warnings.append(f"no replica is retired while {routability.error}")
         if not retirements or snapshot.is_paused:
             return []
+        inherited_ids = self._inherited_ids or set()
         # An inherited fleet was sized for traffic that this process may not have measured yet.
-        inherited_ids, has_traffic = (
-            self._inherited_ids or set(),
-            now - self._traffic_at < TRAFFIC_RETENTION_S,
-        )
-        is_demand_unknown = has_traffic and snapshot.demand is None
+        is_demand_unknown = snapshot.demand is None and now - self._traffic_at < TRAFFIC_RETENTION_S
         durable = [item for item in snapshot.replicas if item.notice_deadline is None]
         expected = {
             item.slot_id: item
@@ -115,7 +112,7 @@ class RetirementGate:
             return can_remove_replica([minimum, *goals], counts, region, shortfalls)
 
         selected = []
-        for retirement in retirements:
+        for retirement in {item.slot_id: item for item in retirements}.values():
             if is_safe(retirement):
                 selected.append(retirement)
                 expected.pop(retirement.slot_id, None)

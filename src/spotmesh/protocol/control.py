@@ -51,6 +51,8 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     settings_backup: SettingsBackup | None = None
     router_link_count: int | None = None
     """Open links from routers' workers."""
+    uptime_s: float = 0.0
+    """Since the agent's start."""
 
 
 class DemandReport(msgspec.Struct, frozen=True, tag=True):

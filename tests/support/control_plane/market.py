@@ -60,6 +60,7 @@ class FakeMachine:
             engine_error=self.engine_error,
             is_reclaim_likely=self.is_reclaim_likely,
             rated_streams=self.rated_streams,
+            uptime_s=now - self.launched_at,
             router_link_count=self.router_link_count,
             settings_backup=self.settings_backup,
         )
