@@ -15,3 +15,5 @@ pass.
 
 **Not kept.** Equal progress in both attempts as evidence: one tester's unrelated kills were exactly 30 characters apart. Any
 growth of the transcript as progress: a request that crashes at its first token would reach four engines.
+
+The rule of 0.5 s caused [a regression](bug-requests-1-withheld-crash.md), and was replaced.

@@ -369,7 +369,7 @@ async def test_answer_that_advances_survives_three_engine_failures(tmp_path, fai
     engines = [ScriptedEngine(lambda generation: generation.add_text("a")) for _ in range(6)]
     async with start_data_plane(tmp_path, engines=engines) as plane:
         text = ""
-        with contextlib.nullcontext() if is_complete else pytest.raises(openai.APIError, match="Several"):
+        with contextlib.nullcontext() if is_complete else pytest.raises(openai.APIError, match="resumed"):
             async for event in await plane.open_stream():
                 text += (content := event.choices[0].delta.content or "")
                 if content == "a":
@@ -438,3 +438,37 @@ async def test_new_request_survives_three_engines_that_had_already_hung(tmp_path
     engines = [ScriptedEngine(hang_or_answer) for _ in range(6)]
     async with start_data_plane(tmp_path, engines=engines, limits={"stall_timeout_s": 2}) as plane:
         assert await read_text(await plane.open_stream()) == "whole"
+
+
+@pytest.mark.parametrize(("token_counts", "expected_count"), [([50] * 4, 2), ([20, 30, 40], 4)])
+async def test_withheld_output_is_blamed_only_for_failures_at_the_same_token(
+    tmp_path, token_counts, expected_count
+):
+    def write_call(generation):
+        index = sum(len(engine.requests) for engine in engines) - 1
+        if index == len(token_counts):
+            generation.finish()
+        else:
+            if not index:
+                generation.add_text("a")
+                asyncio.get_running_loop().call_later(0.1, generation.add_text, "b")
+            asyncio.get_running_loop().call_later(0.2, generation.record_tokens, token_counts[index], None)
+            asyncio.get_running_loop().call_later(0.6, generation.cut, "engine_failure")
+
+    engines = [ScriptedEngine(write_call) for _ in range(4)]
+    async with start_data_plane(tmp_path, engines=engines, replica={"tokens_per_s": 1}) as plane:
+        reply = await plane.exchange(format_request({"prompt": "a", "max_tokens": 100, "stream": True}))
+    assert (b"engine_failed" if expected_count == 2 else b"[DONE]") in reply
+    assert sum(len(engine.requests) for engine in engines) == expected_count
+
+
+async def test_suspect_does_not_wait_for_another_until_its_stall_timeout(tmp_path):
+    engine = ScriptedEngine(lambda generation: generation.expect_silence())
+    options = {"ttft_target_s": 600, "limits": {"stall_timeout_s": 2}, "replica": {"first_token_s": 60}}
+    async with start_data_plane(tmp_path, engines=[engine], **options) as plane:
+        calls = asyncio.gather(*(plane.exchange(format_request({"prompt": prompt})) for prompt in "ab"))
+        for end_attempt in (lambda each: each.cut("engine_failure"), lambda each: each.finish()):
+            await wait_until(lambda: len(engine.generations) == 2, 10)
+            while engine.generations:
+                end_attempt(engine.generations.pop())
+        assert [reply.split()[1] for reply in await calls] == [b"200"] * 2

@@ -41,6 +41,7 @@ class ForwardedGeneration:
         "_is_batched",
         "_meter",
         "_outbox",
+        "_output_token_count",
         "_owner",
         "_progress",
         "_stream_id",
@@ -59,6 +60,7 @@ class ForwardedGeneration:
         self._has_token = self._has_output = False
         self._first_output_at: float | None = None
         self._is_batched = False
+        self._output_token_count = 0
 
     @property
     def flush_interval_s(self) -> float:
@@ -73,6 +75,8 @@ class ForwardedGeneration:
         progress = self._progress
         progress.token_count += token_count
         progress.event_token_count = token_count
+        if source is not None:
+            self._output_token_count = progress.token_count
         if not self._is_batched:
             self._record_early_tokens(token_count, source)
         elif source is not None:
@@ -135,7 +139,8 @@ class ForwardedGeneration:
 
     def cut(self, cause: CutCause, message: str = "") -> None:
         self._owner.handle_end(self)
-        self._add_message(Cut(self._stream_id, cause, message), is_urgent=True)
+        withheld_count = self._progress.token_count - self._output_token_count
+        self._add_message(Cut(self._stream_id, cause, message, withheld_count), is_urgent=True)
 
     def _add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
         self._outbox.add_message(message, is_urgent=is_urgent)
@@ -153,12 +158,16 @@ class NonStreamingGeneration(ForwardedGeneration):
 
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
         self._source = source or self._source
+        output_count = (
+            self._output_token_count if source is None else self._progress.token_count + token_count
+        )
         if (now := time.monotonic()) < self._forward_at:
             super().record_tokens(token_count, None)
         else:
             # All generations forward at the same instants, so that they share frames.
             self._forward_at = now + -now % NON_STREAMING_INTERVAL_S
             super().record_tokens(token_count, self._source)
+        self._output_token_count = output_count
 
     def cut(self, cause: CutCause, message: str = "") -> None:
         if self._source is not None:

@@ -88,6 +88,8 @@ class Cut(Message, tag=7):
     cause: CutCause
     message: str = ""
     """The engine's reason, for the client. It may quote the prompt, so it is never logged."""
+    withheld_token_count: int = 0
+    """The tokens since the last output, which a resume generates again. 0 if the agent cannot tell."""
 
 
 class Fragment(Message, tag=8):

@@ -4,14 +4,39 @@ A request may be what crashes or hangs its replicas. Then its attempts fail alik
 on those replicas the failures come at random.
 """
 
+import math
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 MAX_FAILURES = 3
 MAX_REJECTIONS = 3
+MAX_LOST_TOKENS = 2
+"""A crash may lose the last tokens before it."""
 UNACCEPTED_WEIGHT = 0.125
 """Replicas die together, so a stream may go to one whose death is not known yet. That counts for less."""
-MIN_PROGRESS_S = 0.5
-"""An engine that served a stream for this long advanced its answer, even if it withheld the output."""
+
+
+class EngineFailure(NamedTuple):
+    """How far an attempt got."""
+
+    duration_s: float
+    had_token: bool
+    has_progress: bool
+    withheld_token_count: int
+
+    @property
+    def could_repeat(self) -> bool:
+        """The next attempt does the work again during which this one failed."""
+        return not self.has_progress or self.withheld_token_count > MAX_LOST_TOKENS
+
+    def is_repeat_of(self, other: "EngineFailure") -> bool:
+        if self.has_progress or not other.could_repeat:
+            return False
+        if other.has_progress or (self.withheld_token_count and other.withheld_token_count):
+            counts = self.withheld_token_count, other.withheld_token_count
+            return math.isclose(*counts, rel_tol=0.05, abs_tol=MAX_LOST_TOKENS)
+        shorter_s, longer_s = sorted([self.duration_s, other.duration_s])
+        return self.had_token == other.had_token and longer_s <= 2 * shorter_s + 1
 
 
 @dataclass(slots=True)
@@ -27,9 +52,9 @@ class FailureHistory:
     """The current attempt fails together with that of another suspect."""
     queued_s: float = 0.0
     """The wait for a replica since the last one that accepted the stream."""
-    _engine_failure_count: int = 0
+    engine_failure_count: int = 0
     _repeat_count: int = 0
-    _engine_failure: tuple[float, bool] | None = None
+    _engine_failure: EngineFailure | None = None
     _outage_index: int | None = None
     _outage_count: int = 0
 
@@ -40,21 +65,18 @@ class FailureHistory:
     def add_failure(self, *, was_accepted: bool = True) -> None:
         self.weight += 1 if was_accepted else UNACCEPTED_WEIGHT
 
-    def add_engine_failure(self, duration_s: float, *, had_token: bool, has_progress: bool) -> bool:
+    def add_engine_failure(self, failure: EngineFailure) -> bool:
         """Return whether the request is to blame: engines failed alike on it, without advancing its answer.
 
         If several requests fit that description, each gets one more attempt.
         """
         self.add_failure()
-        self._engine_failure_count += 1
+        self.engine_failure_count += 1
         previous, is_ambiguous = self._engine_failure, self.is_ambiguous
-        self._engine_failure, self.is_ambiguous = None if has_progress else (duration_s, had_token), False
-        is_repeat = False
-        if previous is not None and not has_progress and previous[1] == had_token:
-            shorter_s, longer_s = sorted([previous[0], duration_s])
-            is_repeat = longer_s <= 2 * shorter_s + 1
+        self._engine_failure, self.is_ambiguous = failure, False
+        is_repeat = previous is not None and failure.is_repeat_of(previous)
         self._repeat_count = self._repeat_count + 1 if is_repeat else 0
-        return self._repeat_count > is_ambiguous or self._engine_failure_count > MAX_FAILURES
+        return self._repeat_count > is_ambiguous
 
     def is_cause_of_outage(self, outage_index: int) -> bool:
         """Call when a replica dies or hangs before the request's first token.

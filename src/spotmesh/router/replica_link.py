@@ -118,7 +118,7 @@ class ReplicaLink(Link[AgentFrame]):
         get_stream = self.streams.get
         for stream_ids, transcript in self._transcripts:
             for stream, entry in zip(map(get_stream, stream_ids), decode_entries(transcript), strict=True):
-                if stream is not None:
+                if stream is not None and entry:
                     stream.transcript.extend(entry)
                     stream.entry_count += 1
         self._transcripts.clear()

@@ -9,7 +9,7 @@ from spotmesh.protocol.frames import Cut
 from spotmesh.router import errors
 from spotmesh.router.balancer import Balancer
 from spotmesh.router.counters import Counters
-from spotmesh.router.failures import MAX_FAILURES, FailureHistory
+from spotmesh.router.failures import MAX_FAILURES, EngineFailure, FailureHistory
 from spotmesh.router.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
@@ -77,7 +77,7 @@ class Resumer:
                     stream.fail(errors.create_engine_refusal(cut.message))
                 else:
                     self._resume_stream(stream, cut.cause, is_charged=True)
-            elif self._is_cause_of_engine_failure(stream, failures, link):
+            elif self._is_cause_of_engine_failure(stream, failures, link, cut):
                 stream.fail(errors.create_engine_failure(cut.message))
             else:
                 self._resume_stream(stream, cut.cause, is_charged=True)
@@ -138,18 +138,23 @@ class Resumer:
         return True
 
     def _is_cause_of_engine_failure(
-        self, stream: Stream, failures: FailureHistory, link: ReplicaLink
+        self, stream: Stream, failures: FailureHistory, link: ReplicaLink, cut: Cut
     ) -> bool:
         if stream in self._suspects and not stream.has_progress:
             for other in self._suspects.intersection(link.streams.values()):
                 if other.failures and other.is_served == stream.is_served and not other.has_progress:
                     failures.is_ambiguous = other.failures.is_ambiguous = True
-        (self._suspects.discard if stream.has_progress else self._suspects.add)(stream)
-        return failures.add_engine_failure(
+        failure = EngineFailure(
             time.monotonic() - stream.attached_at,
-            had_token=stream.is_served,
-            has_progress=stream.has_progress,
+            stream.is_served,
+            stream.has_progress,
+            cut.withheld_token_count,
         )
+        (self._suspects.add if failure.could_repeat else self._suspects.discard)(stream)
+        if failures.add_engine_failure(failure):
+            return True
+        # Without streaming, SDKs would repeat a retryable error by themselves, on as many engines again.
+        return failures.engine_failure_count > MAX_FAILURES and not stream.request.is_streaming
 
     def _choose_resume_link(self, stream: Stream) -> ReplicaLink | None:
         """A suspect prefers a replica without another, and waits for one for half of its TTFT target."""
@@ -159,7 +164,8 @@ class Resumer:
         avoided_ids = {other.slot_id for other in others if other.link and not other.is_served}
         stream.failures.avoided_slot_ids = avoided_ids
         link = self._balancer.choose_for_resume(stream)
-        may_wait = time.monotonic() - stream.admitted_at < self._config.ttft_target_s / 2
+        max_wait_s = min(self._config.ttft_target_s, self._config.limits.stall_timeout_s) / 2
+        may_wait = time.monotonic() - stream.admitted_at < max_wait_s
         return None if link and avoided_ids and may_wait and stream.has_left(link) else link
 
     def _record_outage(self, link: ReplicaLink) -> None:

@@ -20,7 +20,7 @@ from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
 from spotmesh.router.connection import HttpConnection
 from spotmesh.router.counters import Counters
-from spotmesh.router.failures import MIN_PROGRESS_S, FailureHistory
+from spotmesh.router.failures import FailureHistory
 from spotmesh.router.request_log import Outcome
 from spotmesh.router.responses import LAST_CHUNK, STREAM_HEAD
 from spotmesh.router.shedding import Tenant
@@ -131,7 +131,7 @@ class Stream:
         self.served_at: float | None = None
         """When the current replica sent its first token."""
         self.entry_count = 0
-        """The transcript's entries from the current replica."""
+        """The transcript's non-empty entries from the current replica."""
         self.stream_id = 0
         self.slot_id = self.revision = ""
         self._owner = owner
@@ -161,9 +161,8 @@ class Stream:
 
     @property
     def has_progress(self) -> bool:
-        """The current replica got past its first output. The transcript must be up to date."""
-        served_s = 0.0 if self.served_at is None else time.monotonic() - self.served_at
-        return self.entry_count > 1 or served_s > MIN_PROGRESS_S
+        """A resume keeps more than the current replica's first output. The transcript must be up to date."""
+        return self.entry_count > 1 and not self._is_sealed
 
     @property
     def is_resumable(self) -> bool:
