@@ -1,11 +1,14 @@
-# A stopped worker's clients wait without an error
+# A stopped worker's clients waited without an error
 
-**Found.** The project's journal recorded it. It remains open.
+**Found.** The project's journal recorded it. The slow-routers scenario had 2,737 client timeouts.
 
-**Cause.** Only the worker can write to its connections, and the main process kills it only after 60 s of silence.
+**Cause.** Only the worker can write to its connections, and the main process killed it after 60 s of silence.
 
-**Fix.** None. Streams survive a shorter pause, such as the 20 s of the slow-routers scenario, and an earlier kill would end them.
-HAProxy's `shutdown-sessions` would do so after 2 s, and would also end a draining router's streams.
+**Fix.** Once a worker has started, 8 s suffice, as for a stalled stream. Its clients see a broken connection, on which the SDKs
+raise. If the main process is stopped too, they still wait.
 
-**Test.** `test_connections_of_a_stopped_worker_end` in `tests/router/test_supervisor.py` checks the kill, and is an expected
-failure for a wait of 6 s.
+**Test.** `test_connections_of_a_stopped_worker_end` in `tests/router/test_supervisor.py`.
+
+**Cost.** Streams no longer survive a worker's pause of 9 to 60 s.
+
+**Not kept.** HAProxy's `shutdown-sessions`, which would also end a draining router's streams.

@@ -5,6 +5,7 @@ import logging
 import os
 import signal
 from functools import partial
+from unittest.mock import Mock
 
 import aiohttp
 import msgspec
@@ -12,7 +13,9 @@ import pytest
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.protocol.control import ControllerInput
-from spotmesh.router.supervisor import REPORT_INTERVAL_S, serve_router
+from spotmesh.router.counters import Counters
+from spotmesh.router.summary import DRAINING_REASON, STARTING_REASON
+from spotmesh.router.supervisor import REPORT_INTERVAL_S, Supervisor, serve_router
 from spotmesh.router.worker_pool import _WorkerLink
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
@@ -212,10 +215,7 @@ async def test_copy_that_starts_or_drains_leaves_the_weight_port_to_another(tmp_
             assert await read_weights() == {b"ready"}
 
 
-@pytest.mark.parametrize(
-    "max_silent_intervals", [2, pytest.param(None, marks=pytest.mark.xfail(reason="known-8: it takes 60 s"))]
-)
-async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, max_silent_intervals):
+async def test_connections_of_a_stopped_worker_end(tmp_path):
     config = create_config(tmp_path)
     async with run_router(config):
         pid = await wait_for_worker_pid(config)
@@ -224,10 +224,7 @@ async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, max_si
         await reader.readuntil(b"}")
         os.kill(pid, signal.SIGSTOP)
         try:
-            with monkeypatch.context() as patch:
-                if max_silent_intervals:
-                    patch.setattr(_WorkerLink, "max_silent_intervals", max_silent_intervals)
-                assert await asyncio.wait_for(reader.read(), 30 if max_silent_intervals else 6) == b""
+            assert await asyncio.wait_for(reader.read(), 30) == b""
         finally:
             writer.close()
             with contextlib.suppress(ProcessLookupError):
@@ -241,3 +238,13 @@ async def test_router_of_another_service_cannot_share_a_port(tmp_path, key):
     async with run_router(config):
         with pytest.raises(ConfigError, match="already in use"):
             await asyncio.wait_for(serve_router(other_config, "router"), 10)
+
+
+async def test_streams_of_a_replaced_worker_count_until_they_end(tmp_path):
+    supervisor = Supervisor(create_config(tmp_path), "router", None)
+    link = _WorkerLink(supervisor._pool, 0)
+    supervisor._pool._workers[link] = Mock()
+    link.handle_message(Mock(unready_reason=DRAINING_REASON, stream_count=20, counters=Counters()))
+    summary = supervisor._summarize()
+    assert (summary.open_stream_count, summary.get_unready_reason()) == (20, STARTING_REASON)
+    await supervisor._store.close()

@@ -243,7 +243,9 @@ class Supervisor:
                 link.send(report)
 
     def _summarize(self) -> RouterSummary:
-        return RouterSummary(self._config, self._name, self._pool.reports.values())
+        summary = RouterSummary(self._config, self._name, self._pool.reports.values())
+        summary.open_stream_count += self._pool.count_retired_streams()
+        return summary
 
     def _get_unready_reason(self) -> str | None:
         return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()

@@ -21,6 +21,8 @@ from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory
 
 RESTART_DELAY_S = 0.5
+MAX_SILENT_S = 8
+"""A worker that has started, and is then silent for this long, is killed so that its clients get an error."""
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +35,7 @@ class _WorkerLink(Link[WorkerReport]):
         super().__init__()
         self._pool = pool
         self._index = index
+        self.stream_count = 0
         self.retired = asyncio.Event()
         """The worker drains or has ended, so its index and sockets are free for a replacement."""
 
@@ -41,6 +44,8 @@ class _WorkerLink(Link[WorkerReport]):
             self.send(message)
 
     def handle_message(self, message: WorkerReport) -> None:
+        self.max_silent_intervals = round(MAX_SILENT_S / self.heartbeat_interval_s)
+        self.stream_count = message.stream_count
         self._pool.on_report(message)
         if message.unready_reason == DRAINING_REASON and not self._pool.is_stopping:
             self._retire()
@@ -85,6 +90,9 @@ class WorkerPool:
 
     def get_pids(self) -> list[int | None]:
         return [process.pid for link, process in self._workers.items() if not link.retired.is_set()]
+
+    def count_retired_streams(self) -> int:
+        return sum(link.stream_count for link in self._workers if link.retired.is_set())
 
     def broadcast(self, message: SupervisorMessage) -> None:
         for link in self._workers:
