@@ -11,3 +11,5 @@ frees such a cycle.
 The tester's case stays at 35 MiB.
 
 **Cost.** None.
+
+[A later fix](bug-requests-3-tcp-proxy-disconnect.md) replaced the closure with a count.

@@ -6,16 +6,18 @@ import json
 import re
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 
 import aiohttp
 import pytest
 
+from spotmesh.config.base import split_address
 from spotmesh.config.router import LimitsConfig
 from spotmesh.runtime.certificates import create_authority
 from spotmesh.runtime.launcher import bind_command_to_parent
-from tests.support.data_plane import API_KEY, MODEL, start_data_plane, wait_until
+from tests.support.data_plane import API_KEY, MODEL, format_request, start_data_plane, wait_until
 from tests.support.etcd import reserve_address
 from tests.support.store_members import REPOSITORY_DIRECTORY
 
@@ -105,16 +107,42 @@ async def test_busy_connection_never_gets_connection_close(proxy):
             assert response.headers.get("Connection") != "close"
 
 
-async def test_reload_adds_no_connection_close(request, proxy):
+async def test_reload_moves_fetch_clients_without_connection_close(request, proxy):
     plane, session, _, process = proxy
     if is_nginx := "nginx" in request.node.name:
         request.applymarker(pytest.mark.xfail(reason="clients-lead-nginx: nginx has no setting for it"))
-    body = {"model": MODEL, "prompt": "a", "max_tokens": 100}
-    call = asyncio.ensure_future(session.post("/v1/completions", json=body))
+    body = {"model": MODEL, "prompt": "a", "max_tokens": 300}
+    call = asyncio.ensure_future(
+        session.post("/v1/completions", json=body, headers={"Sec-Fetch-Mode": "cors"})
+    )
     await wait_until(lambda: plane.worker.dispatcher.streams or call.done())
     process.send_signal(signal.SIGHUP if is_nginx else signal.SIGUSR1)
     async with await call as response:
         assert response.ok and response.headers.get("Connection") != "close"
+        assert response.headers["Keep-Alive"] == "timeout=1"
+
+
+async def test_reload_moves_other_clients(request, proxy):
+    plane, session, _, process = proxy
+    body = {"model": MODEL, "prompt": "a", "max_tokens": 300}
+    call = asyncio.ensure_future(session.post("/v1/completions", json=body))
+    await wait_until(lambda: plane.worker.dispatcher.streams)
+    process.send_signal(signal.SIGHUP if "nginx" in request.node.name else signal.SIGUSR1)
+    async with await call as response:
+        assert response.ok and response.headers["Connection"] == "close"
+
+
+@pytest.mark.xfail(reason="requests-6: an HTTP proxy takes a half-close for a disconnect")
+async def test_half_closed_client_gets_its_answer(tmp_path, proxy):
+    def exchange():
+        context = ssl.create_default_context(cafile=tmp_path / "ca.crt")
+        plain = socket.create_connection(split_address(proxy[2].removeprefix("https://")), timeout=30)
+        with context.wrap_socket(plain, server_hostname="127.0.0.1") as client:
+            client.sendall(format_request({"prompt": "a", "max_tokens": 30}, headers="Host: a\r\n"))
+            socket.socket.shutdown(client, socket.SHUT_WR)
+            return b"".join(iter(client.recv, b""))
+
+    assert b'"finish_reason":"length"' in await asyncio.to_thread(exchange)
 
 
 def test_haproxy_waits_for_four_attempts_at_the_longest_answer():

@@ -1,6 +1,7 @@
 import asyncio
 import base64
 import random
+import uuid
 
 import pytest
 
@@ -70,6 +71,8 @@ def test_random_keys_are_not_headings(tmp_path):
     rng = random.Random(1)
     encoders = (base64.b64encode, base64.urlsafe_b64encode, base64.b85encode)
     keys = [encode(rng.randbytes(25)) for encode in encoders for _ in range(10_000)]
+    keys += [b"{%b}" % str(uuid.UUID(bytes=rng.randbytes(16))).encode(), b"--kQzWbxRtLmNpVfGhJdYA"]
+    keys.append(b"sk_%x:" % rng.getrandbits(128))
     (tmp_path / "keys").write_bytes(b"\n".join(keys))
     assert list(load_api_keys(str(tmp_path / "keys"))) == [key for key in keys if not key.startswith(b"#")]
 

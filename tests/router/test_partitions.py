@@ -126,3 +126,20 @@ async def test_directory_stops_if_the_store_fails_at_the_same_moment():
     failure.clear()
     await asyncio.wait([task], timeout=5)
     assert not task.cancel()
+
+
+@pytest.mark.parametrize("is_half_close", [False, True])
+async def test_behind_a_tcp_proxy_only_a_client_that_still_reads_uses_up_its_id(tmp_path, is_half_close):
+    request = format_request({"prompt": "a", "max_tokens": 50}, headers="Idempotency-Key: id\r\n")
+    async with start_data_plane(tmp_path) as plane:
+        with socket.create_connection(split_address(plane.address), timeout=30) as proxy:
+            proxy.sendall(request)
+            proxy.shutdown(socket.SHUT_WR)
+            # A proxy accepts the first byte, and only then finds that its client has gone.
+            assert await asyncio.to_thread(proxy.recv, 1) == b"H"
+            if is_half_close:
+                assert b"TTP/1.1 200" in await asyncio.to_thread(
+                    b"".join, iter(lambda: proxy.recv(4096), b"")
+                )
+        await wait_until(lambda: not plane.worker.dispatcher.streams)
+        assert (await plane.exchange(request)).split()[1] == (b"409" if is_half_close else b"200")

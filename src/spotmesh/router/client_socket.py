@@ -33,6 +33,7 @@ class ClientSocket:
         "_socket",
         "_tls",
         "descriptor",
+        "early_size",
         "is_closed",
         "is_closing",
         "send",
@@ -44,6 +45,7 @@ class ClientSocket:
         self.send = accepted.send
         """May be called while `unsent` is empty, if what it does not take goes to buffer_unsent()."""
         self.unsent = bytearray()
+        self.early_size = 0
         self.is_closing = False
         self.is_closed = False
         self._socket = accepted
@@ -82,6 +84,8 @@ class ClientSocket:
 
     def write(self, data: bytes) -> None:
         """Send or buffer data. A failed send closes the socket later, never during this call."""
+        if self.early_size:
+            data, self.early_size = data[self.early_size :], 0
         sent_size = 0
         if not self.unsent:
             try:  # noqa: SIM105 (contextlib.suppress costs as much as the rest of this method)
@@ -97,21 +101,12 @@ class ClientSocket:
                 self._loop.add_writer(self.descriptor, self._send_unsent)
             self.unsent += data
 
-    def send_early(self, first_byte: bytes) -> None:
-        """Send the first byte of the next write now, and omit it from that write."""
-        send = self.send
-
-        def send_remainder(data: bytes) -> int:
-            sent_size = send(data[1:]) + 1
-            self.send = send
-            return sent_size
-
+    def send_early(self, next_byte: bytes) -> None:
+        """Send one more byte of the next write() now, and omit it from that write."""
         try:
-            send(first_byte)
+            self.early_size += self.send(next_byte)
         except OSError:
             self.close()
-        else:
-            self.send = send_remainder  # type: ignore[assignment]
 
     def read_tcp_info(self) -> tuple[bool, bool, int]:
         """Return whether the connection is reset, whether output waits, and the acknowledged bytes."""
@@ -151,9 +146,7 @@ class ClientSocket:
         if not self.is_closed:
             self.is_closed = self.is_closing = True
             self._poller.remove_reader(self.descriptor)
-            # The callback, and the closure of send_early(), refer to this object, which is a reference cycle.
-            del self._handle_readable
-            self.send = self._socket.send
+            del self._handle_readable  # It refers to this object, which is a reference cycle.
             if self.unsent:
                 self._loop.remove_writer(self.descriptor)
             if self._is_handshaking:

@@ -28,6 +28,8 @@ from spotmesh.router.tls_handshake import ClientTls
 
 CLOSE_TIMEOUT_S = 10.0
 MIN_UPLOAD_BYTES_PER_S = 32 << 10
+PROBE_BYTES = b"HTTP"
+"""Every response starts so. Through a TCP proxy, it takes up to three writes to draw a client's reset."""
 NO_DEADLINE = float("inf")
 
 
@@ -106,8 +108,8 @@ class HttpConnection(RequestReader):
         self._asks_to_reconnect = True
 
     def is_behind(self) -> bool:
-        """Return whether further output would not reach the client now."""
-        return bool(self.unsent) or self.is_unreachable()
+        """Return whether further output might not reach the client now."""
+        return bool(self.unsent) or self._needs_probe() or self.is_unreachable()
 
     def call_when_caught_up(self, callback: Callable[[], None]) -> None:
         """Unless the client stalls or hangs up first."""
@@ -220,11 +222,8 @@ class HttpConnection(RequestReader):
         self.pause_reading()
         self._start_polling()
         # Waiting output draws the reset by itself. Without any, the kernel takes a short write whole.
-        if self._request is not None and not self.read_tcp_info()[1]:
-            if self._has_stream_head:
-                self.write(EMPTY_COMMENT_CHUNK)
-            else:
-                self.send_early(b"H")  # Every response starts with "HTTP".
+        if self._request is not None and self._has_stream_head and not self.read_tcp_info()[1]:
+            self.write(EMPTY_COMMENT_CHUNK)
         self.handle_deadline()
 
     def handle_close(self) -> None:
@@ -237,6 +236,8 @@ class HttpConnection(RequestReader):
             on_hang_up()
 
     def handle_deadline(self) -> None:
+        if self._needs_probe() and not self.read_tcp_info()[1]:
+            self.send_early(PROBE_BYTES[self.early_size :][:1])
         if self.is_closed:
             return
         is_reset, has_output, acknowledged_size = self.read_tcp_info()
@@ -260,6 +261,10 @@ class HttpConnection(RequestReader):
         else:
             self.close()
         self._dispatch_request()
+
+    def _needs_probe(self) -> bool:
+        is_before_head = self._request is not None and not self._has_stream_head
+        return self._has_eof and is_before_head and self.early_size < len(PROBE_BYTES)
 
     def _prepare_close(self) -> bool:
         """Return whether the router asks to end the connection after the current response.

@@ -24,6 +24,9 @@ _HEADING = re.compile(
     """,
     re.VERBOSE,
 )
+_CLASS_CHANGE = re.compile(r"[a-z](?=[A-Z\d])|[A-Z](?=\d)|\d(?=[A-Za-z])")
+_MAX_CLASS_CHANGES = 4
+"""Random text changes between digits, lower case and upper case more often than a heading does."""
 
 
 @dataclass(frozen=True)
@@ -35,7 +38,7 @@ class Credentials:
 
 def is_heading(word: str) -> bool:
     """Return whether word is a separator or a heading, which anyone could guess if it were a secret."""
-    return _HEADING.fullmatch(word) is not None
+    return _HEADING.fullmatch(word) is not None and len(_CLASS_CHANGE.findall(word)) <= _MAX_CLASS_CHANGES
 
 
 def read_secrets(path: str) -> list[str]:

@@ -1,0 +1,11 @@
+# Behind HAProxy, a half-closed client gets 400
+
+**Found.** An independent model tester found it, as a regression of [the fix of
+clients-5](bug-clients-5-disconnect-behind-haproxy.md). It remains open.
+
+**Cause.** `option abortonclose` aborts at the client's FIN. HAProxy does not probe to tell a half-close from a disconnect.
+
+**Fix.** None. Without the option, every SDK timeout uses up an ID, which is worse than an explicit error for half-closing
+clients.
+
+**Test.** `test_half_closed_client_gets_its_answer` in `tests/deploy/test_proxy_endings.py` is an expected failure.
