@@ -202,3 +202,18 @@ async def test_stop_text_that_only_the_agent_asked_for_is_removed(
     assert relay.options["include_stop_str_in_output"] and relay.get_stop_token_id() == stop_token_id
     relay.finish_answer("<eos>")
     assert generation.text == expected_text
+
+
+@pytest.mark.parametrize(
+    ("text", "token_text", "expected_text"), [("a<|im_end", "<|im_end|>", "a"), ("a<end", "end", "a<")]
+)
+async def test_stop_string_inside_the_end_of_turn_token_leaves_none_of_that_token(
+    text, token_text, expected_text
+):
+    generation = RecordedGeneration(BODY | {"stop": "end"})
+    relay = StreamRelay(Answer(generation, ID_TRAITS), ID_TRAITS, generation.record_activity)
+    event = build_event({"content": text}, "stop")
+    event["choices"][0].update(token_ids=[2], stop_reason="end")
+    relay.handle_payload(json.dumps(event).encode())
+    relay.finish_answer(token_text if relay.get_stop_token_id() == 2 else "")
+    assert generation.text == expected_text

@@ -14,6 +14,7 @@ from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
+from spotmesh.agent.http_engine.tokenizer import is_conventional_special_token
 
 _EVENT_FIELDS = frozenset({"id", "object", "created", "model", "choices", "usage", "prompt_token_ids"})
 _REPEATED_EVENT_FIELDS = frozenset({"system_fingerprint", "service_tier"})
@@ -122,15 +123,22 @@ class StreamRelay:
         choice = self._last_choice
         if not (self._includes_stop_text and choice and choice.token_ids and choice.get_output()):
             return None
-        is_token_stop = choice.finish_reason != "length" and not isinstance(choice.stop_reason, str)
-        return choice.token_ids[-1] if is_token_stop else None
+        if isinstance(choice.stop_reason, str):
+            # A stop string such as `end` also matches that added text, as in `<|im_end|>`.
+            text = "".join(value for value in choice.get_output().values() if isinstance(value, str))
+            return choice.token_ids[-1] if "<" in text.removesuffix(choice.stop_reason) else None
+        return None if choice.finish_reason == "length" else choice.token_ids[-1]
 
     def finish_answer(self, stop_token_text: str = "") -> None:
         choice = self._last_choice
         if not (choice and choice.finish_reason):
             raise EngineError("the server sent [DONE] before a finish_reason")
         stop_text = stop_token_text
-        if self._includes_stop_text and isinstance(choice.stop_reason, str):
+        if (
+            self._includes_stop_text
+            and isinstance(choice.stop_reason, str)
+            and not is_conventional_special_token(stop_token_text)
+        ):
             stop_text = choice.stop_reason
         ending = Ending(
             choice.finish_reason,

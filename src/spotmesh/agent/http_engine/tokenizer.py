@@ -13,7 +13,7 @@ from spotmesh.agent.answer.errors import (
 from spotmesh.agent.http_engine.client import ServerClient
 
 _find_tags = re.compile(r"<[^<>\s]{1,60}>|\[[^\[\]\s]{1,60}\]").findall
-_is_conventional_special_token = re.compile(r"<[|\uff5c].+[|\uff5c]>").fullmatch
+is_conventional_special_token = re.compile(r"<[|\uff5c].+[|\uff5c]>").fullmatch
 _CONTEXT_TOKEN_COUNT = 8
 
 
@@ -53,11 +53,11 @@ async def has_special_token(client: ServerClient, text: str) -> bool:
         if parsed_ids != await fetch_token_ids(client, joined_tags):
             return True
         # vLLM parses special tokens in any case, and does not say which they are.
-        for tag in filter(_is_conventional_special_token, tags):
+        for tag in filter(is_conventional_special_token, tags):
             if len(await fetch_token_ids(client, tag)) == 1:
                 return True
     except EngineUnavailableError:
         raise
     except (EngineError, RequestRejectedError):
-        return any(map(_is_conventional_special_token, tags))
+        return any(map(is_conventional_special_token, tags))
     return False
