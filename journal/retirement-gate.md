@@ -14,6 +14,10 @@ tests/controller/test_busy_fleet.py runs seeded faults and commands at six times
 fixes that came with it. With the gate's first version, 9 of 60 seeds failed, all under `even-spread`, whose own plan went below the demand or
 never ended a cordon. The gate now enforces the demand whatever the policy accepts, and 200 seeds passed.
 
+That rule blocked rollouts when both the demand and the floor's reserve filled `max_replicas`. A wider variant of test_recovery.py showed it, with
+crash loops, dead agents, store losses and tight caps. A replacement may now free one slot, and all 160 seeds of that variant recover. Some
+need an hour, because a whole region is silent.
+
 ## Cost
 
 `spotmesh simulate` with the default policy, one run each. The simulator runs the policy but not the gate, so these figures omit the gate's

@@ -223,3 +223,19 @@ def test_rollout_does_not_wait_for_loads_of_a_revision_that_never_served(start_w
         machine.ready_at = math.inf
     world.change_settings(revision="2")
     world.run_until(world.holds_floor, 110)
+
+
+@pytest.mark.xfail(reason="known-27", strict=True)
+def test_full_fleet_regains_its_floor_while_replicas_and_a_router_are_silent(start_world):
+    world = start_world(build_single_cloud_config(4, 2, min_ready_replicas=4, max_replicas=4))
+    world.routers.clear()
+    for machine in world.markets["r0"].machines:
+        machine.is_silent = True
+    world.run_until(world.holds_floor, 70)
+
+
+def test_rollout_ends_when_both_the_demand_and_the_floors_reserve_fill_max_replicas(start_world):
+    world = start_world(build_config(6, min_ready_replicas=4, min_regions=2, max_replicas=6))
+    world.change_settings(revision="2")
+    world.run_until(lambda: not world.holds_floor() or list_revisions(world) == {"2"}, 400)
+    assert world.holds_floor()

@@ -248,7 +248,10 @@ def test_status_omits_replicas_that_became_ready_without_a_store(start_world):
         assert (controller.get_status().health, controller.get_status().ready_replicas) == ("degraded", 2)
 
 
-def test_loss_of_the_store_just_after_launches_buys_no_second_fleet(start_world):
+@pytest.mark.parametrize(
+    "is_restarted", [False, pytest.param(True, marks=pytest.mark.xfail(reason="fleet-21", strict=True))]
+)
+def test_loss_of_the_store_just_after_launches_buys_no_second_fleet(start_world, is_restarted):
     def delay_agent(machine):
         machine.is_silent = True
         world.schedule(30, setattr, machine, "is_silent", False)
@@ -258,7 +261,11 @@ def test_loss_of_the_store_just_after_launches_buys_no_second_fleet(start_world)
         market.list_delay_s, market.on_launch = 18, delay_agent
     world.run_for(6)
     world.store.restore({})
-    world.run_until(world.is_converged, 90)
+    if is_restarted:
+        world.restart_controllers()
+    world.run_for(10)
+    assert len(world.list_running_machines()) <= 5
+    world.run_until(world.is_converged, 80)
     assert len(world.list_machines()) == 4
 
 

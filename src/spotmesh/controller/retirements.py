@@ -82,6 +82,9 @@ class RetirementGate:
         )
         floor = self._floor[0]
         needed_count = min(math.ceil(plan.needed_replicas), plan.target_replicas)
+        if any(item.needs_replacement for item in durable):
+            # A successor needs a slot, even if the demand could use them all.
+            needed_count = min(needed_count, self._observer.config.max_replicas - 1)
         inherited_count = len(inherited_ids) if is_demand_unknown else self._get_inherited_minimum(now)
         minimum = floor._replace(replica_count=max(floor.replica_count, needed_count, inherited_count))
         goals = [floor._replace(replica_count=plan.target_replicas), *self._floor[1:]]
