@@ -9,6 +9,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import time
 
 import aiohttp
 import pytest
@@ -27,6 +28,7 @@ HAPROXY_CONFIG = (REPOSITORY_DIRECTORY / "deploy/haproxy.cfg").read_text()
 def prepare_haproxy(directory, address, router_address):
     text = HAPROXY_CONFIG.replace("bind :443", f"bind {address}").replace("/etc/haproxy", str(directory))
     text = re.sub(r"  server router-.*\n", "", text) + f"  server router {router_address} no-agent-check\n"
+    text = text.replace("set-timeout server 630s", "set-timeout server 2s")
     (directory / "haproxy.cfg").write_text(text)
     return ["haproxy", "-n", "100", "-f", str(directory / "haproxy.cfg")]
 
@@ -143,6 +145,20 @@ async def test_half_closed_client_gets_its_answer(tmp_path, proxy):
             return b"".join(iter(client.recv, b""))
 
     assert b'"finish_reason":"length"' in await asyncio.to_thread(exchange)
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("proxy", ["haproxy"], indirect=True)
+@pytest.mark.parametrize(
+    "prompt_size", [1, pytest.param(20_000, marks=pytest.mark.xfail(reason="requests-9"))]
+)
+async def test_stream_of_a_frozen_router_ends(proxy, prompt_size):
+    _, session, _, _ = proxy
+    body = {"model": MODEL, "prompt": "a" * prompt_size, "max_tokens": 30_000, "stream": True}
+    with pytest.raises(aiohttp.ClientError):
+        async with session.post("/v1/completions", json=body, raise_for_status=True) as response:
+            time.sleep(3)
+            await asyncio.wait_for(response.read(), 5)
 
 
 def test_haproxy_waits_for_four_attempts_at_the_longest_answer():
