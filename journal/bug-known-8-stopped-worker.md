@@ -12,3 +12,6 @@ raise. If the main process is stopped too, they still wait.
 **Cost.** Streams no longer survive a worker's pause of 9 to 60 s.
 
 **Not kept.** HAProxy's `shutdown-sessions`, which would also end a draining router's streams.
+
+The audit's slow-workers case then failed: the kill reset two new connections in the worker's accept queue. Its socket now keeps listening
+while a sibling runs (`test_sibling_serves_the_accept_queue_of_a_worker_that_died`).

@@ -4,11 +4,13 @@ import json
 import logging
 import os
 import signal
+import socket
 from functools import partial
 from unittest.mock import Mock
 
 import aiohttp
 import msgspec
+import psutil
 import pytest
 
 from spotmesh.config.base import ConfigError, split_address
@@ -248,3 +250,29 @@ async def test_streams_of_a_replaced_worker_count_until_they_end(tmp_path):
     summary = supervisor._summarize()
     assert (summary.open_stream_count, summary.get_unready_reason()) == (20, STARTING_REASON)
     await supervisor._store.close()
+
+
+async def test_sibling_serves_the_accept_queue_of_a_worker_that_died(tmp_path):
+    config = create_config(tmp_path, router={"worker_count": 2})
+    address = split_address(config.routers["router"].address)
+    async with run_router(config):
+        pid = await wait_for_worker_pid(config)
+        await wait_until(
+            lambda: (
+                sum(
+                    each.laddr == address
+                    for each in psutil.Process(pid).net_connections()
+                    if each.status == "LISTEN"
+                )
+                == 2
+            )
+        )
+        with contextlib.ExitStack() as stack:
+            os.kill(pid, signal.SIGSTOP)
+            await wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
+            clients = [stack.enter_context(socket.create_connection(address, 30)) for _ in range(30)]
+            os.kill(pid, signal.SIGKILL)
+            await wait_until(lambda: not psutil.pid_exists(pid))
+            for client in clients:
+                client.sendall(b"GET /healthz HTTP/1.0\r\n\r\n")
+                assert b" 200 " in await asyncio.to_thread(client.recv, 4096)

@@ -14,7 +14,6 @@ from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, GeographyDe
 from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
 from spotmesh.protocol.replicas import ReplicaEntry as ReplicaEntry
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
-from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
 
 RETRY_INTERVAL_S = 0.5
@@ -32,6 +31,9 @@ class DirectoryUpdate(msgspec.Struct, tag=True):
 
 
 async def _fetch_entries(admin_address: str, security: SecurityConfig, path: str) -> list[ReplicaEntry]:
+    # Workers import this module, and aiohttp would add 13 MB to each.
+    from spotmesh.runtime.admin import AdminError, call_admin
+
     try:
         return msgspec.json.decode(await call_admin(admin_address, security, path), type=list[ReplicaEntry])
     except (AdminError, msgspec.DecodeError):

@@ -130,13 +130,16 @@ class WorkerPool:
             if link.closed.is_set():
                 await watcher
             group.clear_state(index)
-            group.siblings[index].stop_listening()
+            # Siblings serve this socket until the replacement does. Leaving the port resets its queue.
+            if not self.reports:
+                group.siblings[index].stop_listening()
             if not self.is_stopping:
                 if link.closed.is_set():
                     logger.error("worker %d ended with exit code %s; restarting it", index, process.exitcode)
                     await asyncio.sleep(RESTART_DELAY_S)
                 else:
                     logger.warning("worker %d drains after a signal; replacing it", index)
+        group.siblings[index].stop_listening()
 
     async def _watch_worker(self, link: _WorkerLink, own_socket: socket.socket, index: int) -> None:
         process = self._workers[link]
