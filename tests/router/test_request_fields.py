@@ -2,6 +2,7 @@ import json
 
 import pytest
 
+from spotmesh.agent.answer.request import _OPAQUE_FIELDS, GRAMMAR_FIELDS
 from spotmesh.protocol.openai import ApiError, ApiKey, parse_request
 
 QUESTION = {"role": "user", "content": "question"}
@@ -80,3 +81,11 @@ def test_tenant_tier_and_choice_count():
 def test_body_that_would_expand_or_block_the_worker_is_refused(messages, cause):
     with pytest.raises(ApiError, match=cause):
         parse_fields("chat", messages=messages)
+
+
+@pytest.mark.parametrize("name", [*_OPAQUE_FIELDS, *GRAMMAR_FIELDS, "tools", "response_format"])
+def test_stream_that_an_agent_may_seal_is_not_placed_as_resumable(name):
+    value = {"tools": [{"type": "function"}], "response_format": {"type": "json_object"}}.get(name, True)
+    body = json.dumps({"model": "m", "messages": [QUESTION], "stream": True, name: value}).encode()
+    assert parse_request("chat", body, "m", 100).can_resume == (name not in _OPAQUE_FIELDS)
+    assert not parse_request("chat", body, "m", 100, withhold=()).can_resume

@@ -472,3 +472,30 @@ async def test_suspect_does_not_wait_for_another_until_its_stall_timeout(tmp_pat
             while engine.generations:
                 end_attempt(engine.generations.pop())
         assert [reply.split()[1] for reply in await calls] == [b"200"] * 2
+
+
+async def test_stream_that_a_replica_keeps_handing_over_waits_between_attempts(tmp_path):
+    def hand_over(generation):
+        if not generation.prefix:
+            generation.add_text("some")
+        generation.cut("handover")
+
+    engine = ScriptedEngine(hand_over)
+    async with start_data_plane(tmp_path, engines=[engine], limits={"stall_timeout_s": 1}) as plane:
+        with pytest.raises(openai.APIError, match="could not be resumed"):
+            await asyncio.wait_for(read_text(await plane.open_stream()), 15)
+    assert len(engine.requests) < 20
+
+
+@pytest.mark.parametrize(
+    "fault", ["kill", pytest.param("reset", marks=pytest.mark.xfail(reason="partitions-7"))]
+)
+async def test_answer_continues_on_a_draining_replica_of_its_revision(tmp_path, fault):
+    async with start_data_plane(tmp_path, 2, limits={"stall_timeout_s": 3}) as plane:
+        stream, links = await plane.open_stream(max_tokens=300), list(plane.worker.dispatcher.links)
+        for handle in plane.replicas:
+            handle.replica.is_draining = True
+        await wait_until(lambda: not any(link.is_ready for link in links))
+        for link in [link for link in links if link.streams or fault == "reset"]:
+            link.close()
+        assert await read_text(stream) == get_expected_text("hello", 300)

@@ -1,7 +1,10 @@
 """A request as the router sees it, and its errors, for OpenAI's APIs and Anthropic's Messages API."""
 
+from collections.abc import Collection
+
 import msgspec
 
+from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.json_scanner import JsonLimitError, JsonScanner, JsonSizeError
 from spotmesh.protocol.request_bodies import BYTES_PER_TOKEN as BYTES_PER_TOKEN
@@ -115,6 +118,7 @@ def parse_request(
     max_tokens_limit: int,
     api_key: ApiKey = DEFAULT_API_KEY,
     scanner: JsonScanner | None = None,
+    withhold: Collection[WithheldOutput] = WITHHELD_OUTPUTS,
 ) -> CompletionRequest:
     """Raise ApiError unless the body is a valid request for model. scanner has scanned a prefix of body."""
     try:
@@ -161,7 +165,8 @@ def parse_request(
         api_key_id=api_key.id,
         is_flex=api_key.is_flex or fields.service_tier == "flex",
         choice_count=choice_count,
-        can_resume=not fields.stream or (choice_count == 1 and fields.can_continue()),
+        can_resume=not fields.stream
+        or (choice_count == 1 and fields.can_continue() and not fields.may_be_sealed(withhold)),
         cache_key=fields.prompt_cache_key or "",
         segments=segments,
         opening_count=opening_count,

@@ -5,10 +5,13 @@ estimate of its tokens, and identify the prefix that an engine may have cached.
 """
 
 import array
-from typing import Annotated, Any, ClassVar
+from collections.abc import Collection
+from typing import TYPE_CHECKING, Annotated, Any, ClassVar
 
 import msgspec
 from msgspec import Raw
+
+from spotmesh.config.engine import WithheldOutput
 
 BYTES_PER_TOKEN = 4
 MEDIA_PART_BYTES = 4096
@@ -113,6 +116,15 @@ class Body(msgspec.Struct, gc=False):
         """Return whether the prompt and the output so far determine the rest of the answer's events."""
         return True
 
+    def has_structured_output(self) -> bool:
+        return False
+
+    def may_be_sealed(self, withhold: Collection[WithheldOutput]) -> bool:
+        """Return whether the client may get a part of an output that no engine can continue."""
+        return ("tool_calls" not in withhold and len(self.tools) > _NULL_SIZE) or (
+            "structured_output" not in withhold and self.has_structured_output()
+        )
+
     def get_segments(self) -> tuple[list[bytes], int]:
         """Return the segments, and their number up to and including the first user message.
 
@@ -141,7 +153,22 @@ class Body(msgspec.Struct, gc=False):
         return segments, opening_count or len(segments)
 
 
-class _CompletionBody(Body, gc=False):
+_OPAQUE_FIELDS = (
+    *("return_token_ids", "return_prompt_token_ids", "return_hidden_states", "return_meta_info", "n_probs"),
+    *("audio", "truncate_prompt_tokens", "n_indent", "t_max_predict_ms", "stop_regex", "prompt_logprobs"),
+)
+_GRAMMAR_FIELDS = (
+    *("structured_outputs", "structural_tag", "guided_json", "guided_regex", "guided_choice"),
+    *("guided_grammar", "grammar", "json_schema", "regex", "ebnf"),
+)
+if TYPE_CHECKING:
+    _ExtendedBody = Body
+else:
+    _EXTENSIONS = [(name, Any, None) for name in _OPAQUE_FIELDS + _GRAMMAR_FIELDS]
+    _ExtendedBody = msgspec.defstruct("_ExtendedBody", _EXTENSIONS, bases=(Body,), gc=False)
+
+
+class _CompletionBody(_ExtendedBody, gc=False):
     token_limit_fields = ("max_tokens", "max_completion_tokens", "n_predict")
 
     max_tokens: int | None = None
@@ -155,6 +182,7 @@ class _CompletionBody(Body, gc=False):
     logprobs: bool | int | None = None
     echo: bool | None = None
     use_beam_search: bool | None = None
+    response_format: Any = None
 
     def count_choices(self) -> int:
         if self.n is not None and self.n < 1:
@@ -162,7 +190,12 @@ class _CompletionBody(Body, gc=False):
         return max(self.n or 1, self.best_of or 1, self.n_cmpl or 1)
 
     def can_continue(self) -> bool:
-        return (self.logprobs is None or self.logprobs is False) and not (self.echo or self.use_beam_search)
+        is_opaque = self.echo or self.use_beam_search or any(getattr(self, name) for name in _OPAQUE_FIELDS)
+        return (self.logprobs is None or self.logprobs is False) and not is_opaque
+
+    def has_structured_output(self) -> bool:
+        has_schema = isinstance(self.response_format, dict) and self.response_format.get("type") != "text"
+        return has_schema or any(getattr(self, name) for name in _GRAMMAR_FIELDS)
 
 
 class ChatBody(_CompletionBody, gc=False):

@@ -50,6 +50,7 @@ class Api:
             *(name.lower().encode() for name in self.limits.request_id_headers),
         ]
         self._model = config.model
+        self._withhold = config.engine.withhold
         self._started_at = int(time.time())
         self._dispatcher = dispatcher
         self._admission = dispatcher.admission
@@ -169,7 +170,13 @@ class Api:
             return
         endpoint = cast(Endpoint, request.endpoint)
         completion = parse_request(
-            endpoint, request.body, self._model, self.limits.max_tokens, request.api_key, request.scanner
+            endpoint,
+            request.body,
+            self._model,
+            self.limits.max_tokens,
+            request.api_key,
+            request.scanner,
+            self._withhold,
         )
         if completion.is_streaming and request.version != "1.1":
             message = (

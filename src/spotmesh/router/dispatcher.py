@@ -40,8 +40,8 @@ class Dispatcher:
         self.balancer = Balancer(config, self.bounds)
         self.placements = self.balancer.placements
         self.admission = Admission(config, self.bounds, self.balancer, self.send_queue)
-        self.resumer = Resumer(config, self.bounds, self.balancer, self.counters)
         self.links: set[ReplicaLink] = set()
+        self.resumer = Resumer(config, self.bounds, self.balancer, self.counters, self.links)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
         self.flush_interval_s = 0.0

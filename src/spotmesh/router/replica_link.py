@@ -66,6 +66,7 @@ class ReplicaLink(Link[AgentFrame]):
         self.last_received_id = 0
         """The agent has confirmed the Starts up to this one."""
         self.is_ready = False
+        self.is_draining = False
         self.is_retiring = False
         """Outside the worker's subset: takes no new stream, and closes when it has none."""
         self.sent_at = 0.0
@@ -231,6 +232,7 @@ class ReplicaLink(Link[AgentFrame]):
         self.load.apply_status(status)
         if status.conversation_changes:
             self._owner.placements.apply_changes(self, status.conversation_changes)
+        self.is_draining = status.state == "draining"
         was_ready, self.is_ready = self.is_ready, status.state == "ready"
         if self.is_ready and not was_ready:
             self._owner.handle_link_ready(self)

@@ -22,12 +22,18 @@ MIN_RESUME_BUDGET_LIMIT = 100
 
 class Resumer:
     def __init__(
-        self, config: ServiceConfig, bounds: ReplicaBounds, balancer: Balancer, counters: Counters
+        self,
+        config: ServiceConfig,
+        bounds: ReplicaBounds,
+        balancer: Balancer,
+        counters: Counters,
+        links: set[ReplicaLink],
     ) -> None:
         self._config = config
         self._bounds = bounds
         self._balancer = balancer
         self._counters = counters
+        self._links = links
         self._queue: dict[Stream, bool] = {}
         """In order of arrival: whether the resume is charged to the budget."""
         self._suspects: set[Stream] = set()
@@ -58,8 +64,11 @@ class Resumer:
                     self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
-        failures = stream.record_cut(link, was_accepted=cut.cause != "rejected")
-        if cut.cause == "rejected":
+        # A replica that has handed over returns every Start at once.
+        is_returned = cut.cause == "handover" and not stream.is_served and stream.has_left(link)
+        is_rejected = cut.cause == "rejected" or is_returned
+        failures = stream.record_cut(link, was_accepted=not is_rejected)
+        if is_rejected:
             is_late = time.monotonic() - stream.admitted_at > REFUSAL_DEADLINE_S
             may_retry = failures.add_rejection(is_refusal_late=is_late)
             self._handle_rejection(stream, may_retry=may_retry, is_refusal_late=is_late)
@@ -225,11 +234,25 @@ class Resumer:
         link = self._choose_resume_link(stream)
         if link is None and not self._has_revision(stream.revision) and stream.discard_unseen_output():
             link = self._choose_resume_link(stream)
-        if link is None:
+        if (link := link or self._choose_draining_link(stream)) is None:
             return False
         self._budget -= is_charged
         self._start_stream(stream, link)
         return True
+
+    def _choose_draining_link(self, stream: Stream) -> ReplicaLink | None:
+        """At the end of a rollout, only draining replicas can continue an answer of the old revision."""
+        if not stream.token_count or self._has_revision(stream.revision):
+            return None
+        links = [
+            link
+            for link in self._links
+            if link.is_draining
+            and link.revision == stream.revision
+            and not link.is_ejected
+            and link.load.has_stream_room(stream.request.choice_count, self._bounds.max_streams)
+        ]
+        return min(links, key=lambda link: (stream.has_left(link), link.load.cost), default=None)
 
     def _has_revision(self, revision: str) -> bool:
         return any(link.revision == revision for link in self._balancer.links)
