@@ -10,3 +10,6 @@ without a wait.
 **Test.** `test_stream_that_a_replica_keeps_handing_over_waits_between_attempts` in `tests/router/test_resume.py`.
 
 **Cost.** None.
+
+The balancer also assumes that at least one token remains, so a replica whose notice has ended is never chosen
+(`test_stream_near_its_token_limit_does_not_return_to_a_replica_that_has_handed_over` in tests/router/test_spare_capacity.py).

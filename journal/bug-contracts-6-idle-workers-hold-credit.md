@@ -10,13 +10,13 @@ requests to protect the unused grants.
 
 ## Fix
 
-- The agent accepts any request up to its target. Grants are sized so that those of the other workers fit between the target and the hard bound, so credit keeps its meaning.
+- The agent accepts any request up to its target. Credit protects only the streams above it.
 - A worker without credit sends a far replica one Start at a time, under the conditions of [contracts-5](bug-contracts-5-far-idle-replicas.md). Conversations, which had no path without credit, use the same one.
 
 ## Attempts
 
-A minimum grant of one stream was rejected without a trial: in a lasting shortage, every worker would send to each freed
-stream.
+A minimum grant of one stream was rejected without a trial: in a lasting shortage, every worker would send to each freed stream.
+Grants that were capped to fit above the target caused [requests-5](bug-requests-5-far-burst.md).
 
 ## Test
 
@@ -26,11 +26,10 @@ asserted the bug. Two tests in tests/router/test_balancer.py replace it with the
 
 ## Cost
 
-Grants on an idle replica are smaller: with 8 workers, 25 streams instead of 34 at 400 rated streams, and 1 instead of 2 at
-20. A far worker's burst within one round trip is limited to its grants, or one stream per replica without any. It cannot
+A far worker's burst within one round trip is limited to its grants, or one stream per replica without any. It cannot
 know what other workers have sent, and cannot ask within 200 ms.
 
-If a replica has more workers than streams between its target and its hard bound, credit is no guarantee. In simulated time,
+Credit is no guarantee if near workers fill a replica while far ones use all their grants. In simulated time,
 a sudden flood of 17 times the capacity of 6 empty replicas with 4 rated streams, through 12 workers of which 4 were far, had
 20 late refusals in 9 runs (36 with conversation keys), against 0 (2) at ce442ee. Those that were inspected came in the first
 0.6 s. A flood of about 4 times had none, nor did one of 20 times on 20 rated streams and 9 workers.

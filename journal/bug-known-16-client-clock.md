@@ -11,15 +11,21 @@ pressure. That commit also dropped the test case in which a light tenant's overd
 ## Fix
 
 An attempt is overdue only if this worker refused the same ID over half the TTFT target ago, by its own clock. It remembers
-the last 8,192 refused IDs. The rule is again that before 6f7df6c: an overdue attempt gets a quarter of its tenant's cap,
-which spares light tenants and idle ones.
+the last 8,192 refused IDs. An overdue attempt is refused first only if its key is among the heaviest and its tenant holds
+more than the mean.
+
+## Attempts
+
+The first fix returned to a quarter of the tenant's cap, and removed two test cases of 6f7df6c. An independent model tester
+pointed out that those asserted documented behaviour and not the bug. The present rule passes the cases from before and after
+6f7df6c.
 
 ## Test
 
 `test_slow_client_clock_does_not_lower_a_share` in tests/router/test_fair_share.py fails without the fix.
-`test_only_an_old_request_of_a_tenant_near_its_cap_is_shed` in tests/router/test_admission.py has its former cases again.
+tests/router/test_admission.py has the cases of overdue attempts.
 
 ## Cost
 
-The gain of 6f7df6c is given up: [at 1% overload](admission.md#shallow-shortages), it had lowered bad requests by 19%, and
-raised those that never complete by 4 to 14%. A retry that reaches another worker counts as new.
+A retry that reaches another worker counts as new, so part of [the gain of 6f7df6c](admission.md#shallow-shortages) is lost.
+That was not measured.

@@ -9,8 +9,8 @@ already showed that they would reject it, and was refused although most of its T
 
 ## Fix
 
-Such a request goes only to replicas whose queue ends within its target. If there is none, it waits for room, ahead of the
-worker's next tick, until the target is nearly over.
+Such a request goes only to replicas whose queue ends within its target. If there is none, it waits for room
+until the target is nearly over.
 
 ## Still open
 

@@ -11,9 +11,7 @@ of 24 streams was often refused.
 
 ## Fix
 
-Any refusal on a full fleet starts the reservation while clients compete, and it follows each admission. Its size is 6
-streams plus what the light clients hold, at most the former two standard deviations, so one occasional client does not idle
-a third of a small fleet. See [history-2](bug-history-2-fair-share-across-routers.md) for the rest.
+Any refusal on a full fleet starts the reservation while clients compete, and it follows each admission. [requests-4](bug-requests-4-reserve-idles-small-fleet.md) corrected its size, and has later figures. See [history-2](bug-history-2-fair-share-across-routers.md) for the rest.
 
 ## Attempts
 

@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+from spotmesh.protocol.bounds import TARGET_UTILIZATION
 from spotmesh.protocol.ledger import make_request_key
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router import errors
@@ -61,11 +62,12 @@ def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
         (0.5, HEAVY_TENANT, 0, False),
         (0.5, HEAVY_TENANT, None, False),
         (0.5, LIGHT_TENANT, 5, False),
+        (0.01, HEAVY_TENANT, 5, True),
         (0.5, IDLE_TENANT, 5, False),
         (0.0, HEAVY_TENANT, 5, False),
     ],
 )
-async def test_only_an_old_request_of_a_tenant_near_its_cap_is_shed(
+async def test_pressure_sheds_an_overdue_request_only_of_a_heavy_tenant(
     admission, pressure, tenant, age_s, is_shed
 ):
     admission.shedder.get_pressure = lambda _=False: pressure
@@ -77,6 +79,17 @@ async def test_retries_of_the_heavier_key_are_admitted_at_a_low_pressure(admissi
     admission.run_tick(401, 0.0)
     admission.shedder.get_pressure = lambda: 0.01
     assert all(choose_link(admission, IDLE_TENANT, age_s=5) is LINK for _ in range(100))
+
+
+@pytest.mark.parametrize(("utilization", "is_shed"), [(0.99, False), (1.01, True)])
+async def test_overdue_request_is_shed_above_the_rated_streams_before_any_pressure(
+    admission, utilization, is_shed
+):
+    admission.shedder.update_fleet(0.0, utilization / TARGET_UTILIZATION, 0.0, 40, 800)
+    assert admission.get_pressure() == 0
+    assert (choose_link(admission, HEAVY_TENANT, age_s=5) is errors.OVER_FAIR_SHARE) == is_shed
+    assert choose_link(admission, HEAVY_TENANT) is LINK
+    assert choose_link(admission, IDLE_TENANT, age_s=5) is LINK
 
 
 async def test_overdue_request_of_a_key_below_its_equal_share_is_admitted(admission):

@@ -103,3 +103,14 @@ def test_slow_client_clock_does_not_lower_a_share(tmp_path):
         plane.schedule_load(2, 40, lambda: plane.send_request(worker, api_key_id=1, **draw_length()))
         plane.loop.run_for(40)
     assert compute_refused_share(slow) == pytest.approx(compute_refused_share(accurate), abs=0.08)
+
+
+@pytest.mark.parametrize("rated_streams", [4, 12])
+def test_occasional_request_of_a_second_key_reserves_little(tmp_path, rated_streams):
+    with simulate_data_plane(tmp_path, 2, rated_streams=rated_streams, tokens_per_s=5) as plane:
+        worker = plane.add_worker()
+        heavy = plane.schedule_load(
+            2 * rated_streams, 80, lambda: plane.send_request(worker, **draw_length())
+        )
+        plane.send_requests(9, 10, lambda: plane.send_request(worker, api_key_id=1, max_tokens=4))
+    assert compute_mean_stream_count(heavy) > 2 * rated_streams - 2

@@ -114,3 +114,28 @@ def test_loss_of_replicas_refuses_no_more_cached_conversations_than_short_prompt
         return compute_refused_share(attempts[len(attempts) * 3 // 4 :])
 
     assert measure_refused_share(1000) < 1.5 * measure_refused_share(10)
+
+
+def test_far_burst_is_served_beside_many_idle_workers(tmp_path):
+    with simulate_data_plane(tmp_path, 4, longest_round_trip_s=0.15, rated_streams=40) as plane:
+        worker = plane.add_worker([0.15])
+        for _ in range(10):
+            plane.add_worker()
+        plane.loop.run_for(3)
+        attempts = plane.send_requests(12, 0, lambda: plane.send_request(worker))
+        plane.loop.run_for(3)
+    assert count_outcomes(attempts) == {"complete": 12}
+
+
+def test_stream_near_its_token_limit_does_not_return_to_a_replica_that_has_handed_over(tmp_path):
+    with simulate_data_plane(tmp_path, 1, tokens_per_s=5) as plane:
+        worker, (replica,) = plane.add_worker(), plane.replicas
+        plane.send_request(worker, max_tokens=20)
+        plane.loop.run_for(1)
+        replica.handover_at = plane.loop.time()
+        plane.loop.run_for(0.5)
+        (stream,) = worker.streams
+        # Long tokens make the estimate from the transcript's size exceed max_tokens.
+        stream.transcript.extend(bytes(1000))
+        stream.is_resume = True
+        assert worker.balancer.choose_for_resume(stream) is None

@@ -38,7 +38,7 @@ class Capacity:
         self.stream_count = 0
         """Sequences in the engine: a request with n choices counts n times."""
         self.flex_stream_count = 0
-        self._stream_credit = CreditPool(slack=self.bounds.max_streams - self.bounds.target_streams)
+        self._stream_credit = CreditPool()
         self._prompt_credit = CreditPool()
         self._shares = ShareMeter()
         self._admissions: dict[Hashable, _Admission] = {}

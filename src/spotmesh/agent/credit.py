@@ -22,9 +22,7 @@ class CreditAccount:
 class CreditPool:
     """A grant never makes the reservations exceed what is free."""
 
-    def __init__(self, slack: int | None = None) -> None:
-        """slack is what always remains for grants if one worker uses the rest without credit."""
-        self._slack = slack
+    def __init__(self) -> None:
         self._accounts: list[CreditAccount] = []
 
     @property
@@ -46,8 +44,6 @@ class CreditPool:
         # About half of the pool stays unreserved. A busy worker refills from it at once, instead of waiting
         # for the grants of idle workers to expire.
         share = -(-free // (2 * len(self._accounts) - 1))
-        if self._slack is not None and (other_count := len(self._accounts) - 1):
-            share = min(share, max(1, self._slack // other_count))
         limit = account.used + max(0, min(share, free - self.get_reserved_by_others(account)))
         account.current_peak = max(account.current_peak, limit)
         return limit

@@ -136,20 +136,20 @@ class Admission:
         # Refusing a cached request would free almost no prefill.
         prefill_pressure = 0.0 if balancer.assign_key(request) else shedder.prefill_pressure
         stream_pressure = shedder.get_pressure()
-        if worker_pressure or stream_pressure or prefill_pressure:
-            if request.is_flex:
-                return errors.OVER_CAPACITY
-            if self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
-                if shedder.is_over_worker_share(tenant, worker_pressure, is_overdue):
-                    return errors.OVER_FAIR_SHARE
-                lacks_streams = shedder.is_over_fair_share(tenant, stream_pressure, is_overdue)
-                lacks_prefill = shedder.is_over_prefill_share(tenant, prefill_pressure, is_overdue)
-                if lacks_streams or lacks_prefill:
-                    if link := balancer.choose_spare_link(request, lacks_streams, lacks_prefill):
-                        return link
-                    if not shedder.has_free_stream():
-                        shedder.record_capacity_refusal(tenant)
-                    return errors.OVER_FAIR_SHARE
+        has_pressure = worker_pressure or stream_pressure or prefill_pressure
+        if has_pressure and request.is_flex:
+            return errors.OVER_CAPACITY
+        if (has_pressure or is_overdue) and self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
+            if shedder.is_over_worker_share(tenant, worker_pressure, is_overdue):
+                return errors.OVER_FAIR_SHARE
+            lacks_streams = shedder.is_over_fair_share(tenant, stream_pressure, is_overdue)
+            lacks_prefill = shedder.is_over_prefill_share(tenant, prefill_pressure, is_overdue)
+            if lacks_streams or lacks_prefill:
+                if link := balancer.choose_spare_link(request, lacks_streams, lacks_prefill):
+                    return link
+                if not shedder.has_free_stream():
+                    shedder.record_capacity_refusal(tenant)
+                return errors.OVER_FAIR_SHARE
         if link := balancer.choose_for_request(request):
             return link
         if not request.is_flex:

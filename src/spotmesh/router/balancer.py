@@ -353,7 +353,8 @@ class Balancer:
 
     def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
         """Return how long a replica under notice must still live to be given this request."""
-        token_count = (request.max_tokens or self._max_tokens) - done_token_count
+        # done_token_count is an estimate, which can exceed the limit.
+        token_count = max(1, (request.max_tokens or self._max_tokens) - done_token_count)
         if request.can_resume:
             # Many clients set max_tokens far above the answer's length, and a handover costs only a prefill.
             token_count = min(token_count, ASSUMED_MAX_TOKENS)

@@ -25,11 +25,8 @@ PREFILL_SHEDDING_START = 0.5
 """Of the target for the prefill wait. One prompt moves a queue far more than one stream moves a count."""
 PREFILL_UNIT_S = 0.5
 """This much recent prefill time counts as one stream does: it is about one replica's queue at its target."""
-OVERDUE_LIMIT_FACTOR = 0.25
-"""A capped tenant's share goes to its requests that can still meet the TTFT target, not to old retries."""
 RESERVATION_INCREASE = 0.3
 """Pressure per refusal for capacity. It is large because each worker may see few of them."""
-MIN_RESERVED_STREAMS = 6
 MEMORY_S = 20.0
 """A few stream durations. A light tenant is expected back for this long, and longer demand is no surge."""
 
@@ -77,6 +74,7 @@ class LoadShedder:
         """Take the state of the worker's replicas. An occupancy is 1 where every request is refused."""
         self._fleet_shares = None
         self._refusal_pressure = max(0.0, self._refusal_pressure - elapsed_s / MEMORY_S)
+        self._reserved_count *= 1 - elapsed_s / MEMORY_S
         has_several_keys = len(self._worker_shares.by_key) > 1
         self._competition_s = MEMORY_S if has_several_keys else self._competition_s - elapsed_s
         self.prefill_pressure = normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0))
@@ -103,13 +101,16 @@ class LoadShedder:
         if self._competition_s > 0 or len(amounts) > (compute_tenant_id(*tenant) in amounts):
             self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
             heaviest_count = max(amounts.values(), default=0.0)
-            light_count = max(0.0, sum(shares.by_key.values()) - heaviest_count)
-            # Room for the light clients to double, up to two standard deviations of all streams.
-            self._reserved_count = min(MIN_RESERVED_STREAMS + light_count, 2 * self._total_count**0.5)
+            light_count = sum(shares.by_key.values()) - heaviest_count
+            # Full pressure leaves room for the light clients to double from their recent peak, and an
+            # occasional one costs one stream. Two standard deviations of all streams is the limit.
+            reserved_count = max(self._reserved_count, 2.0, 3 * light_count - 1)
+            self._reserved_count = min(reserved_count, 2 * self._total_count**0.5)
 
     def is_over_fair_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
         """Judge the tenant's share of the replicas' streams."""
-        return bool(pressure) and self._is_over_limit(
+        is_short = pressure > 0 or (is_overdue and self._stream_occupancy * TARGET_UTILIZATION > 1)
+        return is_short and self._is_over_limit(
             self._get_fleet_shares().streams, 1, tenant, pressure, is_overdue
         )
 
@@ -162,6 +163,9 @@ class LoadShedder:
         exponent = 1 - (2 * pressure if self._competition_s > 0 else pressure)
         limit: float = max(1.0, key_amount / unit) ** exponent
         if (unit_count := shares.by_tenant.get(compute_tenant_id(*tenant), 0) / unit) >= 1:
-            return unit_count >= limit * (OVERDUE_LIMIT_FACTOR if is_overdue else 1)
+            # A heavy tenant's share goes to its requests that can still meet the TTFT target.
+            return unit_count >= limit or (
+                is_overdue and unit_count * unit > sum(shares.by_key.values()) / len(shares.by_tenant)
+            )
         # The probability must reach 0, or enough attempts would take the reserved streams too.
         return limit < 1 and random.random() >= limit * (1 + exponent)
