@@ -13,6 +13,7 @@ import grpc
 from aetcd import rpc
 from msgspec.structs import replace
 
+from spotmesh.config.base import split_address
 from spotmesh.config.security import MutualTlsConfig
 from spotmesh.config.store import EtcdConfig
 from spotmesh.store.base import StoreUnavailableError
@@ -254,7 +255,12 @@ class Node:
 
     def _start_process(self, member_id: int, *flags: str) -> None:
         command = [*self._command, f"--data-dir={self._disk.get_etcd_directory(member_id)}", *flags]
-        self._process = EtcdProcess(command, self._disk.lock_descriptor)
-        # A channel per process: no call that was meant for one etcd process reaches its successor.
         member = self._config.members[self._name]
+        addresses = [
+            member.peer_listen_address,
+            *(item.peer_address for item in self._config.members.values()),
+        ]
+        peer_ports = {split_address(address)[1] for address in addresses if address}
+        self._process = EtcdProcess(command, self._disk.lock_descriptor, peer_ports)
+        # A channel per process: no call that was meant for one etcd process reaches its successor.
         self._endpoint = Endpoint(member.client_listen_address or member.client_address, self._credentials)

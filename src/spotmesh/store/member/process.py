@@ -1,12 +1,13 @@
 """The etcd child process and its command line."""
 
 import asyncio
+import logging
 import os
 import re
 import shutil
 import socket
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.security import MutualTlsConfig
@@ -15,7 +16,11 @@ from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
+from spotmesh.store.member.peer_sockets import PeerSockets
 
+logger = logging.getLogger(__name__)
+
+SOCKET_SCAN_INTERVAL_S = 0.5
 HEARTBEAT_INTERVAL_MS = 50
 SNAPSHOT_ENTRY_COUNT = 100
 """etcd keeps this many log entries, plus 5,000, in memory; its default is 100,000. Until the first snapshot a
@@ -109,7 +114,7 @@ def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig | None) ->
 class EtcdProcess:
     """Create it on the main thread: the kernel kills etcd when the creating thread exits."""
 
-    def __init__(self, command: Sequence[str], lock_descriptor: int) -> None:
+    def __init__(self, command: Sequence[str], lock_descriptor: int, peer_ports: Collection[int]) -> None:
         # ETCD_* variables would override the supervisor's decisions, and etcd's peer client obeys proxies.
         environment = {
             key: value
@@ -122,12 +127,24 @@ class EtcdProcess:
             env=environment,
             pass_fds=[lock_descriptor],
         )
+        self._socket_task = asyncio.create_task(self._maintain_sockets(peer_ports))
+
+    async def _maintain_sockets(self, peer_ports: Collection[int]) -> None:
+        sockets = PeerSockets(self._process.pid, peer_ports)
+        try:
+            while self.get_exit_code() is None:
+                sockets.set_timeouts()
+                await asyncio.sleep(SOCKET_SCAN_INTERVAL_S)
+        except OSError as error:
+            if self.get_exit_code() is None:
+                logger.warning("etcd's peer connections will recover slowly from partitions: %s", error)
 
     def get_exit_code(self) -> int | None:
         return self._process.poll()
 
     async def stop(self, grace_period_s: float) -> None:
         """During the grace period a leader transfers its leadership."""
+        self._socket_task.cancel()
         try:
             if grace_period_s:
                 self._process.terminate()
