@@ -363,3 +363,13 @@ async def test_token_ids_whose_text_the_engine_had_not_sent_are_withdrawn():
         server.cut_counts = [2, 2]
         check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
     assert ["kv_transfer_params" in request for request in server.requests] == [False, True, True]
+
+
+@pytest.mark.xfail(reason="connectors-9", strict=True)
+async def test_sampled_answer_resumes_although_the_engine_mislabels_its_continuation():
+    body = build_body("chat")
+    async with open_server(is_vllm=True, script="So it is", starts_in_reasoning=True) as (server, engine):
+        server.cut_counts = [2]
+        cut = await run_attempts(engine, "chat", body, 1)
+        server.script = "Another sample"
+        assert (await run_attempts(engine, "chat", body, after=cut)).outcome.result() == "finished"
