@@ -5,6 +5,7 @@ import random
 import pytest
 from aiohttp import web
 
+from spotmesh.agent.answer.transcript import Entry, encode_entry
 from spotmesh.agent.http_engine.typed import exchange
 from tests.http_engine.fidelity import (
     PATHS,
@@ -373,3 +374,11 @@ async def test_sampled_answer_resumes_although_the_engine_mislabels_its_continua
         cut = await run_attempts(engine, "chat", body, 1)
         server.script = "Another sample"
         assert (await run_attempts(engine, "chat", body, after=cut)).outcome.result() == "finished"
+
+
+async def test_prompt_of_token_ids_keeps_a_prefix_that_tokenizes_longer_than_it_was_generated():
+    async with open_server(is_vllm=False, script=" a b c d") as (server, engine):
+        body = build_body("completions", prompt=server.encode_text(QUESTION))
+        cut = await run_attempts(engine, "completions", body)
+        cut.outputs = [(b"", encode_entry(Entry(2, " a b c", may_hide_tokens=True)))]
+        assert (await run_attempts(engine, "completions", body, after=cut)).text == " d"

@@ -10,7 +10,7 @@ from aiohttp import web
 from spotmesh.agent.http_engine.engine import HttpEngine
 from spotmesh.config.engine import EngineConfig
 from tests.http_engine.fidelity import PATHS, assemble_answer, build_body
-from tests.support.data_plane import API_KEY, start_data_plane
+from tests.support.data_plane import API_KEY, start_data_plane, wait_until
 from tests.support.parsing_server import QUESTION, ParsingServer
 
 SLOW_ENGINE_CONFIG = {
@@ -59,3 +59,34 @@ async def test_answer_is_the_engines_own_after_a_handover(tmp_path, endpoint):
     assert assemble_answer(endpoint, events) == assemble_answer(
         endpoint, server.create_answer(PATHS[endpoint], body)
     )
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "fields", "expected_status"),
+    [
+        ("responses", {}, 200),
+        ("messages", {}, 429),
+        ("responses", {"top_logprobs": 1}, 429),
+        ("responses", {"text": {"format": {"type": "json_object"}}}, 429),
+        ("responses", {"input": [{"role": "assistant", "content": "a"}]}, 429),
+        ("chat", {"stop": "a" * 2000}, 429),
+    ],
+)
+async def test_replica_under_notice_gets_a_long_stream_only_if_it_could_hand_it_over(
+    tmp_path, endpoint, fields, expected_status
+):
+    server = ParsingServer(is_vllm=False, script="a", paths=[PATHS["chat"], PATHS["responses"]])
+    config = SLOW_ENGINE_CONFIG | {"replica": {"tokens_per_s": 10, "first_token_s": 30}}
+    async with (
+        server.serve() as url,
+        start_data_plane(
+            tmp_path, engines=[HttpEngine(EngineConfig(url=url), "coder", "1")], **config
+        ) as plane,
+    ):
+        plane.replicas[0].machine.notice.set_result(600)
+        await wait_until(
+            lambda: any(link.load.remaining_s < 600 for link in plane.worker.dispatcher.balancer.links)
+        )
+        options = {"json": build_body(endpoint, **fields), "headers": {"x-api-key": API_KEY}}
+        async with aiohttp.request("POST", f"http://{plane.address}{PATHS[endpoint]}", **options) as response:
+            assert response.status == expected_status

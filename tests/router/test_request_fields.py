@@ -2,8 +2,8 @@ import json
 
 import pytest
 
-from spotmesh.agent.answer.request import _OPAQUE_FIELDS, GRAMMAR_FIELDS
 from spotmesh.protocol.openai import ApiError, ApiKey, parse_request
+from spotmesh.protocol.resumability import GRAMMAR_FIELDS, OPAQUE_FIELDS
 
 QUESTION = {"role": "user", "content": "question"}
 IMAGE = {"type": "image", "source": {"data": "A" * 100_000}}
@@ -83,9 +83,9 @@ def test_body_that_would_expand_or_block_the_worker_is_refused(messages, cause):
         parse_fields("chat", messages=messages)
 
 
-@pytest.mark.parametrize("name", [*_OPAQUE_FIELDS, *GRAMMAR_FIELDS, "tools", "response_format"])
+@pytest.mark.parametrize("name", [*OPAQUE_FIELDS, *GRAMMAR_FIELDS, "tools", "response_format"])
 def test_stream_that_an_agent_may_seal_is_not_placed_as_resumable(name):
     value = {"tools": [{"type": "function"}], "response_format": {"type": "json_object"}}.get(name, True)
     body = json.dumps({"model": "m", "messages": [QUESTION], "stream": True, name: value}).encode()
-    assert parse_request("chat", body, "m", 100).can_resume == (name not in _OPAQUE_FIELDS)
+    assert parse_request("chat", body, "m", 100).can_resume == (name not in OPAQUE_FIELDS)
     assert not parse_request("chat", body, "m", 100, withhold=()).can_resume

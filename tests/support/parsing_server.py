@@ -230,6 +230,10 @@ class ParsingServer:
             sent_text, sent_count, due_count = given_text + text, count, count + next(sizes)
             if reason:
                 break
+        if fields.get("stream") and not self.is_vllm:
+            empty_output = {"delta": {}} if is_chat else {"text": ""}
+            events.append(events[-1] | {"choices": [choice | empty_output]})
+            choice["finish_reason"] = None
         self._last_text = text
         if self.is_vllm and fields.get("return_token_ids"):
             events[0]["prompt_token_ids"] = prompt_ids

@@ -90,7 +90,9 @@ class Engine(Protocol):
 
 @runtime_checkable
 class MonitoredEngine(Protocol):
-    """An Engine that can tell more about its work than its streams show."""
+    """An Engine that can tell more about itself than its streams show."""
+
+    resumable_typed_endpoints: list[str]
 
     @property
     def reports_work(self) -> bool:

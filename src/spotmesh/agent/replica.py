@@ -229,6 +229,7 @@ class WorkerSession:
         load = replica.capacity.report_load(self._account, now)
         self._refill_stream_count = (load.received_stream_count + load.stream_limit) // 2
         self._refill_token_count = (load.received_token_count + load.token_limit) // 2
+        monitored = replica.monitored_engine
         return Status(
             slot_id=replica.identity.slot_id,
             revision=replica.identity.revision,
@@ -238,5 +239,6 @@ class WorkerSession:
             load=load,
             last_stream_id=self._last_stream_id,
             can_resume=replica.engine.can_resume,
+            resumable_typed_endpoints=monitored.resumable_typed_endpoints if monitored else [],
             max_model_len=replica.engine.max_model_len,
         )

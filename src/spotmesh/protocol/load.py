@@ -111,6 +111,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     """Of the last Start that the agent has received on this link."""
     conversation_changes: dict[int, bool] | None = None
     """By conversation key, whether the replica now holds it. A link's first Status has all held keys."""
+    resumable_typed_endpoints: list[str] = []
+    """Which of `messages` and `responses` the engine continues. can_resume describes the other two."""
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

@@ -12,6 +12,8 @@ import msgspec
 from msgspec import Raw
 
 from spotmesh.config.engine import WithheldOutput
+from spotmesh.protocol.load import Endpoint
+from spotmesh.protocol.resumability import GRAMMAR_FIELDS, READ_FIELDS, allows_continuation, has_output_schema
 
 BYTES_PER_TOKEN = 4
 MEDIA_PART_BYTES = 4096
@@ -90,7 +92,16 @@ class _ContentEncoder:
         self._pieces.append(_MEDIA_PLACEHOLDER)
 
 
-class Body(msgspec.Struct, gc=False):
+if TYPE_CHECKING:
+    _ResumabilityFields = msgspec.Struct
+else:
+    _ResumabilityFields = msgspec.defstruct(
+        "_ResumabilityFields", [(name, Any, None) for name in sorted(READ_FIELDS)], gc=False, kw_only=True
+    )
+
+
+class Body(_ResumabilityFields, gc=False):
+    endpoint: ClassVar[Endpoint]
     prompt_field: ClassVar[str]
     token_limit_fields: ClassVar[tuple[str, ...]]
     """A later one overrides an earlier one."""
@@ -114,10 +125,11 @@ class Body(msgspec.Struct, gc=False):
 
     def can_continue(self) -> bool:
         """Return whether the prompt and the output so far determine the rest of the answer's events."""
-        return True
+        return allows_continuation(self.endpoint, self.__getattribute__)
 
     def has_structured_output(self) -> bool:
-        return False
+        get_field = self.__getattribute__
+        return has_output_schema(self.endpoint, get_field) or any(map(get_field, GRAMMAR_FIELDS))
 
     def may_be_sealed(self, withhold: Collection[WithheldOutput]) -> bool:
         """Return whether the client may get a part of an output that no engine can continue."""
@@ -153,22 +165,7 @@ class Body(msgspec.Struct, gc=False):
         return segments, opening_count or len(segments)
 
 
-_OPAQUE_FIELDS = (
-    *("return_token_ids", "return_prompt_token_ids", "return_hidden_states", "return_meta_info", "n_probs"),
-    *("audio", "truncate_prompt_tokens", "n_indent", "t_max_predict_ms", "stop_regex", "prompt_logprobs"),
-)
-_GRAMMAR_FIELDS = (
-    *("structured_outputs", "structural_tag", "guided_json", "guided_regex", "guided_choice"),
-    *("guided_grammar", "grammar", "json_schema", "regex", "ebnf"),
-)
-if TYPE_CHECKING:
-    _ExtendedBody = Body
-else:
-    _EXTENSIONS = [(name, Any, None) for name in _OPAQUE_FIELDS + _GRAMMAR_FIELDS]
-    _ExtendedBody = msgspec.defstruct("_ExtendedBody", _EXTENSIONS, bases=(Body,), gc=False)
-
-
-class _CompletionBody(_ExtendedBody, gc=False):
+class _CompletionBody(Body, gc=False):
     token_limit_fields = ("max_tokens", "max_completion_tokens", "n_predict")
 
     max_tokens: int | None = None
@@ -182,23 +179,15 @@ class _CompletionBody(_ExtendedBody, gc=False):
     logprobs: bool | int | None = None
     echo: bool | None = None
     use_beam_search: bool | None = None
-    response_format: Any = None
 
     def count_choices(self) -> int:
         if self.n is not None and self.n < 1:
             return self.n
         return max(self.n or 1, self.best_of or 1, self.n_cmpl or 1)
 
-    def can_continue(self) -> bool:
-        is_opaque = self.echo or self.use_beam_search or any(getattr(self, name) for name in _OPAQUE_FIELDS)
-        return (self.logprobs is None or self.logprobs is False) and not is_opaque
-
-    def has_structured_output(self) -> bool:
-        has_schema = isinstance(self.response_format, dict) and self.response_format.get("type") != "text"
-        return has_schema or any(getattr(self, name) for name in _GRAMMAR_FIELDS)
-
 
 class ChatBody(_CompletionBody, gc=False):
+    endpoint = "chat"
     prompt_field = "messages"
 
     messages: _Parts | None = None
@@ -208,6 +197,7 @@ class ChatBody(_CompletionBody, gc=False):
 
 
 class TextBody(_CompletionBody, gc=False):
+    endpoint = "completions"
     prompt_field = "prompt"
 
     prompt: str | list[str | _TokenId | list[_TokenId]] | None = None
@@ -226,7 +216,13 @@ class TextBody(_CompletionBody, gc=False):
         return [self.cache_salt.encode(), text] if self.cache_salt else [text], 0
 
 
+def _has_prefill(prompt: str | list[_Part] | None) -> bool:
+    """Of the items without a role, only reasoning has a summary."""
+    return isinstance(prompt, list) and (prompt[-1].role == "assistant" or prompt[-1].summary is not None)
+
+
 class ResponsesBody(Body, gc=False):
+    endpoint = "responses"
     prompt_field = "input"
     token_limit_fields = ("max_output_tokens", "max_tokens", "n_predict")
     stateful_fields = ("previous_response_id", "conversation", "background")
@@ -239,10 +235,11 @@ class ResponsesBody(Body, gc=False):
     previous_response_id: Any = None
     conversation: Any = None
     background: Any = None
+    stop: Any = None
 
     def can_continue(self) -> bool:
-        """Only some engines continue this API's streams."""
-        return False
+        """With `stop`, only some of the engines that continue this API can."""
+        return super().can_continue() and not (_has_prefill(self.input) or self.stop)
 
     def get_segments(self) -> tuple[list[bytes], int]:
         items = [_Part("user", self.input)] if isinstance(self.input, str) else self.input
@@ -254,6 +251,7 @@ class _Metadata(msgspec.Struct, gc=False):
 
 
 class MessagesBody(Body, gc=False):
+    endpoint = "messages"
     prompt_field = "messages"
     token_limit_fields = ("max_tokens",)
 
@@ -263,8 +261,7 @@ class MessagesBody(Body, gc=False):
     metadata: _Metadata | None = None
 
     def can_continue(self) -> bool:
-        """Only some engines continue this API's streams."""
-        return False
+        return super().can_continue() and not _has_prefill(self.messages)
 
     def get_user(self) -> str:
         return (self.metadata and self.metadata.user_id) or ""

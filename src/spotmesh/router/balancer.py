@@ -307,7 +307,7 @@ class Balancer:
         return [link for link in links if link.load.is_uncontended()]
 
     def _can_finish(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
-        if not link.load.can_resume:
+        if request.endpoint not in link.load.resumable_endpoints:
             duration_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s + FINISH_MARGIN_S
         return link.is_ready and link.load.remaining_s > duration_s
 

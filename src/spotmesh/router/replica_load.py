@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from spotmesh.router.stream import Stream
 
 NO_NOTICE = float("inf")
+_UNTYPED_ENDPOINTS = ["chat", "completions"]
 REFUSAL_DEADLINE_S = 0.15
 """After this, a refusal might not reach the client within the promised 200 ms if the worker is busy."""
 FAR_DELAY_S = 0.4 * REFUSAL_DEADLINE_S
@@ -27,7 +28,7 @@ class ReplicaLoad:
         self.relative_speed = 1.0
         """Set by the balancer: below 1 only if the replica is clearly slower than the fleet's fast ones."""
         self.remaining_s = NO_NOTICE
-        self.can_resume = True
+        self.resumable_endpoints = _UNTYPED_ENDPOINTS
         self.stream_count = 0
         self.flex_stream_count = 0
         self.prefill_wait_s = 0.0
@@ -93,7 +94,7 @@ class ReplicaLoad:
         load = status.load
         self.speed = status.speed
         self.remaining_s = NO_NOTICE if status.remaining_s is None else status.remaining_s
-        self.can_resume = status.can_resume
+        self.resumable_endpoints = _UNTYPED_ENDPOINTS * status.can_resume + status.resumable_typed_endpoints
         if load.client_shares is not None:
             self.client_shares = load.client_shares
         self._link_count = load.link_count

@@ -151,7 +151,6 @@ class Answer:
         """Replace the count of the prefix, also for later resumes."""
         self._output.add_entry(encode_entry(Entry(token_count - self.prefix.token_count, {})))
         self.prefix.token_count = token_count
-        del self.prefix.token_ids[token_count:]
 
     def plan_from_text(self) -> JsonObject:
         """Return the fields of the engine's request."""

@@ -1,7 +1,4 @@
-"""Reads from a client's request what decides how its answer is delivered and continued.
-
-A field that is not named here is taken not to constrain the output.
-"""
+"""Reads from a client's request what decides how its answer is delivered and continued."""
 
 from dataclasses import dataclass
 from typing import Any
@@ -13,26 +10,16 @@ from spotmesh.agent.answer.errors import RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.config.engine import WithheldOutput
 from spotmesh.protocol.frames import Start
+from spotmesh.protocol.resumability import (
+    GRAMMAR_FIELDS,
+    allows_continuation,
+    get_stop_strings,
+    has_output_schema,
+)
 
 TOKEN_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens")
 DEFAULT_COMPLETIONS_MAX_TOKENS = 16
 """OpenAI's, vLLM's and SGLang's default. It is made explicit so that a resume can subtract from it."""
-MAX_STOP_LENGTH = 1024
-"""Of all stop strings together. Every token that might begin one is compared with all their prefixes."""
-
-GRAMMAR_FIELDS = (
-    *("structured_outputs", "structural_tag", "guided_json", "guided_regex", "guided_choice"),
-    *("guided_grammar", "grammar", "json_schema", "regex", "ebnf"),
-)
-"""A continuation would start these grammars again."""
-_CHOICE_COUNT_FIELDS = ("n", "best_of", "n_cmpl")
-STOP_RULE_FIELDS = ("n_indent", "t_max_predict_ms", "stop_regex")
-"""A continuation would apply these rules to its own text only."""
-_OPAQUE_FIELDS = (
-    *("echo", "use_beam_search", "return_token_ids", "return_hidden_states", "n_probs", "audio"),
-    *("return_meta_info", "truncate_prompt_tokens", "return_prompt_token_ids", *STOP_RULE_FIELDS),
-)
-_LOGPROBS_FIELDS = ("logprobs", "prompt_logprobs")
 
 
 @dataclass
@@ -99,9 +86,8 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         raise RequestRejectedError(400, "stream_options must be an object.")
     messages = _get_messages(fields) if is_chat else []
     has_prefill = _has_prefill(fields, messages, traits)
-    stop_strings = get_stop_strings(fields.get("stop"))
-    response_format = fields.get("response_format")
-    has_schema = isinstance(response_format, dict) and response_format.get("type") != "text"
+    stop_strings = get_stop_strings(start.endpoint, fields.get)
+    has_schema = has_output_schema(start.endpoint, fields.get)
     constrained_labels: frozenset[str] = frozenset()
     if any(fields.get(name) not in (None, "") for name in GRAMMAR_FIELDS):
         constrained_labels = TEXT_LABELS
@@ -113,8 +99,7 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
     # llama.cpp repeats a prefill in a whole reply, but not in a stream.
     differs_from_stream = has_prefill or (bool(stop_strings) and traits.drops_text_at_limit)
     is_opaque = (
-        _has_opaque_fields(fields)
-        or sum(map(len, stop_strings)) > MAX_STOP_LENGTH
+        not allows_continuation(start.endpoint, fields.get)
         or (removes_stop_text and not traits.includes_stop_text)
         or (differs_from_stream and not is_streaming)
         or not (_can_extend_messages(fields, has_prefill) if is_chat else _can_extend_prompt(fields, traits))
@@ -189,21 +174,6 @@ def _has_prefill(fields: JsonObject, messages: list[JsonObject], traits: EngineT
     if not messages or messages[-1].get("role") != "assistant":
         return False
     return traits.continues_by_default or bool(fields.get("continue_final_message"))
-
-
-def get_stop_strings(stop: Any) -> tuple[str, ...]:
-    return tuple(
-        text for text in (stop if isinstance(stop, list) else [stop]) if text and isinstance(text, str)
-    )
-
-
-def _has_opaque_fields(fields: JsonObject) -> bool:
-    return (
-        any(fields.get(name) not in (None, 1) for name in _CHOICE_COUNT_FIELDS)
-        or any(fields.get(name) for name in _OPAQUE_FIELDS)
-        # 0 asks for the sampled token's log probability.
-        or any(fields.get(name) is not None and fields[name] is not False for name in _LOGPROBS_FIELDS)
-    )
 
 
 def _accepts_token_ids(fields: JsonObject, messages: list[JsonObject]) -> bool:

@@ -27,7 +27,7 @@ from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.probe import fetch_max_model_len, measure_prefill_rate, probe_server
 from spotmesh.agent.http_engine.server_process import ServerProcess
 from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange
-from spotmesh.agent.http_engine.typed.probe import probe_hidden_truncation, probe_shapes
+from spotmesh.agent.http_engine.typed.probe import probe_hidden_truncation, probe_resumability, probe_shapes
 from spotmesh.agent.http_engine.typed.relay import Shape
 from spotmesh.agent.http_engine.work_monitor import WorkMonitor, estimate_max_prompt_tokens
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
@@ -64,6 +64,7 @@ class HttpEngine:
         self.traits = EngineTraits()
         self.shapes_by_endpoint: dict[str, frozenset[Shape]] = dict.fromkeys(DIALECTS, frozenset())
         """The prefixes that the server continues on each endpoint with typed events."""
+        self.resumable_typed_endpoints: list[str] = []
         self.max_model_len: int | None = None
         self.prefill_tokens_per_s = math.inf
         self.last_error: str | None = None
@@ -102,6 +103,11 @@ class HttpEngine:
                         self.shapes_by_endpoint[endpoint] = await probe_shapes(
                             self._client, dialect, self.traits
                         )
+                    self.resumable_typed_endpoints = [
+                        endpoint
+                        for endpoint, shapes in self.shapes_by_endpoint.items()
+                        if await probe_resumability(self._client, DIALECTS[endpoint], shapes)
+                    ]
                     self.max_model_len = await fetch_max_model_len(self._client)
                     self.prefill_tokens_per_s = await measure_prefill_rate(self._client)
                     await self._monitor.find_source()

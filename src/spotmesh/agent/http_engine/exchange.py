@@ -109,6 +109,7 @@ class Exchange:
             text = await self._client.fetch_token_text(token_ids[:count])
             if continue_from_token_ids(self._request, answer.prefix, prompt_ids, text):
                 answer.correct_token_count(count)
+                del token_ids[count:]
                 return answer.plan_from_token_ids(prompt_ids, text)
         return None
 

@@ -158,8 +158,7 @@ class StreamRelay:
         if delta or token_count:
             self._ends_in_text = bool(delta) and delta.keys() <= TEXT_LABELS
         token_ids = (request.uses_token_ids and choice.token_ids) or ()
-        may_hold_text = request.is_chat or bool(request.stop_strings)
-        return Piece(delta, token_count, token_ids, may_hide_tokens=token_count > 1 and may_hold_text)
+        return Piece(delta, token_count, token_ids, may_hide_tokens=token_count > 1)
 
     def _count_new_tokens(self, reply: Reply, choice: Choice, delta: JsonObject) -> int:
         total = reply.get_generated_token_count()

@@ -69,10 +69,6 @@ class Dialect:
         return [{"role": "user", "content": prompt}] if isinstance(prompt, str) else list(prompt)
 
     @staticmethod
-    def has_schema(fields: JsonObject) -> bool:
-        raise NotImplementedError
-
-    @staticmethod
     def format_prefix(blocks: list[Block]) -> list[JsonObject]:
         """Return the prompt items that ask the server to continue blocks."""
         raise NotImplementedError

@@ -17,11 +17,7 @@ from spotmesh.agent.answer.errors import (
 )
 from spotmesh.agent.answer.held_text import HeldText
 from spotmesh.agent.answer.request import (
-    GRAMMAR_FIELDS,
-    MAX_STOP_LENGTH,
-    STOP_RULE_FIELDS,
     decode_fields,
-    get_stop_strings,
 )
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
@@ -35,17 +31,9 @@ from spotmesh.agent.http_engine.typed.messages import MessagesDialect
 from spotmesh.agent.http_engine.typed.probe import generate_one_token
 from spotmesh.agent.http_engine.typed.relay import Shape, TypedRelay, convert_malformed_reply, decode_reply
 from spotmesh.agent.http_engine.typed.responses import ResponsesDialect
+from spotmesh.protocol.resumability import allows_continuation, get_stop_strings, has_output_schema
 
 DIALECTS: dict[str, type[Dialect]] = {"messages": MessagesDialect, "responses": ResponsesDialect}
-_UNSUPPORTED_FIELDS = (
-    *GRAMMAR_FIELDS,
-    *STOP_RULE_FIELDS,
-    "truncate_prompt_tokens",
-    "top_logprobs",
-    "max_tokens",
-    "n_predict",
-)
-"""Unless it is the API's own limit, a continuation would apply such a field from its start again."""
 REJECTION_TIMEOUT_S = 0.5
 
 
@@ -90,11 +78,11 @@ class TypedExchange:
 
     async def _relay_stream(self, shapes: Set[Shape], withheld: Collection[str]) -> None:
         generation, dialect, fields = self._generation, self._dialect, self._fields
-        has_schema = dialect.has_schema(fields)
+        has_schema = has_output_schema(generation.request.endpoint, fields.get)
         if has_schema or fields.get("tools") or fields.get("include_reasoning") is False:
             generation.allow_silence()
-        stop_strings = get_stop_strings(fields.get("stop_sequences") or fields.get("stop"))
-        if has_schema or not self._can_continue(stop_strings):
+        stop_strings = get_stop_strings(generation.request.endpoint, fields.get)
+        if not self._can_continue(stop_strings):
             shapes, stop_strings = frozenset(), ()
         if has_schema and "structured_output" in withheld:
             withheld = (*withheld, "text")
@@ -187,15 +175,8 @@ class TypedExchange:
             self._dialect.max_total_tokens = self._max_model_len or math.inf
 
     def _can_continue(self, stop_strings: tuple[str, ...]) -> bool:
-        dialect, fields = self._dialect, self._fields
-        last_item = dialect.get_prompt_items(fields)[-1]
+        last_item = self._dialect.get_prompt_items(self._fields)[-1]
         has_prefill = last_item.get("role") == "assistant" or last_item.get("type") == "reasoning"
-        has_unsupported_field = any(
-            fields.get(name) for name in _UNSUPPORTED_FIELDS if name != dialect.limit_field
+        return allows_continuation(self._generation.request.endpoint, self._fields.get) and not (
+            has_prefill or (stop_strings and self._traits.delays_text_for_stop)
         )
-        # The server may drop a continuation that it takes for hidden reasoning, or truncate the prefix.
-        has_unsupported_field |= (
-            fields.get("include_reasoning") is False or fields.get("truncation") == "auto"
-        )
-        max_stop_length = 0 if self._traits.delays_text_for_stop else MAX_STOP_LENGTH
-        return not (has_prefill or has_unsupported_field or sum(map(len, stop_strings)) > max_stop_length)

@@ -33,11 +33,6 @@ class MessagesDialect(Dialect):
         self._has_stop_reason = False
 
     @staticmethod
-    def has_schema(fields: JsonObject) -> bool:
-        config = fields.get("output_config")
-        return bool(fields.get("output_format") or (isinstance(config, dict) and config.get("format")))
-
-    @staticmethod
     def format_prefix(blocks: list[Block]) -> list[JsonObject]:
         return [{"role": "assistant", "content": [_format_block(block, block.text) for block in blocks]}]
 

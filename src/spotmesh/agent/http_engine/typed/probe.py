@@ -59,6 +59,13 @@ async def probe_hidden_truncation(client: ServerClient, dialect: type[Dialect]) 
     return bool(result.prompt_token_count) and not result.is_truncated
 
 
+async def probe_resumability(client: ServerClient, dialect: type[Dialect], shapes: frozenset[Shape]) -> bool:
+    """Return whether shapes cover this model's answers. One that reasons begins with a tag, not with text."""
+    if {("reasoning",), ("reasoning", "text")} <= shapes:
+        return True
+    return bool(shapes) and bool((await _generate(client, dialect, [])).texts.get("text"))
+
+
 async def probe_shapes(
     client: ServerClient, dialect: type[Dialect], traits: EngineTraits
 ) -> frozenset[Shape]:

@@ -57,11 +57,6 @@ class ResponsesDialect(Dialect):
         self._item_count = 0
 
     @staticmethod
-    def has_schema(fields: JsonObject) -> bool:
-        text_format = text.get("format") if isinstance(text := fields.get("text"), dict) else None
-        return isinstance(text_format, dict) and text_format.get("type") != "text"
-
-    @staticmethod
     def format_prefix(blocks: list[Block]) -> list[JsonObject]:
         return [*map(_format_whole_item, blocks[:-1]), _format_whole_item(blocks[-1], "in_progress")]
 

@@ -1,4 +1,4 @@
-# Part of the end-of-turn token stayed in the text (answers-1)
+# Part of the end-of-turn token stayed in the text (engines-15)
 
 **Found by.** The model that fixed engines-6, by reading the code.
 

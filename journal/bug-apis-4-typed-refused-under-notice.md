@@ -1,0 +1,16 @@
+# Replicas under notice refused coding agents' streams (apis-4)
+
+**Found by.** An independent model tester.
+
+**How it showed.** With a notice of 120 s on both replicas, an idle fleet gave 429 to every /v1/responses and /v1/messages stream
+with a large token limit.
+
+**Cause.** Routers took every such stream for one that cannot be handed over, and so required time for its whole limit.
+
+**Fix.** Agents report which of the two APIs their engine continues. Routers and agents read the fields of a request with the same
+rules, in `protocol/resumability.py`.
+
+**Test.** `tests/http_engine/test_handover.py`, `test_replica_under_notice_gets_a_long_stream_only_if_it_could_hand_it_over`.
+
+**Cost.** A new field in the agent's status. The original script also expects 200 on /v1/messages, which its server, like vLLM,
+cannot continue. That stream is still refused, since the end of the notice could cut it.
