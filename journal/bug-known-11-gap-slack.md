@@ -10,3 +10,12 @@ shared host still break the limit.
 **Test.** `test_worker_with_room_leaves_100_ms_of_a_gap_for_stalls` in `tests/router/test_capacity.py`.
 
 **Cost.** A third more sends at peak load.
+
+`benchmarks/main_job.py` compared ce442ee with d47a03c, which has the other fixes of the request path too. These are three alternating
+runs at a stream scale of 0.05, on an idle machine with 32 vCPUs. No request was bad.
+
+| | ce442ee | d47a03c |
+| --- | --- | --- |
+| Router µs per request | 4,352; 4,293; 4,274 | 4,582; 4,569; 4,536 |
+| Replicas' cores | 8.59; 8.46; 8.60 | 8.75; 8.75; 8.73 |
+| Longest gap, p99, ms | 200; 201; 198 | 141; 140; 140 |

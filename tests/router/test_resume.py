@@ -10,6 +10,7 @@ import pytest
 from spotmesh.protocol.frames import AgentFrame
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.counters import Counters
+from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.failures import MAX_REJECTIONS
 from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
 from tests.support.data_plane import (
@@ -488,7 +489,7 @@ async def test_stream_that_a_replica_keeps_handing_over_waits_between_attempts(t
 
 
 @pytest.mark.parametrize(
-    "fault", ["kill", pytest.param("reset", marks=pytest.mark.xfail(reason="partitions-7"))]
+    "fault", ["kill", "reset", pytest.param("partition", marks=pytest.mark.xfail(reason="partitions-7"))]
 )
 async def test_answer_continues_on_a_draining_replica_of_its_revision(tmp_path, fault):
     async with start_data_plane(tmp_path, 2, limits={"stall_timeout_s": 3}) as plane:
@@ -496,6 +497,14 @@ async def test_answer_continues_on_a_draining_replica_of_its_revision(tmp_path, 
         for handle in plane.replicas:
             handle.replica.is_draining = True
         await wait_until(lambda: not any(link.is_ready for link in links))
-        for link in [link for link in links if link.streams or fault == "reset"]:
+        plane.worker._subset.apply_update(DirectoryUpdate([], [link.slot_id for link in links]))
+        for link in [link for link in links if link.streams or fault != "kill"]:
             link.close()
+        if fault == "partition":
+            for handle in plane.replicas:
+                handle.proxy.is_forwarding.clear()
+            await asyncio.sleep(1)
+            for handle in plane.replicas:
+                # The controller terminates a draining machine that has no stream.
+                (handle.proxy.is_forwarding.set if handle.replica.stream_count else handle.kill)()
         assert await read_text(stream) == get_expected_text("hello", 300)

@@ -232,7 +232,7 @@ class ReplicaLink(Link[AgentFrame]):
         self.load.apply_status(status)
         if status.conversation_changes:
             self._owner.placements.apply_changes(self, status.conversation_changes)
-        self.is_draining = status.state == "draining"
-        was_ready, self.is_ready = self.is_ready, status.state == "ready"
-        if self.is_ready and not was_ready:
+        was_usable = self.is_ready or self.is_draining
+        self.is_ready, self.is_draining = status.state == "ready", status.state == "draining"
+        if (self.is_ready or self.is_draining) and not was_usable:
             self._owner.handle_link_ready(self)

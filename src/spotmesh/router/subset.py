@@ -55,6 +55,8 @@ class _Candidate:
     link: ReplicaLink | None = None
     failure_count: int = 0
     retry_at: float = 0.0
+    needed_until: float = 0.0
+    """A draining replica is not listed, but the streams that lost it may have nowhere else to resume."""
 
     def is_eligible(self) -> bool:
         """Return whether the replica takes new requests, or is expected to once it is linked."""
@@ -97,6 +99,7 @@ class LinkSubset:
         }
         self._credentials = credentials
         self._dispatcher = dispatcher
+        self._stall_timeout_s = config.limits.stall_timeout_s
         self._floor = config.min_ready_replicas
         self._verifies_floor = worker_index == 0
         """One worker of each router tells, without a controller, whether the floor holds."""
@@ -127,7 +130,7 @@ class LinkSubset:
         self._candidates = {
             slot_id: candidate
             for slot_id, candidate in self._candidates.items()
-            if candidate.is_listed or candidate.link
+            if candidate.is_listed or candidate.link or candidate.needed_until > time.monotonic()
         }
         if update.demand is not None:
             self._demand = update.demand
@@ -147,7 +150,7 @@ class LinkSubset:
         regions: set[str] = set()
         for candidate in self._ranking:
             link = candidate.link
-            if link is None and not candidate.is_listed:
+            if link is None and not candidate.is_listed and candidate.needed_until < now:
                 continue
             is_eligible = candidate.is_eligible()
             if candidate.is_pinned:
@@ -254,6 +257,8 @@ class LinkSubset:
             candidate.failure_count = 0
         else:
             candidate.failure_count = 1 if link.revision else min(candidate.failure_count + 1, 10)
+            if link.is_draining:
+                candidate.needed_until = time.monotonic() + self._stall_timeout_s
             shortest_s, longest_s = RETRY_DELAY_RANGE_S
             delay_s = min(longest_s, shortest_s * 2 ** (candidate.failure_count - 1))
             candidate.retry_at = time.monotonic() + delay_s * random.uniform(0.5, 1.0)
