@@ -239,3 +239,51 @@ def test_rollout_ends_when_both_the_demand_and_the_floors_reserve_fill_max_repli
     world.change_settings(revision="2")
     world.run_until(lambda: not world.holds_floor() or list_revisions(world) == {"2"}, 400)
     assert world.holds_floor()
+
+
+def test_rollout_launches_one_machine_at_a_time_in_a_region_that_is_cut_off(start_world):
+    world = start_world(build_single_cloud_config(3, 3, min_ready_replicas=3, min_regions=3, max_replicas=24))
+    market = world.markets["r0"]
+    market.on_launch = lambda machine: setattr(machine, "is_silent", True)
+    market.machines[0].is_silent = True
+    world.change_settings(revision="2")
+    world.run_for(100)
+    assert len(market.machines) <= 5
+
+
+def test_revision_from_before_a_teardown_is_not_launched_again(start_world):
+    world = start_world(build_config(4, 1, min_ready_replicas=4))
+    world.run_for(15)
+    world.change_settings(mode="teardown")
+    world.run_until(lambda: not world.read_records(), 60)
+    break_revision(world, world.markets, engine_error="exit code 1")
+    world.change_settings(mode="running")
+    world.run_until(world.holds_floor, 70)
+    assert list_revisions(world) == {"2"}
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_rollout_at_max_replicas_waits_for_a_sold_out_region_without_churn(start_world, policy):
+    config = build_single_cloud_config(
+        4, 3, policy=policy, min_ready_replicas=3, min_regions=3, max_replicas=4
+    )
+    world = start_world(config)
+    region = min(world.markets, key=lambda name: len(world.markets[name].machines))
+    set_capacity(world, region, 0)
+    world.change_settings(revision="2")
+    world.run_for(150)
+    machine_count = len(world.list_machines())
+    world.run_for(150)
+    assert len(world.list_machines()) == machine_count
+    set_capacity(world, region, 100)
+    world.run_until(lambda: list_revisions(world) == {"2"} and len(world.list_ready_machines()) == 4, 300)
+
+
+def test_engine_that_fails_a_restart_keeps_its_slot_during_a_pause(start_world):
+    world = start_world(build_config(3, 1, load_time_s=100, max_replicas=3))
+    world.change_settings(mode="paused")
+    machine = world.list_machines()[0]
+    machine.ready_at = world.now + 50
+    world.schedule(3, setattr, machine, "engine_error", "exit code 1")
+    world.run_for(60)
+    assert machine in world.list_ready_machines()

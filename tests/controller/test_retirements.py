@@ -292,3 +292,15 @@ def test_cordon_closes_the_silent_records_of_an_unconfigured_region(start_world)
     world.run_for(60)
     assert len(world.read_records()) == 3
     assert world.is_consistent()
+
+
+def test_links_that_just_closed_justify_no_retirement(start_world):
+    world = start_world(build_config())
+    old_machines = world.list_machines()
+    world.change_settings(revision="2")
+    world.run_until(lambda: len(world.list_ready_machines()) > 6, 20)
+    world.routers.clear()
+    for machine in world.list_machines():
+        machine.router_link_count = 0
+    world.run_for(5)
+    assert set(old_machines) <= set(world.list_serving_machines())

@@ -39,6 +39,8 @@ class Agent:
     smoothed_speed: float = 1.0
     state_since: float = -math.inf
     """When report.state last changed, if this process saw the change."""
+    linked_at: float = -math.inf
+    """The time of the last report with a router_link_count other than 0."""
     failure_count: int = 0
     """How often the engine has failed since it last served for STABLE_UPTIME_S."""
     failed_uptime_s: float = math.inf
@@ -101,6 +103,8 @@ class AgentRegistry:
             agent.connection, agent.directive, agent.closed_by_peer_at = connection, None, None
         weight = -math.expm1(-min(now - agent.reported_at, REPORT_TIMEOUT_S) / SPEED_SMOOTHING_S)
         agent.report, agent.reported_at = report, now
+        if report.router_link_count != 0:
+            agent.linked_at = now
         if previous.state == "ready":
             uptime_s = now - agent.state_since
             if uptime_s >= STABLE_UPTIME_S:

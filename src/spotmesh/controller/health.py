@@ -162,10 +162,7 @@ class HealthMonitor:
             return []
         # A machine that this controller cannot hear may still serve a router.
         names = {report.router_name for report in observer.routers.list_latest_reports(now)}
-        heard_count = sum(
-            agent.report.state == "ready" and agent.is_reporting(now)
-            for agent in observer.registry.agents.values()
-        )
+        heard_count = sum(agent.is_ready(now) for agent in observer.registry.agents.values())
         if (
             not names
             or observer.config.routers.keys() - names
@@ -297,8 +294,9 @@ class HealthMonitor:
         assessment.missing.add(record.slot_id)
         if is_first_load and (agent or record.created_at >= self._observer.get_observation_start()):
             assessment.failed_boots.append((record, cause))
+        is_slot_needed = is_fleet_full and self._observer.mirror.settings.mode == "running"
         if record.offering.region in self._reachable_since and (
-            duration_s > self._load_timeout_s or (is_fleet_full and self._take_token())
+            duration_s > self._load_timeout_s or (is_slot_needed and self._take_token())
         ):
             assessment.expired.append((record, cause))
 

@@ -92,6 +92,7 @@ class Reconciler:
                 self._tear_down_slot(record, record.slot_id in assessment.missing, now)
         if is_teardown:
             self._events.clear()
+            self._boot_failures.fallback_revision = None
             self.plan = Plan([], [], 0.0, 0)
         elif self._observer.has_inventory():
             self._launch_revision = self._boot_failures.choose_revision(
@@ -100,7 +101,7 @@ class Reconciler:
             snapshot, restrictions = self._build_snapshot(assessment, reachable_regions, now)
             self._gate.track_demand(snapshot, self._table.records)
             self.plan = self._policy.plan(snapshot)
-            self._launch_fallback_revision(snapshot, reachable_regions)
+            self._launch_fallback_revision(snapshot, reachable_regions - assessment.silent_regions)
             self._apply_launches(self.plan.launches, snapshot, restrictions)
             failures = [Retire(slot_id, "its engine keeps failing") for slot_id in assessment.crash_looping]
             for retirement in self._gate.select_retirements(
@@ -274,6 +275,12 @@ class Reconciler:
         if revision is None or not snapshot.launch_limit or not self._get_region_deficit(counts):
             return
         regions = reachable_regions.difference(counts, self._observer.mirror.settings.cordoned_regions)
+        # The snapshot omits probes and failed slots, so it may not show this method's own launches.
+        regions -= {
+            record.offering.region
+            for record in self._table.records.values()
+            if record.revision == revision and has_never_loaded(record)
+        }
         closed_offerings = self._launcher.backoff.get_unavailable(snapshot.now, is_below_floor=True)
         for offering in self._boot_failures.list_fallback_offerings(self._launch_revision):
             if offering.region in regions and offering in self._offerings - closed_offerings:

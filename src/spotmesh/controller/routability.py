@@ -17,6 +17,8 @@ class Routability:
         self._observer = observer
         self._error_at = -math.inf
         self._has_serving_router = False
+        self._unserved_at = -math.inf
+        """When there last was no serving router."""
 
     def update_routers(self, now: float) -> None:
         reports = [
@@ -27,6 +29,8 @@ class Routability:
             self.error = f"router {', '.join(names)} cannot read the control store or a controller's copy"
         elif self._observer.estimator.has_unreported_requests:
             self.error = "a router that does not report is serving clients"
+        if not reports:
+            self._unserved_at = now
         if self.error:
             self._error_at = now
 
@@ -37,7 +41,13 @@ class Routability:
         return self._get_stored_duration(record, now) >= LINK_DELAY_S and not self._lacks_link(record)
 
     def is_unreachable(self, record: SlotRecord, now: float) -> bool:
-        return self._lacks_link(record) and self._get_stored_duration(record, now) >= LINK_TIMEOUT_S
+        agent = self._observer.registry.get_agent(record)
+        if agent is None or not self._lacks_link(record):
+            return False
+        return (
+            min(now - agent.linked_at, now - self._unserved_at, self._get_stored_duration(record, now))
+            >= LINK_TIMEOUT_S
+        )
 
     def _get_stored_duration(self, record: SlotRecord, now: float) -> float:
         observation = self._observer.record_times.get_observation(record)

@@ -186,7 +186,8 @@ class Planner(abc.ABC):
         if self._reserves_region_slots:
             self._meet_in_any_pool(draft, self._region_floor)
             draft.reserve_slots(self._region_floor.get_deficit(draft.held.by_region))
-            self._reserves_region_slots = self._region_floor.get_deficit(draft.ready.by_region) > 0
+            lacks_region = self._region_floor.get_deficit(draft.ready.by_region) > 0
+            self._reserves_region_slots = lacks_region or bool(draft.outdated_replicas)
 
     def _free_slots_for_regions(self, draft: FleetDraft) -> None:
         """At max_replicas, give up replicas of the fullest regions for the regions that the floor lacks.
@@ -234,6 +235,7 @@ class Planner(abc.ABC):
             for pool, replica in draft.outdated_replicas + current:
                 if can_remove_replica(requirements, draft.ready.by_region, regions[pool]):
                     draft.retirements.append(Retire(replica.slot_id, reason))
+                    self._reserves_region_slots = True
                     return
 
     def _retire_outdated(self, draft: FleetDraft, size: FleetSize) -> None:
