@@ -217,3 +217,21 @@ async def test_stop_string_inside_the_end_of_turn_token_leaves_none_of_that_toke
     relay.handle_payload(json.dumps(event).encode())
     relay.finish_answer(token_text if relay.get_stop_token_id() == 2 else "")
     assert generation.text == expected_text
+
+
+@pytest.mark.parametrize(
+    ("delta", "stop", "token_text"),
+    [
+        ({"tool_calls": [{"index": 0, "function": {"name": "f", "arguments": "{}"}}]}, "}\n", "\n"),
+        ({"content": "a."}, ".<", "<|im_end|>"),
+    ],
+)
+async def test_stop_string_that_matched_in_markup_removes_no_output(delta, stop, token_text):
+    generation = RecordedGeneration(BODY | {"stop": stop})
+    relay = StreamRelay(Answer(generation, ID_TRAITS), ID_TRAITS, generation.record_activity)
+    events = [build_event(delta), build_event({}, "stop")]
+    events[1]["choices"][0].update(token_ids=[2], stop_reason=stop)
+    for event in events:
+        relay.handle_payload(json.dumps(event).encode())
+    relay.finish_answer(token_text if relay.get_stop_token_id() == 2 else "")
+    assert generation.message == {"role": "assistant", **assemble_message(events)}

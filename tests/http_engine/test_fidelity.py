@@ -1,6 +1,7 @@
 """The client's answer equals the engine's own, however tokens are grouped and wherever it is cut."""
 
 import random
+from dataclasses import replace
 
 import pytest
 from aiohttp import web
@@ -299,7 +300,6 @@ async def test_continuation_that_the_engine_would_drop_as_hidden_reasoning_is_re
     ("endpoint", "fields"),
     [
         ("responses", {"include_reasoning": False}),
-        ("responses", {"truncation": "auto"}),
         ("completions", {"truncate_prompt_tokens": 2}),
         ("completions", {"n_indent": 4}),
         ("chat", {"add_generation_prompt": False}),
@@ -382,3 +382,58 @@ async def test_prompt_of_token_ids_keeps_a_prefix_that_tokenizes_longer_than_it_
         cut = await run_attempts(engine, "completions", body)
         cut.outputs = [(b"", encode_entry(Entry(2, " a b c", may_hide_tokens=True)))]
         assert (await run_attempts(engine, "completions", body, after=cut)).text == " d"
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "fields"),
+    [("chat", {"response_format": {"type": "json_object"}}), ("chat", {}), ("messages", {})],
+)
+async def test_request_that_only_counts_tokens_neither_violates_a_grammar_nor_fails_a_resume(
+    endpoint, fields
+):
+    async with open_server(
+        is_vllm=False, script="So it is and was", group_sizes=[2 if endpoint == "chat" else 1]
+    ) as (server, engine):
+        engine.traits, create_answer, violations = (
+            replace(engine.traits, continues_schemas=True),
+            server.create_answer,
+            [],
+        )
+
+        def reject_baseline(path, request):
+            if "'a'" in str(request["messages"][-1]):
+                violations.append("response_format" in request)
+                raise web.HTTPBadRequest
+            return create_answer(path, request)
+
+        server.create_answer = reject_baseline
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, **fields))
+    assert violations and not any(violations)
+
+
+@pytest.mark.xfail(reason="answers-4", strict=True)
+async def test_sampled_answer_that_spells_a_special_token_resumes():
+    body = build_body("chat")
+    async with open_server(is_vllm=False, script="(<|file|>) and so much more") as (server, engine):
+        server.cut_counts = [9]
+        cut = await run_attempts(engine, "chat", body, 1)
+        server.script = "Another sample"
+        assert (await run_attempts(engine, "chat", body, after=cut)).outcome.result() == "finished"
+
+
+@pytest.mark.parametrize(("max_model_len", "expected_outcome"), [(4096, "finished"), (30, "not_resumable")])
+async def test_automatic_truncation_prevents_a_resume_only_if_it_could_apply(max_model_len, expected_outcome):
+    async with open_server(is_vllm=False, script="So it is", max_model_len=max_model_len) as (server, engine):
+        server.cut_counts = [4]
+        generation = await run_attempts(
+            engine, "responses", build_body("responses", limit=20, truncation="auto")
+        )
+    assert generation.outcome.result() == expected_outcome
+
+
+@pytest.mark.xfail(reason="answers-3", strict=True)
+async def test_deterministic_answer_with_a_penalty_resumes_without_generating_its_prefix_again():
+    async with open_server(is_vllm=True, script=" a" * 200) as (server, engine):
+        server.cut_counts = [190]
+        generation = await run_attempts(engine, "chat", build_body("chat", frequency_penalty=1, seed=1))
+    assert len(generation.token_times) < 20

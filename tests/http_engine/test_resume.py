@@ -163,3 +163,11 @@ async def test_non_streaming_answer_continues_or_starts_again_through_two_cuts(c
     assert json.loads(uncut.end) == json.loads(second.end) == json.loads(third.end)
     assert json.loads(third.end)["choices"][0]["message"]["content"] == ANSWER
     assert (len(third.token_times) < len(TOKENS)) == is_continued
+
+
+async def test_penalty_that_a_continuation_keeps_does_not_cost_a_replay():
+    body = CHAT_BODY | {"presence_penalty": 0.1, "seed": 1}
+    async with open_engine(has_timings=True) as (_, engine):
+        uncut, _ = await run_generation(engine, body)
+        resumed, _ = await run_generation(engine, body, uncut, 2)
+    assert (resumed.text, len(resumed.token_times)) == (ANSWER, len(TOKENS) - 2)

@@ -28,7 +28,7 @@ _MESSAGES_OBSTACLES = (*GRAMMAR_FIELDS, *_POSITION_FIELDS, "top_logprobs", "n_pr
 _TYPED_OBSTACLES = {"messages": _MESSAGES_OBSTACLES, "responses": (*_MESSAGES_OBSTACLES, "max_tokens")}
 READ_FIELDS = frozenset(
     {*OPAQUE_FIELDS, *_CHOICE_COUNT_FIELDS, *_LOGPROBS_FIELDS, *_TYPED_OBSTACLES["responses"]}
-    | {"stop", "stop_sequences", "include_reasoning", "truncation"}
+    | {"stop", "stop_sequences", "include_reasoning"}
     | {"response_format", "output_format", "output_config", "text"}
 )
 """The names with which this module calls a GetField."""
@@ -59,9 +59,8 @@ def allows_continuation(endpoint: Endpoint, get_field: GetField) -> bool:
         return not (
             any(map(get_field, obstacles))
             or has_output_schema(endpoint, get_field)
-            # The server may drop a continuation that it takes for hidden reasoning, or truncate the prefix.
+            # The server may drop a continuation that it takes for hidden reasoning.
             or get_field("include_reasoning") is False
-            or get_field("truncation") == "auto"
         )
     return not (
         any(map(get_field, OPAQUE_FIELDS))

@@ -25,6 +25,7 @@ from spotmesh.agent.answer.deltas import (
     TEXT_LABELS,
     JsonObject,
     build_arguments_delta,
+    is_json,
     merge_delta,
 )
 from spotmesh.agent.answer.errors import NotResumableError
@@ -357,6 +358,9 @@ class Answer:
 def _remove_suffix(delta: JsonObject, label: str, suffix: str) -> None:
     if label == "tool_calls":
         delta, label = delta[label][-1].get("function") or {}, "arguments"
+        if is_json(arguments := str(delta.get(label))) and not arguments.endswith(suffix):
+            # The stop string matched in the markup that follows the arguments.
+            return
     if isinstance(text := delta.get(label), str):
         # The engine's parser may have taken the end of suffix for markup.
         while not text.endswith(suffix):

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import msgspec
+
 JsonObject = dict[str, Any]
 
 CONTENT = "content"
@@ -24,6 +26,14 @@ def list_arguments(delta: JsonObject) -> list[tuple[int, str]]:
             case {"index": int(index), "function": {"arguments": str(text)}}:
                 parts.append((index, text))
     return parts
+
+
+def is_json(text: str) -> bool:
+    try:
+        msgspec.json.decode(text, type=msgspec.Raw)
+    except (msgspec.DecodeError, RecursionError):
+        return False
+    return True
 
 
 def merge_delta(message: JsonObject, delta: JsonObject) -> None:

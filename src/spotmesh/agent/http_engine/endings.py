@@ -2,8 +2,7 @@
 
 from collections import defaultdict
 
-import msgspec
-
+from spotmesh.agent.answer.deltas import is_json
 from spotmesh.agent.answer.errors import EngineError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
@@ -18,12 +17,7 @@ class CallArguments:
         self._parts_by_index[call_index].append(text)
 
     def has_invalid_json(self) -> bool:
-        try:
-            for parts in self._parts_by_index.values():
-                msgspec.json.decode("".join(parts) or "{}", type=msgspec.Raw)
-        except (msgspec.DecodeError, RecursionError):
-            return True
-        return False
+        return not all(is_json("".join(parts) or "{}") for parts in self._parts_by_index.values())
 
 
 async def rule_out_abort(client: ServerClient, generation: Generation, traits: EngineTraits) -> None:

@@ -67,7 +67,7 @@ class Exchange:
 
     async def _resume_answer(self) -> None:
         answer, request, prefix = self._answer, self._request, self._answer.prefix
-        if prefix.texts and is_replay_preferred(request, prefix) and await self._try_replay():
+        if prefix.texts and is_replay_preferred(request, prefix, self._traits) and await self._try_replay():
             return
         try:
             fields = (
@@ -131,11 +131,16 @@ class Exchange:
         request, prefix = self._request, self._answer.prefix
         adds_message = request.is_chat and not (request.has_prefill or prefix.has_reasoning)
         baseline = Prefix({CONTENT: "a"}, token_count=1) if adds_message else Prefix()
-        baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
-        return await self._fetch_prompt_count(prefix) - baseline_count
+        with contextlib.suppress(RequestRejectedError):
+            baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
+            return await self._fetch_prompt_count(prefix) - baseline_count
+        return prefix.token_count
 
     async def _fetch_prompt_count(self, prefix: Prefix) -> int:
         fields = continue_from_text(self._request, prefix, self._traits).fields
+        if prefix.texts:
+            # llama.cpp gives a continued message to the grammar, which the baseline would violate.
+            fields.pop("response_format", None)
         token_count = await self._client.fetch_prompt_count(self._path, fields)
         self._generation.record_activity()
         return token_count

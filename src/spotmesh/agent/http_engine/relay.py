@@ -121,13 +121,13 @@ class StreamRelay:
     def get_stop_token_id(self) -> int | None:
         """Return the token that ended the answer, if include_stop_str_in_output may have added its text."""
         choice = self._last_choice
-        if not (self._includes_stop_text and choice and choice.token_ids and choice.get_output()):
+        if not (self._includes_stop_text and choice and choice.token_ids):
             return None
         if isinstance(choice.stop_reason, str):
             # A stop string such as `end` also matches that added text, as in `<|im_end|>`.
             text = "".join(value for value in choice.get_output().values() if isinstance(value, str))
-            return choice.token_ids[-1] if "<" in text.removesuffix(choice.stop_reason) else None
-        return None if choice.finish_reason == "length" else choice.token_ids[-1]
+            return choice.token_ids[-1] if "<" in text + choice.stop_reason else None
+        return choice.token_ids[-1] if choice.get_output() and choice.finish_reason != "length" else None
 
     def finish_answer(self, stop_token_text: str = "") -> None:
         choice = self._last_choice

@@ -149,8 +149,14 @@ class TypedExchange:
             raise NotResumableError("the prefix spells a special token")
         # A template may add tokens to a continued message, so the baseline is a message of one token.
         baseline = Prefix([Block("text", "a", "msg_probe")], 1) if shape == ("text",) else Prefix()
-        baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
-        prefix.token_count = max(prefix.token_count, await self._fetch_prompt_count(prefix) - baseline_count)
+        prompt_count = None
+        with contextlib.suppress(RequestRejectedError):
+            baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
+            prompt_count = await self._fetch_prompt_count(prefix)
+            prefix.token_count = max(prefix.token_count, prompt_count - baseline_count)
+        max_prompt_count = (self._max_model_len or 0) - (self._fields.get(self._dialect.limit_field) or 1)
+        if self._fields.get("truncation") == "auto" and (prompt_count or math.inf) >= max_prompt_count:
+            raise NotResumableError("the engine may truncate the continued prompt")
         if (limit := self._fields.get(self._dialect.limit_field)) and prefix.token_count >= limit:
             prefix.token_count, prefix.is_at_limit = limit, True
         return build_continuation(type(self._dialect), self._fields, prefix)
@@ -158,10 +164,7 @@ class TypedExchange:
     async def _fetch_prompt_count(self, prefix: Prefix) -> int:
         dialect_type = type(self._dialect)
         fields = build_continuation(dialect_type, self._fields, prefix) if prefix.blocks else self._fields
-        try:
-            result = await generate_one_token(self._client, dialect_type, fields)
-        except RequestRejectedError as error:
-            raise NotResumableError(f"counting the prefix failed: {error}") from None
+        result = await generate_one_token(self._client, dialect_type, fields)
         self._generation.record_activity()
         return result.prompt_token_count
 
