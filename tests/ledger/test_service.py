@@ -229,7 +229,26 @@ async def test_idle_ledger_whose_store_reads_but_does_not_write_stays_unavailabl
     assert await complete_id(client, b"id") is Verdict.GRANTED
 
 
-@pytest.mark.parametrize("step_s", [-120, -8 * 3600, 8 * 3600])
+async def test_server_whose_clock_steps_back_is_unavailable_until_a_standby_takes_over(
+    deployment, monkeypatch
+):
+    skew_s = 0
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            server_module, "RequestLog", partial(RequestLog, clock=Clock(lambda: time.time() + skew_s))
+        )
+        deployment.start_servers("s0-0")
+        client = await deployment.start_client()
+    skew_s = -120
+    claim = asyncio.create_task(claim_id(client, format_uuid7(time.time())))
+    await wait_for_availability(client, False)
+    assert "s0-0: the server's clock is over 60 s behind" in client.unavailable_reason
+    assert "s0-1: unreachable" in client.unavailable_reason
+    deployment.start_servers("s0-1")
+    assert (await claim)[0] is Verdict.GRANTED
+
+
+@pytest.mark.parametrize("step_s", [120, 8 * 3600])
 async def test_server_whose_clock_differs_from_the_routers_judges_uuid7s_correctly(
     deployment, monkeypatch, step_s
 ):

@@ -134,3 +134,20 @@ def test_rollback_that_no_process_witnessed_is_detected(shard):
     shard.commit(shard.start_log(), b"first", 1)
     lost_id = lose_commit(shard)
     assert shard.commit(shard.start_log(), lost_id, 2) is not Verdict.GRANTED
+
+
+def test_fast_routers_stop_a_server_only_for_an_id_that_would_raise_the_watermark(shard):
+    log = start_log(shard, 0, [8 * 3600])
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s() + 8 * 3600), 2) is Verdict.UNAVAILABLE
+    shard.advance(log, 3900, interval_s=100)
+    log.set_router_clocks([])
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 3) is Verdict.GRANTED
+
+
+@pytest.mark.xfail(reason="storage-12: the server and a client are ahead together", strict=True)
+def test_id_that_a_fast_server_accepted_does_not_block_current_ones(shard):
+    log = start_log(shard, 8 * 3600, [0])
+    shard.commit(log, format_uuid7(shard.time.get_wall_s() + 8 * 3600), 1)
+    shard.advance(log, 3900, interval_s=100)
+    assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 2) is Verdict.GRANTED

@@ -58,3 +58,9 @@ def test_members_fail_closed(disks, reason):
     for plan in plan_for_all(disks):
         assert plan.may_need_operator
         assert reason in plan.reason
+
+
+@pytest.mark.xfail(reason="recovery-3: members of ce442ee do not store recovery IDs", strict=True)
+def test_store_that_was_recovered_during_the_upgrade_restarts_unattended():
+    disks = [replace(create_disk(10**6, 1, 9), recovery_ids=(7,)), *[create_disk(10**6, 2, 20)] * 2]
+    assert any(isinstance(plan, Seed) for plan in plan_for_all(disks))

@@ -139,3 +139,17 @@ def test_writes_need_a_majority_of_the_configured_members(monkeypatch, do_all_re
         assert len(world.processes[world.names[0]].voter_ids) == 5
 
     run_world(0, operate, member_count=5)
+
+
+@pytest.mark.xfail(reason="recovery-2", raises=AssertionError, strict=True)
+def test_one_of_three_members_is_replaced_by_a_rolling_restart():
+    async def operate(world):
+        await world.kill_member(world.names[-1])
+        world.names = [*world.names[:-1], "replacement"]
+        world.disks["replacement"] = Disk()
+        await world.start_and_settle(["replacement"])
+        await world.kill_member(world.names[0])
+        await world.start_and_settle(world.names[:1])
+        assert world.is_serving(world.names[0])
+
+    run_world(0, operate)

@@ -117,3 +117,24 @@ async def test_database_restored_from_an_sql_dump_opens(tmp_path):
     store = SqliteStore(str(tmp_path / "restored.db"))
     assert await read_value(store, "key") == b"1"
     await store.close()
+
+
+@pytest.mark.parametrize("pattern", ["*-shm", "*-wal", "*.db-*"])
+async def test_database_reopens_only_after_every_user_of_the_deleted_files_has_left(
+    tmp_path, monkeypatch, pattern
+):
+    stores = [SqliteStore(str(tmp_path / "store.db")) for _ in range(2)]
+    for store in stores:
+        await store.commit([], [Put("before", b"1")])
+        await read_value(store, "before")
+    for path in list(tmp_path.glob(pattern)):
+        path.unlink()
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite_database, "LOCK_TIMEOUT_S", 0.2)
+        for store, message in ((stores[0], "deleted"), (stores[0], "is locked"), (stores[1], "deleted")):
+            with pytest.raises(StoreUnavailableError, match=message):
+                await read_value(store, "before")
+    for store in stores:
+        assert await store.commit([], [Put("after", b"1")])
+        assert await read_value(store, "before") == b"1"
+        await store.close()

@@ -12,8 +12,9 @@ A full store refuses the append that would record a trim, so expired batches are
 TRIMS_RECORDED_KEY. A process that finds the oldest batches missing for any other cause appends no ID until
 they have expired.
 
-A UUIDv7's time is judged by two wall clocks, this server's and the routers'. Either may be wrong, so the ID
-is accepted if one of them finds it current. Only a recovery stores a clock reading, and needs both to agree.
+A UUIDv7 is too old only by both this server's clock and the routers'. It is never accepted ahead of this
+server's clock, because its time ends up in the watermark. If the routers find such an ID current, the server
+stops. Only a recovery stores a clock reading, and needs both clocks to agree.
 """
 
 import logging
@@ -94,6 +95,7 @@ class RequestLog:
         self._writer_id = CHECKSUM_WRITER_ID | self._rng.getrandbits(63) | 1
         self._page_batch_count = TAIL_BATCH_COUNT
         self.conflict_count = 0
+        self._has_seen_disputed_id = False
         self._router_clock_offset_s: float | None = None
         """The routers' wall clock less this process's monotonic clock. None while no router reports one."""
         self._reset(epoch=0)
@@ -138,6 +140,12 @@ class RequestLog:
         times_ms = self.get_wall_times_ms()
         return self.is_watermark_provisional and max(times_ms) - min(times_ms) > MAX_ID_LEAD_MS
 
+    def is_clock_disputed(self) -> bool:
+        """Return whether the routers and a client are both ahead of this server."""
+        lag_ms = self.get_latest_wall_ms() - self.get_wall_times_ms()[0]
+        self._has_seen_disputed_id &= lag_ms > MAX_ID_LEAD_MS
+        return self._has_seen_disputed_id
+
     def get_watermark_ms(self) -> int:
         if not self.is_watermark_provisional:
             return self.head.watermark_ms
@@ -157,7 +165,10 @@ class RequestLog:
         return self.batches.get_nonce(checkpoint.position) == checkpoint.nonce
 
     def get_verdicts(self, records: Records) -> NDArray[np.uint8]:
-        """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended."""
+        """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended.
+
+        The verdicts are void if is_clock_disputed() holds afterwards.
+        """
         tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
         verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         is_current = np.zeros(len(records), np.bool_)
@@ -165,7 +176,11 @@ class RequestLog:
             is_current |= (times_ms >= max(0, now_ms - self._retention_ms)) & (
                 times_ms <= now_ms + MAX_ID_LEAD_MS
             )
-        verdicts[(times_ms > 0) & (~is_current | (times_ms < self.get_watermark_ms()))] = Verdict.EXPIRED
+        is_ahead = times_ms > self.get_wall_times_ms()[0] + MAX_ID_LEAD_MS
+        self._has_seen_disputed_id |= bool((is_ahead & is_current).any())
+        verdicts[(times_ms > 0) & (is_ahead | ~is_current | (times_ms < self.get_watermark_ms()))] = (
+            Verdict.EXPIRED
+        )
         verdicts[tokens > 0] = Verdict.COMPLETED
         verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
         return verdicts
@@ -179,6 +194,8 @@ class RequestLog:
                 await self._append_batch(records[:0])
             return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         verdicts = self.get_verdicts(records)
+        if self.is_clock_disputed():
+            return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         rows = np.flatnonzero(verdicts == Verdict.UNAVAILABLE)
         # Of several attempts at one ID, the first is appended, and the retry finds the ID completed.
         rows = rows[np.unique(records[rows, DIGEST_HIGH] >> np.uint64(1), return_index=True)[1]]
@@ -205,7 +222,7 @@ class RequestLog:
     async def _append_batch(self, records: Records) -> bool:
         if self.is_awaiting_expiry() or self.is_awaiting_clocks():
             return False
-        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self.get_latest_wall_ms()
+        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self.get_wall_times_ms()[0]
         first_position, watermark_ms = self.batches.plan_trim(log_time_ms, wall_time_ms, self._retention_ms)
         if self.is_prefix_missing:
             watermark_ms = max(watermark_ms, self.batches.get_prefix_watermark_ms())
@@ -246,7 +263,7 @@ class RequestLog:
     async def _delete_expired_batches(self, compare: Compare) -> None:
         """Keep the last expired batch, which shows a reader that the deleted ones have expired."""
         count = self.batches.count_expired(
-            self._get_log_time_ms(), self.get_latest_wall_ms(), self._retention_ms
+            self._get_log_time_ms(), self.get_wall_times_ms()[0], self._retention_ms
         )
         start = max(self._first_undeleted_position, self.batches.first_position)
         end = min(self.batches.first_position + count - 1, start + MAX_TRIMMED_BATCHES)

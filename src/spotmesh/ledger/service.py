@@ -181,6 +181,11 @@ class LedgerService:
                 f"the batches before {self.log.batches.first_position} are missing; this server resumes once "
                 f"ledger.retention_s has passed for them, or after `{RECOVERY_COMMAND} --discard-log`"
             )
+        if self.log.is_clock_disputed():
+            return (
+                f"the server's clock is over {MAX_ID_LEAD_MS // 1000} s behind that of most routers and a "
+                "client, so it would refuse current UUIDv7 IDs"
+            )
         if self.log.is_awaiting_clocks():
             return (
                 f"the server's clock and that of most routers differ by over {MAX_ID_LEAD_MS // 1000} s; "
@@ -247,6 +252,8 @@ class LedgerService:
         if not attempts:
             return
         log_verdicts = self.log.get_verdicts(_build_attempt_records(attempts)).tobytes()
+        if self.log.is_clock_disputed():
+            return
         checkpoint, replies = self.log.head.get_checkpoint(), []
         for session, keys, codes in _split_verdicts(attempts, log_verdicts):
             acquire_claim = session.acquire_claim

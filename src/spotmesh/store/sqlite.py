@@ -1,6 +1,7 @@
 """The embedded backend: one SQLite file that the processes of one machine share."""
 
 import asyncio
+import contextlib
 import sqlite3
 from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -30,7 +31,8 @@ CHANGE_LOG_BYTES = 32 << 20
 class _DatabaseThread:
     """One connection, used only by its own thread."""
 
-    def __init__(self, database_file: str, change_log_bytes: int) -> None:
+    def __init__(self, database_file: str, change_log_bytes: int, on_replaced: Callable[[], None]) -> None:
+        self._on_replaced = on_replaced
         self._database_file = database_file
         self._change_log_bytes = change_log_bytes
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
@@ -54,6 +56,10 @@ class _DatabaseThread:
             await asyncio.wrap_future(self._executor.submit(self._disconnect))
             self._executor.shutdown(wait=False)
 
+    def schedule_disconnect(self) -> None:
+        with contextlib.suppress(RuntimeError):  # The store is closed.
+            self._executor.submit(self._disconnect)
+
     def _execute(self, operation: Callable[[Database], T]) -> T:
         if self._database is None:
             self._database = Database(self._database_file, self._change_log_bytes)
@@ -62,6 +68,7 @@ class _DatabaseThread:
             if not self._database.is_replaced():
                 return result
         self._disconnect()
+        self._on_replaced()
         raise StoreUnavailableError(f"{self._database_file}: its files were deleted, replaced or truncated")
 
     def _disconnect(self) -> None:
@@ -73,8 +80,13 @@ class _DatabaseThread:
 class SqliteStore:
     def __init__(self, database_file: str, change_log_bytes: int = CHANGE_LOG_BYTES) -> None:
         # Reads have their own connection, so that they do not wait behind an fsync or the write lock.
-        self._reader = _DatabaseThread(database_file, change_log_bytes)
-        self._writer = _DatabaseThread(database_file, change_log_bytes)
+        self._reader = _DatabaseThread(database_file, change_log_bytes, self._disconnect_threads)
+        self._writer = _DatabaseThread(database_file, change_log_bytes, self._disconnect_threads)
+
+    def _disconnect_threads(self) -> None:
+        """An idle connection to replaced files would keep every process from reopening the database."""
+        self._reader.schedule_disconnect()
+        self._writer.schedule_disconnect()
 
     async def read_range(self, start_key: str, end_key: str, limit: int = 0) -> RangeResult:
         return await self._reader.call(lambda database: database.read_range(start_key, end_key, limit))

@@ -6,8 +6,9 @@ import secrets
 import shutil
 import sqlite3
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 from spotmesh.store.base import (
     Change,
@@ -20,6 +21,8 @@ from spotmesh.store.base import (
     WatchInterruptedError,
     get_delete_end,
 )
+
+T = TypeVar("T")
 
 LOCK_TIMEOUT_S = 3.0
 LOCK_RETRY_INTERVAL_S = 0.002
@@ -59,10 +62,35 @@ def _stat_same_file(path: Path, expected: os.stat_result) -> os.stat_result | No
     return stat if os.path.samestat(stat, expected) else None
 
 
+def _retry_while_busy(operation: Callable[[], T]) -> T:
+    # SQLite's own busy handler backs off to 100 ms, which starves a writer behind a busy one.
+    deadline = time.monotonic() + LOCK_TIMEOUT_S
+    while True:
+        try:
+            return operation()
+        except sqlite3.OperationalError as error:
+            if not error.sqlite_errorname.startswith("SQLITE_BUSY") or time.monotonic() > deadline:
+                raise
+        time.sleep(LOCK_RETRY_INTERVAL_S)
+
+
+def _require_no_connections(path: Path) -> bool:
+    """Raise SQLITE_BUSY while a connection could still use a deleted -wal or -shm file.
+
+    Connections with different versions of those files would corrupt the database.
+    """
+    with contextlib.closing(sqlite3.connect(path, timeout=0, isolation_level=None)) as connection:
+        connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+        return bool(connection.execute("PRAGMA user_version").fetchall())
+
+
 class Database:
     def __init__(self, database_file: str, change_log_bytes: int) -> None:
         self._change_log_bytes = change_log_bytes
         path = Path(database_file)
+        # In this order, the checks cannot take a concurrent creator's file for a deleted database's.
+        if (shm_path := Path(f"{path}-shm")).exists() and not path.exists():
+            shm_path.unlink(missing_ok=True)
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)
             # mknod opens no descriptor: closing one would release this process's locks on the file.
@@ -72,6 +100,8 @@ class Database:
         self._wal_path = Path(f"{self._path}-wal")
         self._file_stat = self._path.stat()
         self._has_been_full = False
+        wal_paths = (self._wal_path, Path(f"{self._path}-shm"))
+        _retry_while_busy(lambda: all(map(Path.exists, wal_paths)) or _require_no_connections(path))
         self._connection = sqlite3.connect(path, timeout=0, isolation_level=None)
         try:
             self._execute("PRAGMA journal_mode = WAL")
@@ -83,13 +113,13 @@ class Database:
                     for statement in () if self._has_schema() else _SCHEMA:
                         self._execute(statement)
             self._page_bytes = int(self._execute("PRAGMA page_size").fetchone()[0])
-            self._wal_stats = {item: item.stat() for item in (self._wal_path, Path(f"{self._path}-shm"))}
+            self._wal_stats = {item: item.stat() for item in wal_paths}
         except (sqlite3.Error, OSError):
             self._connection.close()
             raise
 
     def close(self) -> None:
-        if self.is_replaced() and self._has_database_file():
+        if not self._wal_path.exists() and self._has_database_file():
             # Only this descriptor still reaches the commits in a deleted write-ahead log.
             with contextlib.suppress(sqlite3.Error):
                 self._execute("PRAGMA wal_checkpoint(TRUNCATE)")
@@ -166,15 +196,7 @@ class Database:
             self._delete_lease(lease_id)
 
     def _execute(self, statement: str, parameters: Sequence[object] = ()) -> sqlite3.Cursor:
-        # SQLite's own busy handler backs off to 100 ms, which starves a writer behind a busy one.
-        deadline = time.monotonic() + LOCK_TIMEOUT_S
-        while True:
-            try:
-                return self._connection.execute(statement, parameters)
-            except sqlite3.OperationalError as error:
-                if not error.sqlite_errorname.startswith("SQLITE_BUSY") or time.monotonic() > deadline:
-                    raise
-            time.sleep(LOCK_RETRY_INTERVAL_S)
+        return _retry_while_busy(lambda: self._connection.execute(statement, parameters))
 
     @contextlib.contextmanager
     def _transaction(self, mode: str) -> Iterator[None]:
