@@ -1,6 +1,7 @@
 """A region's errors neither end a controller nor keep the fleet from the markets that sell."""
 
 import asyncio
+import itertools
 
 import pytest
 from msgspec.structs import replace
@@ -78,6 +79,15 @@ def test_region_is_used_again_once_its_launches_succeed(start_world, error_type)
     world.run_for(200)
     world.markets["r0"].launch_error = None
     world.run_until(lambda: world.leader.get_status().ready_regions == 2, RECOVERY_TIMEOUT_S)
+
+
+def test_only_region_is_used_at_the_rate_that_it_accepts(start_world):
+    world = start_world(build_config(40, 1, min_ready_replicas=40, max_replicas=40), is_converged=False)
+    market = world.markets["r0"]
+    market.calls_per_s, market.call_burst = 0.25, 1
+    world.run_until(lambda: len(world.list_machines()) == 40, 400)
+    times = [call[0] for call in market.launch_calls]
+    assert max(later - earlier for earlier, later in itertools.pairwise(times)) < 10
 
 
 def test_throttling_warning_ends_with_any_launch_in_the_region(start_world):

@@ -1,5 +1,7 @@
 """Demand while a router's reports are missing, interrupted, or come from two processes."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
@@ -66,6 +68,24 @@ def test_forecast_stays_while_a_router_and_its_replicas_have_never_reported(star
         machine.is_silent = True
     world.leader.crash(restart_after_s=1)
     assert serve_streams(world, 0, 240) >= 0.95 * STREAM_COUNT
+
+
+@pytest.mark.parametrize(("unreported_count", "expected_share"), [(0, 0.0), (2, 1.0)])
+def test_sampling_noise_of_light_traffic_is_not_taken_for_a_silent_routers_clients(
+    unreported_count, expected_share
+):
+    def sample_stream_count():
+        return sum(rng.random() < 0.02 for _ in range(100))
+
+    rng, estimator, verdicts = random.Random(1), DemandEstimator(build_config()), []
+    estimator.record_report(DemandReport("silent", "r0", 1.0, 0, 0, 0, 0, 0, [], []), 0)
+    for second in range(2000):
+        estimator.record_report(
+            DemandReport("router", "r0", 1.0, sample_stream_count(), 3, 3, 0, 0, [], []), second
+        )
+        estimator.update(second, open_request_count=sample_stream_count() + unreported_count)
+        verdicts.append(estimator.has_unreported_requests)
+    assert sum(verdicts) / len(verdicts) == pytest.approx(expected_share, abs=0.03)
 
 
 def test_two_processes_of_one_router_add_up():

@@ -196,7 +196,10 @@ class DemandEstimator:
             self._unreported_counts.append(math.inf)
         else:
             reported_count = sum(item.open_stream_count + item.flex_open_stream_count for item in reports)
-            self._unreported_counts.append(open_request_count - (1 + UNREPORTED_SHARE) * reported_count)
+            # Three standard deviations of the mean difference between two Poisson counts.
+            noise_count = 3 * math.sqrt(2 * reported_count / COMPARISON_LENGTH)
+            margin_count = UNREPORTED_SHARE * reported_count + noise_count
+            self._unreported_counts.append(open_request_count - reported_count - margin_count)
         return sum(self._unreported_counts) > 0
 
     def _select_window(self, report: DemandReport, now: float) -> _RouterWindow:

@@ -40,7 +40,7 @@ WARNING_DURATION_S = 1800.0
 UNRESOLVED_TIMEOUT_S = 20.0
 """Calls that have only been throttled, or had an unknown outcome, for this long count as a refusal."""
 MAX_QUEUE_DURATION_S = 45.0
-"""Throttling that has delayed a launch for this long counts as a refusal, even if some calls succeed."""
+"""Throttling that has delayed a launch for this long counts as a refusal, if another region may sell."""
 
 logger = logging.getLogger(__name__)
 
@@ -212,9 +212,9 @@ class Launcher:
                 )
             except ThrottledError as error:
                 pacer.record_throttled(sent_at)
-                if (
-                    sent_at - pacer.throttled_since >= UNRESOLVED_TIMEOUT_S
-                    or sent_at - pending.queued_at >= MAX_QUEUE_DURATION_S
+                if sent_at - pacer.throttled_since >= UNRESOLVED_TIMEOUT_S or (
+                    sent_at - pending.queued_at >= MAX_QUEUE_DURATION_S
+                    and self._has_other_market(record.offering.region)
                 ):
                     self._record_refusal(record, error, sent_at)
                 continue
@@ -280,6 +280,19 @@ class Launcher:
         # A stockout answers a replay at once. Without complete listings, only a replay can resolve the slot.
         is_region_failing = is_refused and any(item.region == offering.region for item in self._failures)
         return not (pending.is_overdue or is_region_failing) or not market.has_complete_listing
+
+    def _has_other_market(self, region: str) -> bool:
+        """Whether a usable region other than `region` has an offering whose last launch was not refused."""
+        observer = self._observer
+        return any(
+            Offering(name, zone, capacity_type) not in self.refusal_times
+            for name, market in observer.markets.items()
+            if name != region
+            and market.is_reachable
+            and name not in observer.mirror.settings.cordoned_regions
+            for zone in observer.config.regions[name].zones
+            for capacity_type in CAPACITY_TYPES
+        )
 
     def _was_refused_since(self, offering: Offering, time: float) -> bool:
         return self.refusal_times.get(offering, -math.inf) >= time

@@ -1,0 +1,21 @@
+# leaders-4: a stopped router is reported as serving clients
+
+An independent model tester found this regression at 33b18cd, on real processes. Under light traffic, retirements were
+blocked for 84 and 27 of 180 s.
+
+## Cause
+
+Replicas' and routers' counts of open requests are sampled at different times. The margin of 5% was far below the noise of a
+small count.
+
+## Fix
+
+The margin also has three standard deviations of that noise.
+
+## Test
+
+`test_sampling_noise_of_light_traffic_is_not_taken_for_a_silent_routers_clients` in tests/controller/test_silent_routers.py.
+
+## Cost
+
+Beside 2 reported streams, a silent router with about one stream is not noticed.
