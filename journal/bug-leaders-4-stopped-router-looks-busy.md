@@ -12,6 +12,12 @@ small count.
 
 The margin also has three standard deviations of that noise.
 
+## Still open
+
+The margin assumes a full window, so the script still had a false warning in 1 of 180 s, at its fifth sample. A margin that fits the
+number of samples was tried. It let a rollout drain replicas in the first seconds of a busy router's silence, and failed
+`test_rollout_waits_for_a_silent_router_only_while_it_has_clients`. A short needless wait is the safer error.
+
 ## Test
 
 `test_sampling_noise_of_light_traffic_is_not_taken_for_a_silent_routers_clients` in tests/controller/test_silent_routers.py.
