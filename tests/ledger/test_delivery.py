@@ -6,7 +6,7 @@ from unittest.mock import Mock
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.ledger.client import COMMIT_TIMEOUT_TICKS, _ShardClient
 from spotmesh.ledger.delivery import MIN_BATCH_SIZE
-from spotmesh.protocol.ledger import Checkpoint, Verdict
+from spotmesh.protocol.ledger import Checkpoint, Verdict, make_revocation
 from tests.support.data_plane import wait_until
 
 COMMIT_COUNT = 4 * MIN_BATCH_SIZE
@@ -40,8 +40,9 @@ async def test_many_verdicts_yield_to_the_event_loop_and_arrive_once_in_order():
 async def test_queued_verdict_is_dropped_by_a_release_and_does_not_time_out():
     client, delivered = grant_many_commits()
     released_token = COMMIT_COUNT - 2
-    client.release(released_token)
+    client.release(b"key", released_token)
     for _ in range(COMMIT_TIMEOUT_TICKS + 1):
         client.advance_tick()
     await wait_until(lambda: len(delivered) >= COMMIT_COUNT - 1)
     assert delivered == [(token, Verdict.GRANTED) for token in range(COMMIT_COUNT) if token != released_token]
+    assert list(client.revocations.items()) == [make_revocation(b"key", released_token)[::-1]]

@@ -35,6 +35,22 @@ def test_index_holds_every_retained_record_and_no_other(seed, steps, distinct_ha
     assert len(index) == index.get_byte_count() == 0
 
 
+@settings(max_examples=50)
+@given(seed=st.integers(0, 2**32), distinct_hash_count=st.sampled_from([1, 3, 2**63]))
+def test_index_returns_the_latest_token_of_an_id(seed, distinct_hash_count):
+    """An earlier token may be revoked, and would then free a completed ID."""
+    rng = np.random.default_rng(seed)
+    index = Index(retention_ms=1000, hash_seed=int(rng.integers(2**63)) * 2, min_capacity=100)
+    records = generate_records(rng, 20)
+    records[:, DIGEST_LOW] %= np.uint64(distinct_hash_count)
+    index.insert(records, 0, 0)
+    for position in range(1, 30):
+        rows = rng.permutation(20)[: rng.integers(20)]
+        records[rows, TOKEN] = generate_records(rng, len(rows))[:, TOKEN]
+        index.insert(records[rows], position, position * 10)
+        assert (index.find_tokens(records) == records[:, TOKEN]).all()
+
+
 def test_digest_of_zero_is_not_an_empty_slot():
     index, records = Index(1000, 1), np.array([[0, 0, 5, 0]], np.uint64)
     index.insert(np.array([[8, 0, 9, 0]], np.uint64), 1, 0)

@@ -318,7 +318,6 @@ async def test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback(
     assert Verdict.GRANTED not in verdicts
 
 
-@pytest.mark.xfail(reason="known-5", strict=True)
 async def test_id_whose_grant_never_reached_its_worker_can_be_retried(
     deployment, client, short_timeouts, monkeypatch
 ):
@@ -338,6 +337,50 @@ async def test_id_whose_grant_never_reached_its_worker_can_be_retried(
     store.is_down = False
     await wait_for_availability(client, True)
     assert await complete_id(client, b"id") is Verdict.GRANTED
+
+
+async def test_attempt_that_is_released_before_its_grant_arrives_leaves_the_id_free(
+    deployment, client, monkeypatch
+):
+    store, key, verdicts = deployment.stores[0], make_key(b"id"), []
+    token = client.claim(key, verdicts.append)
+    is_released = asyncio.Event()
+
+    async def commit_and_release(compares, writes):
+        revision = await MemoryStore.commit(store, compares, writes)
+        if any(key.digest in value for value in store.values.values()):
+            client.release(key, token)
+            is_released.set()
+        return revision
+
+    monkeypatch.setattr(store, "commit", commit_and_release)
+    client.commit(key, token, verdicts.append)
+    await is_released.wait()
+    assert (await claim_id(client, b"id"))[0] is Verdict.GRANTED
+    assert [await complete_id(client, b"id") for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
+    assert verdicts == []
+
+
+async def test_revocation_outlasts_its_server_and_frees_only_its_own_attempt(deployment, client):
+    _, token = await claim_id(client, b"id")
+    assert await commit_id(client, b"id", token) is Verdict.GRANTED
+    await deployment.stop("s0-0")
+    client.revoke(make_key(b"id"), token)
+    deployment.start_servers("s0-1")
+    await wait_until(lambda: asyncio.sleep(0, not client.has_pending_revocations))
+    await deployment.stop("s0-1", client)
+    deployment.start_servers("s0-0")
+    client = await deployment.start_client()
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    client.revoke(make_key(b"id"), token)
+    assert await complete_id(client, b"id") is Verdict.COMPLETED
+
+
+@pytest.mark.xfail(reason="known-5: nobody knows whether the marker left", strict=True)
+async def test_id_of_a_worker_that_died_before_its_marker_can_be_retried(deployment, client):
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    await deployment.stop(client)
+    assert await complete_id(await deployment.start_client(), b"id") is Verdict.GRANTED
 
 
 async def test_late_worker_halts_a_rolled_back_log_that_has_grown_past_its_checkpoint(

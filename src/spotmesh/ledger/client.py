@@ -18,6 +18,7 @@ from spotmesh.config.ledger import LedgerConfig
 from spotmesh.ledger.delivery import VerdictCallback, VerdictQueue
 from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, REQUEST_INTERVAL_S, SUSPICION_TICKS, TICK_S, Throttle
 from spotmesh.protocol.ledger import (
+    DIGEST_BYTES,
     PROTOCOL_VERSION,
     Checkpoint,
     Request,
@@ -26,6 +27,7 @@ from spotmesh.protocol.ledger import (
     Status,
     Verdict,
     Verdicts,
+    make_revocation,
 )
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import Link, maintain_link
@@ -103,6 +105,8 @@ class _ShardClient:
         self._commits: dict[int, tuple[bytes, VerdictCallback, int]] = {}
         """The key, the callback and the deadline tick, in deadline order."""
         self._commit_verdicts = VerdictQueue()
+        self.revocations: dict[int, bytes] = {}
+        """Commits without a callback or a deadline. They are sent to each selected server until answered."""
         self._unsent = Request(self.checkpoint, is_selected=True)
         self._flush_throttle = Throttle(self._flush, REQUEST_INTERVAL_S)
 
@@ -117,15 +121,22 @@ class _ShardClient:
         self._unsent.commits[token] = key
         self._flush_throttle.schedule()
 
-    def release(self, token: int) -> None:
+    def release(self, key: bytes, token: int) -> None:
         self._claim_callbacks.pop(token, None)
-        self._commit_verdicts.discard_verdict(token)
+        is_granted = self._commit_verdicts.discard_verdict(token) is Verdict.GRANTED
         claim, commit = self._claims.pop(token, None), self._commits.pop(token, None)
+        if is_granted or (commit and token not in self._unsent.commits):
+            self.revoke(key, token)
         if claim or commit:
             self._unsent.claims.pop(token, None)
             self._unsent.commits.pop(token, None)
             self._unsent.releases.append(token)
             self._flush_throttle.schedule()
+
+    def revoke(self, key: bytes, token: int) -> None:
+        revocation_key, revocation_token = make_revocation(key[:DIGEST_BYTES], token)
+        self.revocations[revocation_token] = self._unsent.commits[revocation_token] = revocation_key
+        self._flush_throttle.schedule()
 
     def handle_status(self, link: _ServerLink, status: Status) -> None:
         if (status.shard_index, status.shard_count) != self._layout:
@@ -152,6 +163,8 @@ class _ShardClient:
                 if commit := self._commits.pop(token, None):
                     self._claims.pop(token, None)
                     self._commit_verdicts.add_verdict(token, commit[1], _VERDICTS[code])
+                else:
+                    self.revocations.pop(token, None)
             elif callback := self._claim_callbacks.pop(token, None):
                 if code != Verdict.GRANTED:
                     del self._claims[token]
@@ -188,7 +201,7 @@ class _ShardClient:
         if self._selected:
             self._selected.send_request(Request(self.checkpoint, is_selected=False))
         self._selected = selected
-        commits = {token: commit[0] for token, commit in self._commits.items()}
+        commits = self.revocations | {token: commit[0] for token, commit in self._commits.items()}
         self._unsent = Request(self.checkpoint, True, claims=self._claims, commits=commits)
         self._flush()
 
@@ -201,9 +214,9 @@ class _ShardClient:
             for link in filter(None, self.links.values()):
                 link.send_request(Request(self.checkpoint, is_selected=link is self._selected))
         expired = itertools.takewhile(lambda item: item[1][2] <= self._tick_count, self._commits.items())
-        for token, (_, callback, _) in list(expired):
+        for token, (key, callback, _) in list(expired):
             if token in self._commits:  # An earlier callback may have released it.
-                self.release(token)
+                self.release(key, token)
                 callback(Verdict.UNAVAILABLE)
 
     def describe_servers(self) -> str:
@@ -250,6 +263,11 @@ class LedgerClient:
         return self._get_shard(key).is_available and all(shard.is_layout_confirmed for shard in self._shards)
 
     @property
+    def has_pending_revocations(self) -> bool:
+        """Whether an exit now could leave an ID committed without a complete response."""
+        return any(shard.revocations for shard in self._shards)
+
+    @property
     def unavailable_reason(self) -> str | None:
         """For operators: the state of each server of the unavailable shards. None if is_available."""
         return "; ".join(shard.describe_servers() for shard in self._shards if not shard.is_available) or None
@@ -285,8 +303,15 @@ class LedgerClient:
         self._get_shard(key).commit(key.encoded, token, on_verdict)
 
     def release(self, key: RequestKey, token: int) -> None:
-        """End the attempt and drop its callbacks. Does nothing if the attempt has ended."""
-        self._get_shard(key).release(token)
+        """End the attempt and drop its callbacks. Does nothing if the attempt has ended.
+
+        A commit whose verdict was not yet delivered is revoked, as is one that times out.
+        """
+        self._get_shard(key).release(key.encoded, token)
+
+    def revoke(self, key: RequestKey, token: int) -> None:
+        """Free the ID of a granted attempt. Its completion marker must not have left, and never may."""
+        self._get_shard(key).revoke(key.encoded, token)
 
     def _get_shard(self, key: RequestKey) -> _ShardClient:
         shards = self._shards

@@ -28,8 +28,10 @@ class VerdictQueue:
     def add_verdict(self, token: int, callback: VerdictCallback, verdict: Verdict) -> None:
         self._entries[token] = (callback, verdict)
 
-    def discard_verdict(self, token: int) -> None:
-        self._entries.pop(token, None)
+    def discard_verdict(self, token: int) -> Verdict | None:
+        """Return the verdict, if it was still queued."""
+        entry = self._entries.pop(token, None)
+        return entry[1] if entry else None
 
     def deliver_verdicts(self) -> None:
         """Run the callbacks in order: one slice now, unless a pause is in progress, and the rest later."""

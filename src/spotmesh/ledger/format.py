@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from spotmesh.protocol.ledger import Checkpoint
+from spotmesh.protocol.ledger import Checkpoint, make_revocation
 from spotmesh.protocol.ledger_checksum import BATCH_KEY_PREFIX, CHECKSUM_MASK, compute_checksum
 
 FORMAT_VERSION = 1
@@ -98,3 +98,9 @@ def build_records(encoded_keys: Iterable[bytes], tokens: Sequence[int]) -> Recor
     )
     records[:, TOKEN] = tokens
     return records
+
+
+def list_revocations(records: Records, tokens: Records) -> list[tuple[bytes, int]]:
+    """Return make_revocation() of each record's ID and the token in the same row."""
+    digests = records[:, :TOKEN].astype(_WORD)
+    return list(map(make_revocation, map(bytes, digests), tokens.tolist()))

@@ -4,8 +4,10 @@
 2. A batch enters the index only once it is committed, so an append succeeds only if its IDs were
    looked up in the whole retained log.
 3. An attempt is granted only if the committed record carries its token.
+4. An ID is appended again only if the attempt in its latest record is revoked. A revocation stays true, and
+   names one attempt, so a late or repeated one cannot free the ID of a later attempt.
 
-Any number of processes may append at once, and none of the three steps involves a lease or a clock. They
+Any number of processes may append at once, and none of these steps involves a lease or a clock. They
 assume that the store never loses a commit; where it evidently has, the log halts.
 
 A full store refuses the append that would record a trim, so expired batches are deleted together with
@@ -21,7 +23,7 @@ import logging
 import random
 import statistics
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -38,11 +40,13 @@ from spotmesh.ledger.format import (
     Header,
     Records,
     add_checksum,
+    build_records,
     decode_batch,
     decode_header,
     encode_batch,
     encode_header,
     get_batch_key,
+    list_revocations,
 )
 from spotmesh.ledger.index import Index
 from spotmesh.ledger.retention import MAX_TRIMMED_BATCHES, RetainedBatches
@@ -56,6 +60,9 @@ MAX_BATCH_RECORDS = 65_536
 TAIL_BATCH_COUNT = 32
 PAGE_BYTES = 4 << 20
 MAX_PAGE_BATCH_COUNT = 1000
+
+PendingCommits = Sequence[dict[int, bytes]]
+"""Each worker's unanswered commits, from token to encoded key."""
 
 logger = logging.getLogger(__name__)
 
@@ -164,9 +171,10 @@ class RequestLog:
             return True
         return self.batches.get_nonce(checkpoint.position) == checkpoint.nonce
 
-    def get_verdicts(self, records: Records) -> NDArray[np.uint8]:
+    def get_verdicts(self, records: Records, pending_commits: PendingCommits = ()) -> NDArray[np.uint8]:
         """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended.
 
+        Revocations in pending_commits count too, so that a retry need not wait for their append.
         The verdicts are void if is_clock_disputed() holds afterwards.
         """
         tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
@@ -181,11 +189,30 @@ class RequestLog:
         verdicts[(times_ms > 0) & (is_ahead | ~is_current | (times_ms < self.get_watermark_ms()))] = (
             Verdict.EXPIRED
         )
-        verdicts[tokens > 0] = Verdict.COMPLETED
+        if len(rows := np.flatnonzero(tokens)):
+            is_revoked = self._find_revoked(records[rows], tokens[rows], pending_commits)
+            verdicts[rows[~is_revoked]] = Verdict.COMPLETED
         verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
         return verdicts
 
-    async def commit_records(self, records: Records) -> NDArray[np.uint8]:
+    def _find_revoked(
+        self, records: Records, tokens: Records, pending_commits: PendingCommits
+    ) -> NDArray[np.bool_]:
+        """Return for each record whether the attempt at its ID with the token in that row is revoked."""
+        revocations = list_revocations(records, tokens)
+        keys, revocation_tokens = zip(*revocations, strict=True)
+        stored = build_records(keys, revocation_tokens)
+        token_set = set(revocation_tokens)
+        pending = {
+            (commits[token], token) for commits in pending_commits for token in commits.keys() & token_set
+        }
+        is_revoked = np.array([revocation in pending for revocation in revocations])
+        is_revoked[self.index.find_tokens(stored) == stored[:, TOKEN]] = True
+        return is_revoked
+
+    async def commit_records(
+        self, records: Records, pending_commits: PendingCommits = ()
+    ) -> NDArray[np.uint8]:
         """Try once to append a batch, even an empty one. An UNAVAILABLE record needs a retry."""
         if not self.is_current or self.is_prefix_missing:
             await self.catch_up()
@@ -193,7 +220,7 @@ class RequestLog:
             if not self.halt_reason:
                 await self._append_batch(records[:0])
             return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
-        verdicts = self.get_verdicts(records)
+        verdicts = self.get_verdicts(records, pending_commits)
         if self.is_clock_disputed():
             return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         rows = np.flatnonzero(verdicts == Verdict.UNAVAILABLE)

@@ -6,7 +6,7 @@ from prometheus_client import Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from spotmesh.ledger.service import LedgerService
-from spotmesh.protocol.ledger import ServerState, Verdict
+from spotmesh.protocol.ledger import REVOCATION_BIT, ServerState, Verdict
 
 PREFIX = "spotmesh_ledger_"
 
@@ -31,9 +31,11 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
         ("takeovers", "Times that this server became the writer.", service.takeover_count),
     ):
         yield CounterMetricFamily(PREFIX + name, description, count)
-    pending_commit_count = sum(len(session.unanswered_commits) for session in service.sessions)
+    pending_commit_count = sum(
+        token < REVOCATION_BIT for session in service.sessions for token in session.unanswered_commits
+    )
     for name, description, value in (
-        ("ids", "Completed IDs in the index.", len(log.index)),
+        ("ids", "Completed IDs and revocations in the index.", len(log.index)),
         ("index_bytes", "Memory allocated to the index.", log.index.get_byte_count()),
         ("log_position", "Position of the last applied batch.", log.head.position),
         ("retained_batches", "Batches in the store.", len(log.batches)),

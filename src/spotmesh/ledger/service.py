@@ -14,8 +14,8 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from spotmesh.ledger.format import Records, build_records
-from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
+from spotmesh.ledger.format import TOKEN, Records, build_records
+from spotmesh.ledger.log import MAX_BATCH_RECORDS, PendingCommits, RequestLog
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
@@ -27,6 +27,7 @@ from spotmesh.ledger.timing import (
 from spotmesh.protocol.ledger import (
     MAX_ID_LEAD_MS,
     RECOVERY_COMMAND,
+    REVOCATION_BIT,
     Checkpoint,
     ServerState,
     Status,
@@ -213,6 +214,9 @@ class LedgerService:
         votes = [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
         return 2 * sum(votes) > len(votes)
 
+    def _list_pending_commits(self) -> PendingCommits:
+        return [session.unanswered_commits for session in self.sessions]
+
     async def _commit_attempts(self) -> None:
         sessions = [session for session in self.sessions if session.unanswered_commits]
         attempts: Attempts = []
@@ -227,7 +231,7 @@ class LedgerService:
         if len(records) > 2 * self._last_record_count + BURST_RECORD_COUNT:
             self._stall_margin_s = BURST_STALL_MARGIN_S
         self._last_record_count = len(records)
-        verdicts = await self.log.commit_records(records)
+        verdicts = await self.log.commit_records(records, self._list_pending_commits())
         self._update_state()
         for session, keys, codes in _split_verdicts(attempts, verdicts.tobytes()):
             tokens = list(keys)
@@ -237,7 +241,7 @@ class LedgerService:
             if tokens:
                 session.end_attempts(tokens)
                 session.send(Verdicts(self.log.head.get_checkpoint(), True, tokens, codes))
-        self._count_verdicts(self.commit_counts, verdicts.tobytes())
+        self._count_verdicts(self.commit_counts, verdicts[records[:, TOKEN] < REVOCATION_BIT].tobytes())
 
     def _answer_claims(self) -> None:
         """Claims wait while the index may lag: until a takeover, or while their worker knows a later head."""
@@ -251,7 +255,8 @@ class LedgerService:
         ]
         if not attempts:
             return
-        log_verdicts = self.log.get_verdicts(_build_attempt_records(attempts)).tobytes()
+        records = _build_attempt_records(attempts)
+        log_verdicts = self.log.get_verdicts(records, self._list_pending_commits()).tobytes()
         if self.log.is_clock_disputed():
             return
         checkpoint, replies = self.log.head.get_checkpoint(), []

@@ -2,6 +2,10 @@
 
 An *attempt* is one try to answer a request ID. Its *token* is a number that no other attempt has.
 
+A *revocation* states that an attempt will never send its completion marker, so that another may complete the
+ID. It is committed like an ID, under a key and token that derive from the attempt's. Releases up to ce442ee
+store it as an unrelated ID, and keep refusing the revoked one.
+
 Decoders ignore trailing fields, so a new field with a default keeps PROTOCOL_VERSION. An upgrade relies on
 that: routers of two releases share one ledger.
 """
@@ -18,6 +22,8 @@ DIGEST_BYTES = 16
 KEY_BYTES = DIGEST_BYTES + 8
 MAX_ID_LEAD_MS = 60_000
 RECOVERY_COMMAND = "spotmesh recover-ledger"
+REVOCATION_BIT = 1 << 62
+"""Set in the tokens of revocations. Those of attempts start below it."""
 
 _UUID7 = re.compile(
     rb'"?(?:urn:uuid:|\{)?([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}\}?"?',
@@ -77,6 +83,12 @@ def make_request_key(api_key: bytes, request_id: bytes) -> RequestKey:
     match = _UUID7.fullmatch(request_id)
     time_ms = max(1, int(match[1] + match[2], 16)) if match else 0
     return RequestKey(digest.digest() + time_ms.to_bytes(8, "little"))
+
+
+def make_revocation(digest: bytes, token: int) -> tuple[bytes, int]:
+    """Return the encoded key and the token that revoke the attempt with token at the ID with digest."""
+    key = hashlib.blake2b(digest + token.to_bytes(8, "little"), digest_size=DIGEST_BYTES, person=b"revoke")
+    return key.digest().ljust(KEY_BYTES, b"\0"), token ^ REVOCATION_BIT
 
 
 class Checkpoint(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
