@@ -51,16 +51,23 @@ def has_router_fault(record, attempt):
     )
 
 
+def can_have_reached(attempt, fault):
+    """A replica that has just fallen silent still gets requests, which its engine cannot log."""
+    is_sent_at_onset = -REFUSAL_TIMEOUT_S <= attempt.sent_at - fault.started_at <= FAULT_MARGIN_S
+    return bool(fault.machine_ids) and (is_sent_at_onset or set(fault.machine_ids) & set(attempt.machine_ids))
+
+
 def is_exempt_from_timing(record, attempt):
-    """A client cannot see which replica it had, so any replica's fault counts."""
+    """Only a fault of the attempt's own router or replica counts."""
     return any(
-        fault.role not in ROUTER_ROLES or fault.router == attempt.router
+        attempt.router in (fault.router, *fault.cut_routers) or can_have_reached(attempt, fault)
         for fault in list_faults(record, attempt, [*ROUTER_ROLES, *REPLICA_ROLES, "network"])
     )
 
 
 def compute_prefill_s(record, attempt):
-    return attempt.request.count_prompt_tokens() / record.replica["prefill_tokens_per_s"]
+    uncached_count = attempt.request.count_prompt_tokens() - attempt.cached_token_count
+    return uncached_count / record.replica["prefill_tokens_per_s"]
 
 
 def list_running_machines(record, time):
@@ -275,11 +282,13 @@ def check_no_refusal_while_idle(record):
 
 def check_resumption(record):
     """With spare capacity that the router can reach, no replica's failure reaches a client."""
-    if any(attempt.request.tenant == "heavy" for attempt in record.attempts):
-        return
+    count_heavy = create_overlap_counter([each for each in record.attempts if each.request.tenant == "heavy"])
     for attempt in record.attempts:
-        is_excused = has_router_fault(record, attempt) or list_faults(record, attempt, ["network"])
-        if attempt.error_code in ("replica_failed", "engine_failed") and not is_excused:
+        if attempt.error_code in ("replica_failed", "engine_failed") and not (
+            has_router_fault(record, attempt)
+            or list_faults(record, attempt, ["network"])
+            or (count_heavy(attempt) and is_below_floor(record, attempt.ended_at))
+        ):
             yield describe_attempt(record, attempt)
 
 

@@ -85,6 +85,7 @@ def apply_payload(attempt, payload):
     if usage := document.get("usage"):
         attempt.marker_parts.append("usage")
         attempt.token_counts = [usage["prompt_tokens"], usage["completion_tokens"]]
+        attempt.cached_token_count = usage.get("prompt_tokens_details", {}).get("cached_tokens", 0)
 
 
 async def record_arrival(attempt, previous_content_at):

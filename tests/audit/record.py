@@ -67,7 +67,11 @@ class Attempt:
     finish_reason: str | None = None
     token_counts: list[int] | None = None
     """Of the prompt and of the answer."""
+    cached_token_count: int = 0
+    """Of the prompt, by the answer's usage."""
     error_code: str | None = None
+    machine_ids: list[str] = field(default_factory=list)
+    """The machines whose engines logged the request's ID during the attempt."""
 
     @property
     def token_count(self):
@@ -88,6 +92,10 @@ class Fault:
     """The router that was killed, paused or throttled."""
     regions: list[str] = field(default_factory=list)
     """For the role `hang`, where all engines hang. For `boot`, where no new one becomes ready."""
+    machine_ids: list[str] = field(default_factory=list)
+    """The replicas that were killed, paused, slowed, reclaimed or partitioned."""
+    cut_routers: list[str] = field(default_factory=list)
+    """The routers that were partitioned."""
 
 
 @dataclass

@@ -6,6 +6,7 @@ import json
 import os
 import time
 
+from tests.audit.attribution import attribute_attempts, attribute_faults
 from tests.audit.cases import REGION_BY_CLOUD, WORLD
 from tests.audit.checker import is_fleet_converged
 from tests.audit.load import Load
@@ -102,5 +103,7 @@ def run_case(case, directory, seed):
             gc.enable()
             injector.close()
         replica_pids = [machine["pid"] for machine in cluster.list_running_machines()]
+    attribute_attempts(record, cluster.run_directory)
+    attribute_faults(record, cluster.run_directory, cluster.manifest["routers"])
     record.leaked_pids = [pid for pid in replica_pids if read_command_line(pid)]
     return record

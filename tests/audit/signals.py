@@ -50,16 +50,14 @@ class SignalInjector:
             process.wait()
 
     async def kill_replicas(self, count):
-        self._record_fault("replica", 0)
-        send_signal(self._list_replica_pids()[:count], signal.SIGKILL)
+        self._kill_machines(self._list_machines()[:count])
 
     async def kill_regions(self, *regions):
-        self._record_fault("replica", 0)
-        machines = self._cluster.list_running_machines()
-        send_signal([machine["pid"] for machine in machines if machine["region"] in regions], signal.SIGKILL)
+        self._kill_machines([machine for machine in self._list_machines() if machine["region"] in regions])
 
     async def pause_replicas(self, count, for_s):
-        await self._pause_processes(self._list_replica_pids()[-count:], for_s, "replica")
+        machines = self._list_machines()[-count:]
+        await self._pause_processes([each["pid"] for each in machines], for_s, "replica", machines=machines)
 
     async def kill_worker(self, index):
         name = self._get_name("router", index)
@@ -106,16 +104,21 @@ class SignalInjector:
     def _get_name(self, role, index):
         return self._cluster.list_processes(role)[index]["name"]
 
-    def _list_replica_pids(self):
+    def _list_machines(self):
         machines = sorted(self._cluster.list_running_machines(), key=lambda machine: machine["time"])
-        return [machine["pid"] for machine in machines if read_command_line(machine["pid"])]
+        return [machine for machine in machines if read_command_line(machine["pid"])]
 
-    def _record_fault(self, role, for_s, router=None):
-        self.faults.append(Fault(role, time.time(), time.time() + for_s, router))
+    def _kill_machines(self, machines):
+        self._record_fault("replica", 0, machines=machines)
+        send_signal([machine["pid"] for machine in machines], signal.SIGKILL)
 
-    async def _pause_processes(self, pids, for_s, role, router=None):
+    def _record_fault(self, role, for_s, router=None, machines=()):
+        machine_ids = [machine["machine_id"] for machine in machines]
+        self.faults.append(Fault(role, time.time(), time.time() + for_s, router, machine_ids=machine_ids))
+
+    async def _pause_processes(self, pids, for_s, role, router=None, machines=()):
         assert pids, f"no process of role {role} to pause"
-        self._record_fault(role, for_s, router)
+        self._record_fault(role, for_s, router, machines)
         send_signal(pids, signal.SIGSTOP)
         try:
             await asyncio.sleep(for_s)

@@ -100,6 +100,15 @@ BAD_RECORDS = [
     ("no_refusal_while_idle", {"attempts": [REFUSED]}),
     ("fair_shedding", {"attempts": [REFUSED, replace(COMPLETE, request=replace(REQUEST, tenant="heavy"))]}),
     ("resumption", {"attempts": [replace(TRUNCATED, ending="broken", error_code="replica_failed")]}),
+    (
+        "resumption",
+        {
+            "attempts": [
+                replace(TRUNCATED, ending="broken", error_code="replica_failed"),
+                replace(COMPLETE, request=replace(REQUEST, tenant="heavy")),
+            ]
+        },
+    ),
     ("no_delayed_refusal", {"attempts": [replace(REFUSED, ended_at=108)]}),
     ("fast_refusal", {"attempts": [replace(REFUSED, ended_at=100.3)]}),
     ("fast_refusal", {"attempts": [replace(REFUSED, status=200, ending="broken", ended_at=104)]}),
@@ -124,9 +133,30 @@ def test_late_refusal_never_passes(load_per_core, expected_verdict):
     assert judge_record(replace(record, attempts=[replace(REFUSED, ended_at=100.3)])) == expected_verdict
 
 
-@pytest.mark.xfail(reason="known-40", strict=True)
-def test_hang_of_replicas_that_an_attempt_cannot_have_used_does_not_exempt_it():
-    record = replace(
-        RECORD, attempts=[replace(REFUSED, ended_at=101)], faults=[replace(HANG, regions=["no machines"])]
+@pytest.mark.parametrize(
+    ("fault", "is_exempt"),
+    [
+        (Fault("replica", 90, 110, machine_ids=["m-1"]), True),
+        (Fault("replica", 99, 110, machine_ids=["m-2"]), True),
+        (Fault("network", 90, 110, cut_routers=["router-1"]), True),
+        (Fault("replica", 90, 110, machine_ids=["m-2"]), False),
+        (Fault("replica", 100.5, 110, machine_ids=["m-2"]), False),
+        (Fault("network", 90, 110, machine_ids=["m-2"], cut_routers=["router-2"]), False),
+        (Fault("network", 99, 110), False),
+        (replace(HANG, regions=["no machines"]), False),
+    ],
+)
+def test_only_a_fault_of_its_own_router_or_replica_exempts_an_attempt(fault, is_exempt):
+    record = replace(RECORD, attempts=[replace(REFUSED, ended_at=101, machine_ids=["m-1"])], faults=[fault])
+    assert ("fast_refusal" not in find_violations(record, CHECKS)) == is_exempt
+
+
+@pytest.mark.parametrize(("cached_token_count", "is_late"), [(0, False), (1000, True)])
+def test_only_the_uncached_prefill_is_excused(cached_token_count, is_late):
+    attempt = replace(
+        COMPLETE,
+        request=replace(REQUEST, prompt="x" * 4000),
+        first_content_at=102,
+        cached_token_count=cached_token_count,
     )
-    assert "fast_refusal" in find_violations(record, CHECKS)
+    assert ("no_queueing" in find_violations(replace(RECORD, attempts=[attempt]), CHECKS)) == is_late
