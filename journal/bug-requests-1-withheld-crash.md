@@ -7,7 +7,7 @@ engines-10](bug-engines-10-blame-without-evidence.md). 11 of 40 other streams fa
 
 **Fix.** Only output that a resume keeps is progress. The agent reports the withheld tokens at a cut, and a second failure without
 progress is evidence at the same count, within 2 tokens or 5%. Without counts, durations are compared as before. A stream that
-advanced on four engines ends with the retryable error. A suspect's wait for a replica also stays below `stall_timeout_s`, which
+advanced on four engines at first ended with the retryable error. A retry would crash four more, so it ends with `engine_failed` again. A suspect's wait for a replica also stays below `stall_timeout_s`, which
 it had exceeded with a very long TTFT target.
 
 **Test.** `test_withheld_output_is_blamed_only_for_failures_at_the_same_token` in `tests/router/test_resume.py`.

@@ -370,12 +370,13 @@ async def test_answer_that_advances_survives_three_engine_failures(tmp_path, fai
     engines = [ScriptedEngine(lambda generation: generation.add_text("a")) for _ in range(6)]
     async with start_data_plane(tmp_path, engines=engines) as plane:
         text = ""
-        with contextlib.nullcontext() if is_complete else pytest.raises(openai.APIError, match="resumed"):
+        with contextlib.nullcontext() if is_complete else pytest.raises(openai.APIError) as failure:
             async for event in await plane.open_stream():
                 text += (content := event.choices[0].delta.content or "")
                 if content == "a":
                     end_attempt(plane.get_busy_replica().replica.engine.generations[-1])
     assert text == "ab" * 4
+    assert is_complete or failure.value.code == "engine_failed"
 
 
 @pytest.mark.parametrize(("replica_count", "ttft_target_s", "expected_count"), [(3, 60, 2), (1, 0.4, 3)])

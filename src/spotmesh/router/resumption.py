@@ -160,10 +160,8 @@ class Resumer:
             cut.withheld_token_count,
         )
         (self._suspects.add if failure.could_repeat else self._suspects.discard)(stream)
-        if failures.add_engine_failure(failure):
-            return True
-        # Without streaming, SDKs would repeat a retryable error by themselves, on as many engines again.
-        return failures.engine_failure_count > MAX_FAILURES and not stream.request.is_streaming
+        # After a retryable error, the request would crash as many engines again.
+        return failures.add_engine_failure(failure) or failures.engine_failure_count > MAX_FAILURES
 
     def _choose_resume_link(self, stream: Stream) -> ReplicaLink | None:
         """A suspect prefers a replica without another, and waits for one for half of its TTFT target."""
