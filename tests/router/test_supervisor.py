@@ -3,6 +3,7 @@ import contextlib
 import json
 import logging
 import os
+import select
 import signal
 import socket
 from functools import partial
@@ -217,8 +218,12 @@ async def test_copy_that_starts_or_drains_leaves_the_weight_port_to_another(tmp_
             assert await read_weights() == {b"ready"}
 
 
-async def test_connections_of_a_stopped_worker_end(tmp_path):
+@pytest.mark.parametrize("is_main_process_stopped", [False, True])
+async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, is_main_process_stopped):
+    """The main process acts within 9 s. It runs in this event loop, so a blocking call stops it."""
     config = create_config(tmp_path)
+    if is_main_process_stopped:
+        monkeypatch.setattr("spotmesh.router.worker_pool.WATCHDOG_TIMEOUT_S", 3)
     async with run_router(config):
         pid = await wait_for_worker_pid(config)
         reader, writer = await asyncio.open_connection(*split_address(config.routers["router"].address))
@@ -226,7 +231,9 @@ async def test_connections_of_a_stopped_worker_end(tmp_path):
         await reader.readuntil(b"}")
         os.kill(pid, signal.SIGSTOP)
         try:
-            assert await asyncio.wait_for(reader.read(), 30) == b""
+            if is_main_process_stopped:
+                assert select.select([writer.get_extra_info("socket")], [], [], 6)[0]
+            assert await asyncio.wait_for(reader.read(), 12) == b""
         finally:
             writer.close()
             with contextlib.suppress(ProcessLookupError):

@@ -27,6 +27,7 @@ from spotmesh.router.tls_handshake import ClientTls
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
+from spotmesh.runtime.watchdog import start_watchdog
 
 TICKS_PER_REPORT = 2
 TICKS_PER_SWEEP = 5
@@ -225,12 +226,14 @@ def run_worker(
     group: SiblingGroup,
     supervisor_socket: socket.socket,
     loop_factory: LoopFactory,
+    watchdog_timeout_s: int,
 ) -> None:
     async def serve_worker() -> None:
         worker = Worker(config, name, index, group)
         # It blocks the event loop, so it is only for a worker that has the process to itself.
         PollPacer(worker.dispatcher.admission.poller, worker.dispatcher.send_queue)
         collect_garbage()
+        start_watchdog(watchdog_timeout_s)
         await worker.run(supervisor_socket)
 
     run_process(serve_worker, loop_factory)

@@ -23,6 +23,9 @@ from spotmesh.runtime.process import LoopFactory
 RESTART_DELAY_S = 0.5
 MAX_SILENT_S = 8
 """A worker that has started, and is then silent for this long, is killed so that its clients get an error."""
+WATCHDOG_TIMEOUT_S = 30
+"""The kernel kills a worker that is stopped for this long together with the main process. That limit is
+longer, because no sibling could serve in its place."""
 
 logger = logging.getLogger(__name__)
 
@@ -118,7 +121,15 @@ class WorkerPool:
             own_socket, worker_socket = socket.socketpair()
             process = multiprocessing.get_context("spawn").Process(
                 target=run_worker,
-                args=(self._config, self._name, index, group, worker_socket, self._loop_factory),
+                args=(
+                    self._config,
+                    self._name,
+                    index,
+                    group,
+                    worker_socket,
+                    self._loop_factory,
+                    WATCHDOG_TIMEOUT_S,
+                ),
                 name=f"worker-{index}",
             )
             with worker_socket:
