@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
@@ -10,8 +11,11 @@ import socket
 import ssl
 import subprocess
 import time
+from functools import partial
+from pathlib import Path
 
 import aiohttp
+import psutil
 import pytest
 
 from spotmesh.config.base import split_address
@@ -23,41 +27,55 @@ from tests.support.etcd import reserve_address
 from tests.support.store_members import REPOSITORY_DIRECTORY
 
 HAPROXY_CONFIG = (REPOSITORY_DIRECTORY / "deploy/haproxy.cfg").read_text()
+NGINX_STREAM_MODULE = Path("/usr/lib/nginx/modules/ngx_stream_module.so")
+FETCH_SCRIPT = """
+console.log("started");
+await new Promise((resolve) => process.stdin.once("data", resolve));
+const response = await fetch(process.argv[1], JSON.parse(process.argv[2]));
+console.log(String(response.status));
+console.log(await response.text().then(() => "ended", () => "raised"));
+process.exit();
+"""
 
 
-def prepare_haproxy(directory, address, router_address):
-    text = HAPROXY_CONFIG.replace("bind :443", f"bind {address}").replace("/etc/haproxy", str(directory))
+def prepare_haproxy(text, directory, address, router_address):
+    text = text.replace("bind :443", f"bind {address}").replace("/etc/haproxy", str(directory))
     text = re.sub(r"  server router-.*\n", "", text) + f"  server router {router_address} no-agent-check\n"
-    text = text.replace("set-timeout server 630s", "set-timeout server 2s")
     (directory / "haproxy.cfg").write_text(text)
     return ["haproxy", "-n", "100", "-f", str(directory / "haproxy.cfg")]
 
 
 def prepare_nginx(directory, address, router_address):
     guide = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
-    directives = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1]
-    paths = "".join(f"{name}_temp_path tmp;" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+    text = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1]
+    text = text.replace("listen 443", f"listen {address}")
+    text = re.sub(r"( *server router-.*\n)+", f"server {router_address};", text)
     (directory / "nginx.conf").write_text(
-        f"daemon off; pid nginx.pid; events {{}} http {{ access_log off; {paths}"
-        f"server {{ listen {address} ssl; ssl_certificate api.pem; ssl_certificate_key api.pem;"
-        f"location / {{ proxy_pass http://{router_address}; {directives} }} }} }}"
+        f"load_module {NGINX_STREAM_MODULE}; daemon off; pid nginx.pid; events {{}} {text}"
     )
     return ["nginx", "-e", "stderr", "-p", str(directory), "-c", "nginx.conf"]
 
 
+@pytest.fixture
+def haproxy_config():
+    return HAPROXY_CONFIG
+
+
 @pytest.fixture(params=[pytest.param(name, marks=pytest.mark.external) for name in ("haproxy", "nginx")])
-async def proxy(request, tmp_path):
+async def proxy(request, tmp_path, haproxy_config):
     """Yield the data plane, a session for the proxy, and the proxy's URL and process."""
-    if request.param == "nginx" and not shutil.which("nginx"):
-        pytest.skip("requires nginx")
+    if request.param == "nginx" and not NGINX_STREAM_MODULE.exists():
+        pytest.skip("requires nginx with its stream module")
     authority, address = create_authority(tmp_path), reserve_address()
     authority.issue_server_certificate("server", ["127.0.0.1"])
     (tmp_path / "api.pem").write_text("".join((tmp_path / f"server.{x}").read_text() for x in ("crt", "key")))
-    prepare_proxy = prepare_nginx if request.param == "nginx" else prepare_haproxy
+    prepare_proxy = prepare_nginx if request.param == "nginx" else partial(prepare_haproxy, haproxy_config)
+    tls = {"certificate_file": str(tmp_path / "server.crt"), "key_file": str(tmp_path / "server.key")}
+    router = {"tls": tls} if request.param == "nginx" else {}
     url, headers = f"https://{address}", {"Authorization": f"Bearer {API_KEY}"}
     connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=authority.ca_file))
     async with (
-        start_data_plane(tmp_path) as plane,
+        start_data_plane(tmp_path, router=router) as plane,
         aiohttp.ClientSession(url, connector=connector, headers=headers) as session,
     ):
         command = bind_command_to_parent(prepare_proxy(tmp_path, address, plane.address))
@@ -100,6 +118,25 @@ async def test_disconnect_cancels_a_request_without_streaming(tmp_path, proxy):
     await wait_until(lambda: not plane.worker.dispatcher.streams, 15)
 
 
+def send_request(directory, url, token_count):
+    context = ssl.create_default_context(cafile=directory / "ca.crt")
+    plain = socket.create_connection(split_address(url.removeprefix("https://")), timeout=30)
+    client = context.wrap_socket(plain, server_hostname="127.0.0.1")
+    client.sendall(format_request({"prompt": "a", "max_tokens": token_count}, headers="Host: a\r\n"))
+    return client
+
+
+async def test_close_notify_cancels_a_request_without_streaming(tmp_path, proxy):
+    """A client on uvloop that hangs up sends only that alert, and discards what follows."""
+    plane, _, url, _ = proxy
+    with await asyncio.to_thread(send_request, tmp_path, url, 30_000) as client:
+        await wait_until(lambda: plane.worker.dispatcher.streams)
+        client.setblocking(False)
+        with contextlib.suppress(ssl.SSLError):
+            client.unwrap()
+        await wait_until(lambda: not plane.worker.dispatcher.streams, 15)
+
+
 async def test_busy_connection_never_gets_connection_close(proxy):
     """After that header, Node's fetch takes a cut stream for a whole one."""
     _, session, _, _ = proxy
@@ -109,38 +146,71 @@ async def test_busy_connection_never_gets_connection_close(proxy):
             assert response.headers.get("Connection") != "close"
 
 
-async def test_reload_moves_fetch_clients_without_connection_close(request, proxy):
-    plane, session, _, process = proxy
-    if is_nginx := "nginx" in request.node.name:
-        request.applymarker(pytest.mark.xfail(reason="clients-lead-nginx: nginx has no setting for it"))
-    body = {"model": MODEL, "prompt": "a", "max_tokens": 300}
-    call = asyncio.ensure_future(
-        session.post("/v1/completions", json=body, headers={"Sec-Fetch-Mode": "cors"})
-    )
-    await wait_until(lambda: plane.worker.dispatcher.streams or call.done())
-    process.send_signal(signal.SIGHUP if is_nginx else signal.SIGUSR1)
-    async with await call as response:
-        assert response.ok and response.headers.get("Connection") != "close"
-        assert response.headers["Keep-Alive"] == "timeout=1"
+@contextlib.asynccontextmanager
+async def reload_before_head(proxy):
+    """Hold the answer to the request that the block starts, until the proxy has begun its reload."""
+    plane, _, _, process = proxy
 
+    def is_reloading():
+        if parent.name() == "nginx":
+            return any("shutting down" in " ".join(each.cmdline()) for each in parent.children())
+        return all(each.status != psutil.CONN_LISTEN for each in parent.net_connections())
 
-async def test_reload_moves_other_clients(request, proxy):
-    plane, session, _, process = proxy
-    body = {"model": MODEL, "prompt": "a", "max_tokens": 300}
-    call = asyncio.ensure_future(session.post("/v1/completions", json=body))
+    parent = psutil.Process(process.pid)
+    plane.replicas[0].proxy.is_forwarding.clear()
+    yield
     await wait_until(lambda: plane.worker.dispatcher.streams)
-    process.send_signal(signal.SIGHUP if "nginx" in request.node.name else signal.SIGUSR1)
+    process.send_signal(signal.SIGHUP if parent.name() == "nginx" else signal.SIGUSR1)
+    await wait_until(is_reloading)
+    plane.replicas[0].proxy.is_forwarding.set()
+
+
+@pytest.mark.parametrize("trigger", ["reload", "connection_close"])
+async def test_fetch_of_node_sees_the_cut_of_a_stream(tmp_path, proxy, trigger):
+    plane, _, url, _ = proxy
+    if not shutil.which("node"):
+        pytest.skip("requires node")
+    body = json.dumps({"model": MODEL, "prompt": "a", "max_tokens": 30_000, "stream": True})
+    headers = {"Authorization": f"Bearer {API_KEY}"} | (
+        {} if trigger == "reload" else {"Connection": "close"}
+    )
+    node = await asyncio.create_subprocess_exec(
+        *("node", "--input-type=module", "--eval", FETCH_SCRIPT, f"{url}/v1/completions"),
+        json.dumps({"method": "POST", "headers": headers, "body": body}),
+        env=os.environ | {"NODE_EXTRA_CA_CERTS": str(tmp_path / "ca.crt")},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    assert await node.stdout.readline() == b"started\n"
+    async with reload_before_head(proxy) if trigger == "reload" else contextlib.nullcontext():
+        node.stdin.write(b"\n")
+    assert await node.stdout.readline() == b"200\n"
+    for connection in list(plane.worker._api.connections):
+        connection.close()
+    assert (await node.communicate())[0] == b"raised\n"
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("proxy", ["haproxy"], indirect=True)
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize("is_fetch", [False, True])
+async def test_reload_moves_clients_and_sends_fetch_no_connection_close(proxy, is_streaming, is_fetch):
+    body = {"model": MODEL, "prompt": "a", "max_tokens": 10, "stream": is_streaming}
+    headers = {"Sec-Fetch-Mode": "cors"} if is_fetch else {}
+    async with reload_before_head(proxy):
+        call = asyncio.ensure_future(proxy[1].post("/v1/completions", json=body, headers=headers))
     async with await call as response:
-        assert response.ok and response.headers["Connection"] == "close"
+        assert response.ok and response.headers["Keep-Alive"] == "timeout=1"
+        assert ("close" in response.headers.get("Connection", "")) != is_fetch
 
 
-@pytest.mark.xfail(reason="requests-6: an HTTP proxy takes a half-close for a disconnect")
-async def test_half_closed_client_gets_its_answer(tmp_path, proxy):
+async def test_half_closed_client_gets_its_answer(request, tmp_path, proxy):
+    if "haproxy" in request.node.name:
+        reason = "requests-6: HAProxy takes a half-close for a disconnect"
+        request.applymarker(pytest.mark.xfail(reason=reason))
+
     def exchange():
-        context = ssl.create_default_context(cafile=tmp_path / "ca.crt")
-        plain = socket.create_connection(split_address(proxy[2].removeprefix("https://")), timeout=30)
-        with context.wrap_socket(plain, server_hostname="127.0.0.1") as client:
-            client.sendall(format_request({"prompt": "a", "max_tokens": 30}, headers="Host: a\r\n"))
+        with send_request(tmp_path, proxy[2], 30) as client:
             socket.socket.shutdown(client, socket.SHUT_WR)
             return b"".join(iter(client.recv, b""))
 
@@ -149,6 +219,7 @@ async def test_half_closed_client_gets_its_answer(tmp_path, proxy):
 
 @pytest.mark.external
 @pytest.mark.parametrize("proxy", ["haproxy"], indirect=True)
+@pytest.mark.parametrize("haproxy_config", [HAPROXY_CONFIG.replace("server 630s", "server 2s")], ids=["2s"])
 @pytest.mark.parametrize(
     "prompt_size", [1, pytest.param(20_000, marks=pytest.mark.xfail(reason="requests-9"))]
 )
