@@ -29,6 +29,12 @@ SERVERS = {
     "vllm": {"is_vllm": True},
     "vllm without token IDs": {"is_vllm": True, "accepts_token_ids": False},
     "no running counts": {"is_vllm": False, "has_running_counts": False},
+    "text with the finish_reason": {"is_vllm": False, "ends_with_text": True},
+    "text with the finish_reason, no running counts": {
+        "is_vllm": False,
+        "ends_with_text": True,
+        "has_running_counts": False,
+    },
 }
 CASE_COUNT = 300
 

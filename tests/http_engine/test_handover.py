@@ -62,20 +62,22 @@ async def test_answer_is_the_engines_own_after_a_handover(tmp_path, endpoint):
 
 
 @pytest.mark.parametrize(
-    ("endpoint", "fields", "expected_status"),
+    ("endpoint", "fields", "server_options", "expected_status"),
     [
-        ("responses", {}, 200),
-        ("messages", {}, 429),
-        ("responses", {"top_logprobs": 1}, 429),
-        ("responses", {"text": {"format": {"type": "json_object"}}}, 429),
-        ("responses", {"input": [{"role": "assistant", "content": "a"}]}, 429),
-        ("chat", {"stop": "a" * 2000}, 429),
+        ("chat", {}, {}, 200),
+        ("responses", {}, {}, 200),
+        ("messages", {}, {}, 200),
+        ("messages", {}, {"paths": [PATHS["chat"], PATHS["responses"]]}, 429),
+        ("responses", {"top_logprobs": 1}, {}, 429),
+        ("responses", {"text": {"format": {"type": "json_object"}}}, {}, 429),
+        ("responses", {"input": [{"role": "assistant", "content": "a"}]}, {}, 429),
+        ("chat", {"stop": "a" * 2000}, {}, 429),
     ],
 )
 async def test_replica_under_notice_gets_a_long_stream_only_if_it_could_hand_it_over(
-    tmp_path, endpoint, fields, expected_status
+    tmp_path, endpoint, fields, server_options, expected_status
 ):
-    server = ParsingServer(is_vllm=False, script="a", paths=[PATHS["chat"], PATHS["responses"]])
+    server = ParsingServer(**{"is_vllm": False, "script": "a"} | server_options)
     config = SLOW_ENGINE_CONFIG | {"replica": {"tokens_per_s": 10, "first_token_s": 30}}
     async with (
         server.serve() as url,

@@ -41,6 +41,8 @@ class ParsingServer:
     """The tokens in each event, repeated."""
     accepts_token_ids: bool = True
     has_running_counts: bool = True
+    ends_with_text: bool = False
+    """The event with the finish_reason has the last text too, as it always has on vLLM."""
     starts_in_reasoning: bool = False
     """Like vLLM's deepseek_r1 parser, take a continuation for reasoning unless its prompt has </think>."""
     paths: tuple[str, ...] = ("/v1/chat/completions", "/v1/completions", "/v1/messages", "/v1/responses")
@@ -230,7 +232,7 @@ class ParsingServer:
             sent_text, sent_count, due_count = given_text + text, count, count + next(sizes)
             if reason:
                 break
-        if fields.get("stream") and not self.is_vllm:
+        if fields.get("stream") and not (self.is_vllm or self.ends_with_text):
             empty_output = {"delta": {}} if is_chat else {"text": ""}
             events.append(events[-1] | {"choices": [choice | empty_output]})
             choice["finish_reason"] = None
