@@ -1,11 +1,15 @@
 import asyncio
 import contextlib
+import json
 
 import msgspec
 import pytest
 
 from spotmesh.agent import service
+from spotmesh.agent.replica import Replica, WorkerSession
 from spotmesh.protocol.control import AgentReport, SlotDirective
+from spotmesh.protocol.frames import Start
+from spotmesh.protocol.load import Workload
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
 from tests.support.data_plane import FakeMachine, create_config, wait_until
@@ -56,3 +60,18 @@ async def test_notice_and_drain_reach_the_controller(tmp_path):
         controller.send(SlotDirective(is_draining=True))
         await wait_until(lambda: controller.report.state == "draining")
         assert controller.report.address == machine.address
+
+
+@pytest.mark.parametrize(("is_draining", "has_stream"), [(True, True), (True, False), (False, True)])
+async def test_draining_agent_reports_a_stream_while_its_worker_may_redial(tmp_path, is_draining, has_stream):
+    config, machine = create_config(tmp_path, limits={"stall_timeout_s": 3}), FakeMachine("slot")
+    replica = Replica(config, machine.identity, ScriptedEngine())
+    replica.is_engine_ready, replica.is_draining = True, is_draining
+    agent, session = service.Agent(config, machine, replica), WorkerSession(replica, lambda frame: None)
+    if has_stream:
+        body = json.dumps({"model": "coder", "prompt": "a", "max_tokens": 100}).encode()
+        session.start_stream(Start(0, "id", "completions", body, Workload(1, "committed"), "id", 0))
+    session.close()
+    assert agent._build_report().stream_count == (is_draining and has_stream)
+    replica.streams_lost_at -= 3
+    assert agent._build_report().stream_count == 0

@@ -116,7 +116,8 @@ def check_answer(server, endpoint, body, generation):
 
 
 async def check_every_cut(server, engine, endpoint, body):
-    for server.ends_with_text in [True] if server.is_vllm else [True, False]:
+    for ends_with_text in [True] if server.is_vllm else [True, False]:
+        server.ends_with_text = ends_with_text
         for cut_count in range(len(server.encode_text(server.script)) + 12):
             server.cut_counts = [cut_count]
             check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))

@@ -188,9 +188,9 @@ async def test_text_that_spells_a_special_token_never_returns_in_a_prompt(endpoi
 
 
 async def test_replay_that_diverges_is_discarded_for_a_continuation():
-    body = build_body("chat", frequency_penalty=1, seed=1)
+    body = build_body("chat", response_format={"type": "json_object"}, seed=1)
     async with open_server(is_vllm=False, script="a b c d e") as (server, engine):
-        create_answer = server.create_answer
+        engine.traits, create_answer = replace(engine.traits, continues_schemas=True), server.create_answer
 
         def diverge_once(path, fields):
             server.script = "a b x y z" if len(server.requests) == 1 else "a b c d e"
@@ -355,12 +355,6 @@ async def test_stream_with_several_choices_or_log_probabilities_resumes(fields):
         await check_every_cut(server, engine, "chat", build_body("chat", **fields))
 
 
-@pytest.mark.xfail(reason="known-13", strict=True)
-async def test_penalty_of_a_sampled_answer_covers_the_text_before_a_cut():
-    async with open_server(is_vllm=True, script="So it is") as (server, engine):
-        await check_every_cut(server, engine, "chat", build_body("chat", presence_penalty=1, temperature=1))
-
-
 async def test_token_ids_whose_text_the_engine_had_not_sent_are_withdrawn():
     body = build_body("chat")
     async with open_server(is_vllm=True, script="<think>a b<c<d e f\n</think>So", group_sizes=[3, 2]) as (
@@ -372,14 +366,23 @@ async def test_token_ids_whose_text_the_engine_had_not_sent_are_withdrawn():
     assert ["kv_transfer_params" in request for request in server.requests] == [False, True, True]
 
 
-@pytest.mark.xfail(reason="connectors-9", strict=True)
-async def test_sampled_answer_resumes_although_the_engine_mislabels_its_continuation():
+@pytest.mark.parametrize(
+    "reads_enable_thinking",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="connectors-9", strict=True))],
+)
+async def test_sampled_answer_resumes_although_the_engine_mislabels_its_continuation(reads_enable_thinking):
     body = build_body("chat")
-    async with open_server(is_vllm=True, script="So it is", starts_in_reasoning=True) as (server, engine):
+    options = {"starts_in_reasoning": True, "reads_enable_thinking": reads_enable_thinking}
+    async with open_server(is_vllm=True, sampled_scripts=["So it is", "A", "B", "C"], **options) as (
+        server,
+        engine,
+    ):
         server.cut_counts = [2]
-        cut = await run_attempts(engine, "chat", body, 1)
-        server.script = "Another sample"
-        assert (await run_attempts(engine, "chat", body, after=cut)).outcome.result() == "finished"
+        generation = await run_attempts(engine, "chat", body)
+    assert (generation.outcome.result(), generation.message) == (
+        "finished",
+        {"role": "assistant", "content": "So it is"},
+    )
 
 
 async def test_prompt_of_token_ids_keeps_a_prefix_that_tokenizes_longer_than_it_was_generated():
@@ -417,16 +420,6 @@ async def test_request_that_only_counts_tokens_neither_violates_a_grammar_nor_fa
     assert violations and not any(violations)
 
 
-@pytest.mark.xfail(reason="answers-4", strict=True)
-async def test_sampled_answer_that_spells_a_special_token_resumes():
-    body = build_body("chat")
-    async with open_server(is_vllm=False, script="(<|file|>) and so much more") as (server, engine):
-        server.cut_counts = [9]
-        cut = await run_attempts(engine, "chat", body, 1)
-        server.script = "Another sample"
-        assert (await run_attempts(engine, "chat", body, after=cut)).outcome.result() == "finished"
-
-
 @pytest.mark.parametrize(("max_model_len", "expected_outcome"), [(4096, "finished"), (30, "not_resumable")])
 async def test_automatic_truncation_prevents_a_resume_only_if_it_could_apply(max_model_len, expected_outcome):
     async with open_server(is_vllm=False, script="So it is", max_model_len=max_model_len) as (server, engine):
@@ -435,11 +428,3 @@ async def test_automatic_truncation_prevents_a_resume_only_if_it_could_apply(max
             engine, "responses", build_body("responses", limit=20, truncation="auto")
         )
     assert generation.outcome.result() == expected_outcome
-
-
-@pytest.mark.xfail(reason="answers-3", strict=True)
-async def test_deterministic_answer_with_a_penalty_resumes_without_generating_its_prefix_again():
-    async with open_server(is_vllm=True, script=" a" * 200) as (server, engine):
-        server.cut_counts = [190]
-        generation = await run_attempts(engine, "chat", build_body("chat", frequency_penalty=1, seed=1))
-    assert len(generation.token_times) < 20

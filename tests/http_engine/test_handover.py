@@ -13,6 +13,7 @@ from tests.http_engine.fidelity import PATHS, assemble_answer, build_body
 from tests.support.data_plane import API_KEY, start_data_plane, wait_until
 from tests.support.parsing_server import QUESTION, ParsingServer
 
+REASONING = "<think>" + " and so on" * 10
 SLOW_ENGINE_CONFIG = {
     "model": "coder",
     "ttft_target_s": 90,
@@ -72,6 +73,12 @@ async def test_answer_is_the_engines_own_after_a_handover(tmp_path, endpoint):
         ("responses", {"text": {"format": {"type": "json_object"}}}, {}, 429),
         ("responses", {"input": [{"role": "assistant", "content": "a"}]}, {}, 429),
         ("chat", {"stop": "a" * 2000}, {}, 429),
+        ("chat", {"presence_penalty": 1}, {"is_vllm": True}, 429),
+        ("chat", {"presence_penalty": 1, "limit": 100}, {"is_vllm": True}, 200),
+        ("chat", {"presence_penalty": 1, "stream": False}, {"is_vllm": True}, 200),
+        ("messages", {"stop": ["b"]}, {"is_vllm": True}, 429),
+        ("chat", {}, {"is_vllm": True, "filler": REASONING}, 200),
+        ("chat", {}, {"is_vllm": True, "filler": REASONING, "accepts_token_ids": False}, 429),
     ],
 )
 async def test_replica_under_notice_gets_a_long_stream_only_if_it_could_hand_it_over(
@@ -82,7 +89,7 @@ async def test_replica_under_notice_gets_a_long_stream_only_if_it_could_hand_it_
     async with (
         server.serve() as url,
         start_data_plane(
-            tmp_path, engines=[HttpEngine(EngineConfig(url=url), "coder", "1")], **config
+            tmp_path, engines=[HttpEngine(EngineConfig(url=url), "coder", "1", 32768)], **config
         ) as plane,
     ):
         plane.replicas[0].machine.notice.set_result(600)

@@ -36,6 +36,7 @@ TRAITS = {
         delays_text_for_stop=True,
         includes_stop_text=True,
         has_tokenizer=True,
+        reasons_by_default=True,
     ),
 }
 

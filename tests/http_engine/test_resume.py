@@ -44,7 +44,7 @@ async def test_template_with_an_empty_reasoning_block_resumes():
         COMPLETION_BODY | {"stop": ["name)!", "None."], "suffix": None, "logprobs": None, "echo": False},
         CHAT_BODY | {"tools": [{"type": "function"}], "tool_choice": "none", "parallel_tool_calls": True},
         CHAT_BODY | {"prompt_cache_retention": "24h", "cache_salt": "a", "top_logprobs": None, "n": 1},
-        CHAT_BODY | {"reasoning_effort": "low", "chat_template_kwargs": {"a": 1}, "frequency_penalty": 1},
+        CHAT_BODY | {"reasoning_effort": "low", "chat_template_kwargs": {"a": 1}, "repetition_penalty": 2},
         CHAT_BODY | {"response_format": {"type": "text"}, "grammar": None, "new_option": 5},
         CHAT_BODY | {"messages": [*CHAT_BODY["messages"], PREFILL]},
     ],

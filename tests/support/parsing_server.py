@@ -37,6 +37,7 @@ def parse_output(text):
 class ParsingServer:
     is_vllm: bool
     script: str = ""
+    filler: str = " and so on" * 10
     group_sizes: tuple[int, ...] = (1,)
     """The tokens in each event, repeated."""
     accepts_token_ids: bool = True
@@ -45,10 +46,18 @@ class ParsingServer:
     """The event with the finish_reason has the last text too, as it always has on vLLM."""
     starts_in_reasoning: bool = False
     """Like vLLM's deepseek_r1 parser, take a continuation for reasoning unless its prompt has </think>."""
+    reads_enable_thinking: bool = False
+    """Like vLLM's qwen3 parser, do not if the request disables thinking."""
     paths: tuple[str, ...] = ("/v1/chat/completions", "/v1/completions", "/v1/messages", "/v1/responses")
     max_model_len: int = 4096
     cut_counts: list[int] = field(default_factory=list)
     """Each of the next scripted streams ends after this many events."""
+    sampled_scripts: list[str] = field(default_factory=list)
+    """The model draws its script from these: by the seed if there is one, and otherwise the next."""
+    default_seed: int | None = None
+    """Served at /props."""
+    default_penalties: dict = field(default_factory=dict)
+    accepts_logit_bias: bool = True
     abort_count: int | None = None
     """The server shuts down after this many tokens, and aborts all later requests."""
     requests: list = field(default_factory=list)
@@ -82,7 +91,10 @@ class ParsingServer:
         if not path.endswith("/completions"):
             chat_fields = convert_typed_request(fields, self.reasoning_label)
             events = self._create_events(chat_fields)
-            return format_typed_answer(path, events, fields.get("stream"), reports_limit=self.is_vllm)
+            answer = format_typed_answer(path, events, fields.get("stream"), reports_limit=self.is_vllm)
+            if path == "/v1/responses" and fields.get("stream"):
+                answer[-1]["response"] |= self.default_penalties
+            return answer
         events = self._create_events(fields)
         if fields.get("stream"):
             return [*events, "[DONE]"]
@@ -105,6 +117,8 @@ class ParsingServer:
     async def _handle_request(self, request):
         if request.path == "/v1/models":
             return web.json_response({"data": [{"max_model_len": self.max_model_len}]})
+        if request.path == "/props" and self.default_seed is not None:
+            return web.json_response({"default_generation_settings": {"params": {"seed": self.default_seed}}})
         if request.path not in (*self.paths, "/tokenize", "/detokenize"):
             raise web.HTTPNotFound
         fields = await request.json()
@@ -142,17 +156,32 @@ class ParsingServer:
         is_continued = fields.get("continue_final_message")
         return self.encode_text(text.removesuffix("<|end|>\n") if is_continued else text + HEADER)
 
+    def _has_state_of(self, given_ids, fields):
+        """Return whether the sampler is as after generating given_ids. vLLM's does not read the prompt."""
+        if fields.get("logit_bias") and not self.accepts_logit_bias:
+            raise web.HTTPBadRequest(text="logit_bias is not supported with speculative decoding")
+        if not (given_ids and self.is_vllm):
+            return True
+        fields = self.default_penalties | fields
+        penalty, biases = fields.get("frequency_penalty", 0), fields.get("logit_bias", {})
+        return not (fields.get("presence_penalty") or fields.get("bad_words")) and all(
+            biases.get(str(token_id), 0) * fields.get("repetition_penalty", 1)
+            == -penalty * given_ids.count(token_id)
+            for token_id in given_ids
+        )
+
     def _generate_ids(self, prompt_ids, fields):
         """Return the answer's tokens in the prompt, and those that follow."""
         prompt = self.decode_ids(prompt_ids)
         head, separator, _ = prompt.rpartition(HEADER if "messages" in fields else QUESTION)
         given_ids = prompt_ids[len(self.encode_text(head + separator)) :]
         if QUESTION not in prompt:
-            return given_ids, self.encode_text(" and so on" * 10)
+            return given_ids, self.encode_text(self.filler)
+        if self.sampled_scripts and not given_ids and fields.get("max_tokens") != 1:
+            index = fields.get("seed", len(self.requests))
+            self.script = self.sampled_scripts[index % len(self.sampled_scripts)]
         script_ids = self.encode_text(self.script, GENERATED_TOKEN)
-        is_on_script = given_ids == script_ids[: len(given_ids)] and not (
-            given_ids and fields.get("presence_penalty")
-        )
+        is_on_script = given_ids == script_ids[: len(given_ids)] and self._has_state_of(given_ids, fields)
         new_ids = script_ids[len(given_ids) :] if is_on_script else self.encode_text("CORRUPT")
         return given_ids, new_ids + self.encode_text("<|end|>")
 
@@ -202,7 +231,11 @@ class ParsingServer:
         given_text = self.decode_ids(given_ids) if is_chat else ""
         if self.is_vllm:
             given_text = "".join(re.findall("</?think>", given_text))
-        if self.starts_in_reasoning and given_ids and not given_text and QUESTION in str(fields):
+        is_thinking = self.starts_in_reasoning and (
+            not self.reads_enable_thinking
+            or fields.get("chat_template_kwargs", {}).get("enable_thinking", True)
+        )
+        if is_thinking and given_ids and not given_text and QUESTION in str(fields):
             given_text = "<think>"
         sizes = itertools.cycle(self.group_sizes if QUESTION in self.decode_ids(prompt_ids) else [1])
         events, sent_text, sent_count, due_count = [], given_text, 0, 1

@@ -102,3 +102,6 @@ class MonitoredEngine(Protocol):
         """is_full: answers that are silent by design may occupy all slots, so that any other must queue."""
 
     def estimate_max_prompt_tokens(self, request: Start) -> int: ...
+
+    def count_unresumable_tokens(self, request: Start) -> int:
+        """Return the stream's token limit if this engine may seal it, or else 0. May raise on a bad body."""

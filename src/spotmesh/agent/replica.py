@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -53,6 +54,9 @@ class Replica:
         self.is_draining = False
         self.has_handed_over = False
         self.handover_at: float | None = None
+        self.streams_lost_at = -math.inf
+        """When a link that had streams last closed."""
+        self._tokens_per_s = config.replica.tokens_per_s
 
     @property
     def state(self) -> AgentState:
@@ -77,6 +81,21 @@ class Replica:
     @property
     def has_backlog(self) -> bool:
         return any(session.outbox.backlog.queues for session in self.sessions)
+
+    def has_time_for(self, request: Start) -> bool:
+        """Return False for a stream that the end of a notice could cut, and no replica could then resume.
+
+        Routers check the same, but do not know the engine's traits.
+        """
+        can_refuse = request.is_streaming and request.workload.kind in ("balanced", "conversation")
+        if self.handover_at is None or self.monitored_engine is None or not can_refuse:
+            return True
+        try:
+            token_count = self.monitored_engine.count_unresumable_tokens(request)
+        except Exception:
+            # The engine's adapter meets the same error, and reports it to the client.
+            return True
+        return not token_count or token_count / self._tokens_per_s < self.handover_at - time.monotonic()
 
     def cut_streams(self, cause: Literal["handover", "engine_failure"]) -> None:
         for session in self.sessions:
@@ -153,6 +172,8 @@ class WorkerSession:
             self.handle_end(generation)
 
     def close(self) -> None:
+        if any(stream_id >= 0 for stream_id in self.generations):
+            self._replica.streams_lost_at = time.monotonic()
         for stream_id in list(self.generations):
             self.cancel_stream(stream_id)
         self.outbox.close()
@@ -185,6 +206,9 @@ class WorkerSession:
         replica, capacity, now = self._replica, self._replica.capacity, time.monotonic()
         generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
         generation = generation_type(request, outbox, replica.meter, self)
+        if not replica.has_time_for(request):
+            capacity.charge_account(self._account, request.workload)
+            return False
         prompt = _parse_prompt(request)
         previous_wait_s = capacity.prefill.get_wait_s(now)
         if not capacity.admit_stream(generation, request.workload, prompt, self._account, now):

@@ -96,11 +96,13 @@ class Agent:
 
     def _build_report(self) -> AgentReport:
         replica, deadline = self._replica, self._notice_deadline
+        # Controllers terminate a draining machine without streams, on which a worker may still resume some.
+        may_be_redialed = time.monotonic() - replica.streams_lost_at < self._config.limits.stall_timeout_s
         return AgentReport(
             identity=replica.identity,
             address=self._address,
             state=replica.state,
-            stream_count=replica.stream_count,
+            stream_count=replica.stream_count or int(replica.is_draining and may_be_redialed),
             speed=replica.meter.speed,
             notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
             uptime_s=time.monotonic() - self._started_at,

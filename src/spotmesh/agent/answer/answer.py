@@ -17,7 +17,7 @@ from spotmesh.agent.answer.continuation import (
     Continuation,
     continue_from_text,
     continue_from_token_ids,
-    find_text_obstacle,
+    find_obstacle,
 )
 from spotmesh.agent.answer.deltas import (
     CONTENT,
@@ -165,13 +165,14 @@ class Answer:
         return self.request.fields
 
     def plan_replay(self) -> JsonObject:
-        """After ReplayDivergedError, call cancel_replay() and plan again."""
+        """After ReplayDivergedError, call discard_attempt() and plan again."""
         self._check_prefix()
         self._reset(self.prefix)
         self._replay, self._is_replayed = Replay(self.prefix), True
         return self.request.fields
 
-    def cancel_replay(self) -> None:
+    def discard_attempt(self) -> None:
+        """Forget a replay or a continuation of which the client has received nothing."""
         self._reset(self.prefix)
 
     def plan_from_token_ids(self, prompt_ids: list[int], detokenized_text: str) -> JsonObject | None:
@@ -233,6 +234,10 @@ class Answer:
             piece = self._replay.remove_prefix(piece)
             if self._replay.is_complete:
                 self._replay = None
+            if not (piece.delta or piece.token_count):
+                # An empty output would count as activity, so the router would send the client no comment.
+                self._generation.record_tokens(token_count, None)
+                return
         if self._state is not _State.WITHHOLDING:
             self._open_label = None
             if self._verifier:
@@ -311,12 +316,7 @@ class Answer:
         if self._labels.issuperset(delta) or not request.is_streaming:
             return None
         self._labels.update(delta)
-        if request.is_opaque:
-            return "the request is opaque"
-        if request.uses_token_ids:
-            return None
-        has_reasoning, has_content = bool(self._labels - {CONTENT}), CONTENT in self._labels
-        return find_text_obstacle(request, self._traits, has_reasoning=has_reasoning, has_content=has_content)
+        return find_obstacle(request, self._traits, self._labels)
 
     def _deliver_pieces(self, pieces: list[Piece]) -> None:
         output, self.has_new_output = self._output, True

@@ -1,6 +1,7 @@
 """Turns a client's request and the answer so far into the request that an engine continues."""
 
 import re
+from collections.abc import Set
 from typing import NamedTuple
 
 from spotmesh.agent.answer.deltas import CONTENT, JsonObject
@@ -21,6 +22,16 @@ class Continuation(NamedTuple):
     """The exact count that the engine must report, if it is known."""
     is_inside_reasoning: bool = False
     """The token IDs end inside the reasoning block, so the first new token cannot be content."""
+
+
+def find_obstacle(request: AnswerRequest, traits: EngineTraits, labels: Set[str]) -> str | None:
+    """Return why a stream cannot resume once the client has text with these labels, or None if it can."""
+    if request.is_unrepeatable:
+        return "the request can neither be continued nor replayed"
+    if request.uses_token_ids:
+        return None
+    has_reasoning, has_content = bool(labels - {CONTENT}), CONTENT in labels
+    return find_text_obstacle(request, traits, has_reasoning=has_reasoning, has_content=has_content)
 
 
 def find_text_obstacle(

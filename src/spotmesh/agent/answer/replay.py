@@ -2,31 +2,11 @@
 
 from spotmesh.agent.answer.errors import NotResumableError
 from spotmesh.agent.answer.held_text import Piece
-from spotmesh.agent.answer.request import AnswerRequest
-from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
-
-_PENALTY_FIELDS = ("frequency_penalty", "presence_penalty")
-_BUDGET_FIELDS = ("thinking_token_budget", "thinking_budget_tokens", "reasoning_budget_tokens")
 
 
 class ReplayDivergedError(NotResumableError):
     """The engine generated other output than the prefix. The client has received none of it."""
-
-
-def is_replay_preferred(request: AnswerRequest, prefix: Prefix, traits: EngineTraits) -> bool:
-    """Return whether the request is deterministic, and a continuation would still change its answer.
-
-    Penalties and budgets count only generated tokens, and llama.cpp omits the code fence around JSON.
-    """
-    fields = request.fields
-    is_deterministic = fields.get("temperature") == 0 or fields.get("seed") not in (None, -1)
-    # llama.cpp's penalties count the prompt too, so its continuation keeps them.
-    loses_penalty = any(map(fields.get, _PENALTY_FIELDS)) and not traits.has_timings
-    has_hidden_state = loses_penalty or (
-        request.has_schema if prefix.content else any(map(fields.get, _BUDGET_FIELDS))
-    )
-    return is_deterministic and has_hidden_state
 
 
 class Replay:

@@ -1,5 +1,6 @@
 """Reads from a client's request what decides how its answer is delivered and continued."""
 
+import zlib
 from dataclasses import dataclass
 from typing import Any
 
@@ -7,6 +8,7 @@ import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, TEXT_LABELS, JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.sampling import has_fixed_sample, loses_sampler_state
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.config.engine import WithheldOutput
 from spotmesh.protocol.frames import Start
@@ -25,7 +27,7 @@ DEFAULT_COMPLETIONS_MAX_TOKENS = 16
 @dataclass
 class AnswerRequest:
     fields: JsonObject
-    """The client's fields, with an explicit token limit."""
+    """The client's fields, with an explicit token limit, and a seed where that makes a replay possible."""
     is_chat: bool
     is_streaming: bool
     includes_usage: bool
@@ -41,6 +43,15 @@ class AnswerRequest:
     uses_token_ids: bool
     is_opaque: bool
     """The answer is more than one message, or cannot be assembled from deltas. It passes through unread."""
+    is_deterministic: bool
+    """The client asked for temperature 0 or a seed."""
+    needs_replay: bool
+    """No continuation can restore the state of the engine's sampler."""
+
+    @property
+    def is_unrepeatable(self) -> bool:
+        """Whether neither a continuation nor a replay could resume the answer."""
+        return self.is_opaque or (self.needs_replay and not has_fixed_sample(self.fields))
 
     @property
     def may_be_silent(self) -> bool:
@@ -104,6 +115,10 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         or (differs_from_stream and not is_streaming)
         or not (_can_extend_messages(fields, has_prefill) if is_chat else _can_extend_prompt(fields, traits))
     )
+    is_deterministic = has_fixed_sample(fields)
+    if traits.has_random_seed and is_streaming and not (is_deterministic or is_opaque):
+        # completion_id is random, and the same on every replica.
+        fields["seed"] = zlib.crc32(start.completion_id.encode()) >> 1
     return AnswerRequest(
         fields=fields,
         is_chat=is_chat,
@@ -119,6 +134,8 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         constrained_labels=constrained_labels,
         uses_token_ids=is_chat and traits.continues_token_ids and _accepts_token_ids(fields, messages),
         is_opaque=is_opaque,
+        is_deterministic=is_deterministic,
+        needs_replay=loses_sampler_state(fields, traits),
     )
 
 

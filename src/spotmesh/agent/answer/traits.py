@@ -1,6 +1,6 @@
 """What an engine can continue. It depends on the server, its version and the chat template."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -35,3 +35,9 @@ class EngineTraits:
     """On /v1/responses, it reports `completed` for an answer that the token limit has ended."""
     has_timings: bool = False
     """It ignores continuous_usage_stats, but can put counts and prefill progress in events (llama.cpp)."""
+    default_penalties: dict[str, float] = field(default_factory=dict)
+    """The non-zero penalties of a request that sets none, as far as /v1/responses reports them."""
+    has_random_seed: bool = False
+    """It draws a seed for a request without one, and repeats its sample if given that seed (llama.cpp)."""
+    reasons_by_default: bool = False
+    """Its answer to a plain question begins with reasoning."""

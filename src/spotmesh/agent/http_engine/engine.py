@@ -6,10 +6,11 @@ import functools
 import logging
 import math
 import socket
-from dataclasses import replace
 
 import aiohttp
 
+from spotmesh.agent.answer.continuation import find_obstacle
+from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS
 from spotmesh.agent.answer.errors import (
     ContinuationRejectedError,
     EngineError,
@@ -19,15 +20,15 @@ from spotmesh.agent.answer.errors import (
     RequestRejectedError,
     end_with_error,
 )
-from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, decode_fields
+from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, decode_fields, parse_answer_request
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.probe import fetch_max_model_len, measure_prefill_rate, probe_server
 from spotmesh.agent.http_engine.server_process import ServerProcess
-from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange
-from spotmesh.agent.http_engine.typed.probe import probe_hidden_truncation, probe_resumability, probe_shapes
+from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange, can_continue
+from spotmesh.agent.http_engine.typed.probe import probe_response_traits, probe_resumability, probe_shapes
 from spotmesh.agent.http_engine.typed.relay import Shape
 from spotmesh.agent.http_engine.work_monitor import WorkMonitor, estimate_max_prompt_tokens
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
@@ -88,6 +89,19 @@ class HttpEngine:
     def estimate_max_prompt_tokens(self, request: Start) -> int:
         return estimate_max_prompt_tokens(request)
 
+    def count_unresumable_tokens(self, request: Start) -> int:
+        if dialect := DIALECTS.get(request.endpoint):
+            fields = decode_fields(request.body)
+            is_resumable = can_continue(request.endpoint, fields, self.traits)
+            token_limit = fields.get(dialect.limit_field) or self._max_tokens
+        else:
+            parsed = parse_answer_request(request, self.traits, self._max_tokens)
+            shows_reasoning = parsed.is_chat and self.traits.reasons_by_default and not parsed.omits_reasoning
+            label_sets = (TEXT_LABELS - {CONTENT}, TEXT_LABELS) if shows_reasoning else ({CONTENT},)
+            is_resumable = not any(find_obstacle(parsed, self.traits, labels) for labels in label_sets)
+            token_limit = parsed.get_token_limit()
+        return 0 if is_resumable else token_limit or 0
+
     async def wait_until_ready(self) -> None:
         await self._process.restart()
         restart_delay_s = POLL_INTERVAL_S
@@ -95,9 +109,8 @@ class HttpEngine:
         while True:
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
-                    self.traits = replace(
-                        await probe_server(self._client),
-                        hides_truncation=await probe_hidden_truncation(self._client, DIALECTS["responses"]),
+                    self.traits = await probe_response_traits(
+                        self._client, DIALECTS["responses"], await probe_server(self._client)
                     )
                     for endpoint, dialect in DIALECTS.items():
                         self.shapes_by_endpoint[endpoint] = await probe_shapes(

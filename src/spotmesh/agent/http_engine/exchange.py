@@ -14,8 +14,9 @@ from spotmesh.agent.answer.errors import (
     NotResumableError,
     RequestRejectedError,
 )
-from spotmesh.agent.answer.replay import ReplayDivergedError, is_replay_preferred
+from spotmesh.agent.answer.replay import ReplayDivergedError
 from spotmesh.agent.answer.request import get_single_prompt
+from spotmesh.agent.answer.sampling import add_frequency_bias, get_output_penalty
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
 from spotmesh.agent.answer.verifier import MislabelledContinuationError
@@ -25,10 +26,11 @@ from spotmesh.agent.http_engine.endings import rule_out_abort
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
-from spotmesh.agent.http_engine.tokenizer import has_special_token, tokenize_suffix
+from spotmesh.agent.http_engine.tokenizer import fetch_token_ids, has_special_token, tokenize_suffix
 from spotmesh.config.engine import WithheldOutput
 
 MAX_HIDDEN_TOKENS = 8
+_NO_THINKING_OPTIONS = {"enable_thinking": False, "thinking": False}
 
 
 class Exchange:
@@ -67,16 +69,14 @@ class Exchange:
 
     async def _resume_answer(self) -> None:
         answer, request, prefix = self._answer, self._request, self._answer.prefix
-        if prefix.texts and is_replay_preferred(request, prefix, self._traits) and await self._try_replay():
+        # llama.cpp omits the code fence around JSON, so a continuation would have other whitespace.
+        prefers_replay = bool(request.is_deterministic and request.has_schema and prefix.content)
+        if prefers_replay and await self._try_replay():
             return
         try:
-            fields = (
-                None
-                if answer.is_at_limit
-                else await self._plan_from_token_ids() or await self._plan_from_text()
-            )
+            fields = None if answer.is_at_limit else await self._plan_continuation()
         except NotResumableError:
-            if await self._try_replay():
+            if not prefers_replay and await self._try_replay():
                 return
             raise
         if fields is None:
@@ -85,16 +85,50 @@ class Exchange:
             answer.finish(Ending("length", 0))
             return
         try:
-            await self._relay_answer(fields, is_continuation=True)
-        except MislabelledContinuationError:
+            await self._relay_continuation(fields)
+        except (MislabelledContinuationError, RequestRejectedError):
+            # vLLM rejects logit_bias under speculative decoding, for example.
             if answer.has_new_output or not await self._try_replay():
                 raise
+
+    async def _plan_continuation(self) -> JsonObject | None:
+        """Return None if the prefix turns out to have reached the token limit."""
+        fields = await self._plan_from_token_ids() or await self._plan_from_text()
+        return fields and await self._restore_sampler_state(fields)
+
+    async def _relay_continuation(self, fields: JsonObject) -> None:
+        try:
+            await self._relay_answer(fields, is_continuation=True)
+        except MislabelledContinuationError:
+            if self._answer.has_new_output or not (
+                self._request.uses_token_ids and "kv_transfer_params" in fields
+            ):
+                raise
+            # Token IDs bypass the template, so these only tell the parser that the reasoning is over.
+            options = (fields.get("chat_template_kwargs") or {}) | _NO_THINKING_OPTIONS
+            self._answer.discard_attempt()
+            await self._plan_from_token_ids()
+            await self._relay_answer(fields | {"chat_template_kwargs": options}, is_continuation=True)
+
+    async def _restore_sampler_state(self, fields: JsonObject) -> JsonObject:
+        prefix = self._answer.prefix
+        if not prefix.texts:
+            return fields
+        if self._request.needs_replay:
+            raise NotResumableError("a continuation would reset the state of the sampler")
+        penalty = get_output_penalty(fields, self._traits, "frequency_penalty")
+        if not (penalty and isinstance(penalty, int | float)):
+            return fields
+        token_ids = prefix.token_ids
+        if not has_token_ids(self._request, prefix):
+            token_ids = await fetch_token_ids(self._client, "".join(prefix.texts.values()))
+        return add_frequency_bias(fields, penalty, token_ids)
 
     async def _try_replay(self) -> bool:
         with contextlib.suppress(ReplayDivergedError):
             await self._relay_answer(self._answer.plan_replay())
             return True
-        self._answer.cancel_replay()
+        self._answer.discard_attempt()
         return False
 
     async def _plan_from_token_ids(self) -> JsonObject | None:

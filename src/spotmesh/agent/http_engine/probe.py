@@ -39,6 +39,8 @@ COLD_PROMPT_WORDS = ("the", "and", "for", "one", "two", "not", "new", "get", "se
 COLD_PROMPT_WORD_COUNTS = (32, 128, 512)
 SUFFICIENT_PREFILL_S = 0.25
 """A longer prompt would only delay a slow server's readiness."""
+RANDOM_SEED = 2**32 - 1
+"""llama.cpp's seed, unless its --seed option sets one."""
 SCHEMA = {
     "type": "object",
     "properties": {"a": {"const": PREFIX + " four"}},
@@ -139,7 +141,17 @@ async def probe_server(client: ServerClient) -> EngineTraits:
         has_timings=plain.has_timings,
         lacks_running_counts=counted.has_uncounted_output and not plain.has_timings,
         has_tokenizer=await _probe_tokenizer(client),
+        has_random_seed=await _probe_random_seed(client),
+        reasons_by_default=not counted.message.keys().isdisjoint(REASONING_LABELS),
     )
+
+
+async def _probe_random_seed(client: ServerClient) -> bool:
+    with _ignore_refusal(), contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+        match msgspec.json.decode(await client.fetch_body("/props")):
+            case {"default_generation_settings": {"params": {"seed": int(seed)}}}:
+                return seed == RANDOM_SEED
+    return False
 
 
 async def _probe_stop_strings(client: ServerClient, traits: EngineTraits) -> EngineTraits:

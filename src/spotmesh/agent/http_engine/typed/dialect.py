@@ -60,6 +60,8 @@ class Dialect:
         """A token limit or a stop string ended the answer."""
         self.may_hide_abort = False
         """Some servers report an abort as they have reported the end of this answer."""
+        self.penalties: dict[str, float] = {}
+        """The non-zero penalties that the server reports for this answer."""
         self.max_output_tokens = self.max_total_tokens = math.inf
         """An answer that reaches either is truncated, whatever the server reports."""
 

@@ -19,6 +19,7 @@ from spotmesh.agent.answer.held_text import HeldText
 from spotmesh.agent.answer.request import (
     decode_fields,
 )
+from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_state
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
@@ -31,10 +32,23 @@ from spotmesh.agent.http_engine.typed.messages import MessagesDialect
 from spotmesh.agent.http_engine.typed.probe import generate_one_token
 from spotmesh.agent.http_engine.typed.relay import Shape, TypedRelay, convert_malformed_reply, decode_reply
 from spotmesh.agent.http_engine.typed.responses import ResponsesDialect
+from spotmesh.protocol.load import Endpoint
 from spotmesh.protocol.resumability import allows_continuation, get_stop_strings, has_output_schema
 
 DIALECTS: dict[str, type[Dialect]] = {"messages": MessagesDialect, "responses": ResponsesDialect}
 REJECTION_TIMEOUT_S = 0.5
+
+
+def can_continue(endpoint: Endpoint, fields: JsonObject, traits: EngineTraits) -> bool:
+    """These APIs have no replay, and no logit_bias."""
+    last_item = DIALECTS[endpoint].get_prompt_items(fields)[-1]
+    return allows_continuation(endpoint, fields.get) and not (
+        last_item.get("role") == "assistant"
+        or last_item.get("type") == "reasoning"
+        or (get_stop_strings(endpoint, fields.get) and traits.delays_text_for_stop)
+        or loses_sampler_state(fields, traits)
+        or get_output_penalty(fields, traits, "frequency_penalty")
+    )
 
 
 class TypedExchange:
@@ -82,7 +96,7 @@ class TypedExchange:
         if has_schema or fields.get("tools") or fields.get("include_reasoning") is False:
             generation.allow_silence()
         stop_strings = get_stop_strings(generation.request.endpoint, fields.get)
-        if not self._can_continue(stop_strings):
+        if not can_continue(generation.request.endpoint, fields, self._traits):
             shapes, stop_strings = frozenset(), ()
         if has_schema and "structured_output" in withheld:
             withheld = (*withheld, "text")
@@ -176,10 +190,3 @@ class TypedExchange:
         if self._traits.hides_truncation:
             self._dialect.max_output_tokens = self._get_token_limit(fields)
             self._dialect.max_total_tokens = self._max_model_len or math.inf
-
-    def _can_continue(self, stop_strings: tuple[str, ...]) -> bool:
-        last_item = self._dialect.get_prompt_items(self._fields)[-1]
-        has_prefill = last_item.get("role") == "assistant" or last_item.get("type") == "reasoning"
-        return allows_continuation(self._generation.request.endpoint, self._fields.get) and not (
-            has_prefill or (stop_strings and self._traits.delays_text_for_stop)
-        )

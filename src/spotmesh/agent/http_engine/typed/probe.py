@@ -1,6 +1,6 @@
 """Measures which prefixes a server continues on an endpoint. It may treat each endpoint differently."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
@@ -19,6 +19,7 @@ class ProbeResult:
     """0 if the server refused the request."""
     texts: dict[Kind, str] = field(default_factory=dict)
     is_truncated: bool = False
+    penalties: dict[str, float] = field(default_factory=dict)
 
 
 async def generate_one_token(
@@ -33,7 +34,7 @@ async def generate_one_token(
         return event is not None and event["type"] in dialect.last_event_types
 
     await client.read_events(dialect.path, fields | {"stream": True, dialect.limit_field: 1}, handle_event)
-    return ProbeResult(dialect.counts.prompt_tokens, texts, dialect.is_truncated)
+    return ProbeResult(dialect.counts.prompt_tokens, texts, dialect.is_truncated, dialect.penalties)
 
 
 async def _generate(
@@ -54,9 +55,13 @@ async def _generate(
     return result
 
 
-async def probe_hidden_truncation(client: ServerClient, dialect: type[Dialect]) -> bool:
+async def probe_response_traits(
+    client: ServerClient, dialect: type[Dialect], traits: EngineTraits
+) -> EngineTraits:
+    """Return traits with what only the final event of /v1/responses shows."""
     result = await _generate(client, dialect, [])
-    return bool(result.prompt_token_count) and not result.is_truncated
+    hides_truncation = bool(result.prompt_token_count) and not result.is_truncated
+    return replace(traits, hides_truncation=hides_truncation, default_penalties=result.penalties)
 
 
 async def probe_resumability(client: ServerClient, dialect: type[Dialect], shapes: frozenset[Shape]) -> bool:

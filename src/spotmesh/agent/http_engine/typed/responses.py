@@ -2,6 +2,7 @@
 
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError
+from spotmesh.agent.answer.sampling import PENALTY_FIELDS
 from spotmesh.agent.engine import TokenCounts
 from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
 
@@ -87,6 +88,7 @@ class ResponsesDialect(Dialect):
             message = str((reply.get("error") or {}).get("message") or "")
             raise EngineError(f"the server ended the answer with status {status!r:.40}", message)
         reply.update(self.identity)
+        self.penalties = {name: reply[name] for name in PENALTY_FIELDS if reply.get(name)}
         usage = reply.get("usage") or {}
         cached_tokens = (usage.get("input_tokens_details") or {}).get("cached_tokens")
         self.counts = TokenCounts(
