@@ -217,7 +217,8 @@ async def test_store_restarts_with_the_writes_of_a_read_only_disk(tmp_path):
         await cluster.wait_for_unready_reason(leader, "Read-only file system")
 
 
-async def test_backup_by_the_runbooks_steps_under_load_restores(tmp_path):
+@pytest.mark.parametrize("source_index", [0, 1])
+async def test_backup_by_the_runbooks_steps_under_load_restores(tmp_path, source_index):
     keys = []
 
     async def write_keys(store):
@@ -227,18 +228,18 @@ async def test_backup_by_the_runbooks_steps_under_load_restores(tmp_path):
             await asyncio.sleep(0.01)
 
     async with SupervisedCluster(tmp_path) as cluster, asyncio.TaskGroup() as group:
-        name, writer = cluster.names[0], group.create_task(write_keys(cluster.store))
+        name, writer = cluster.names[source_index], group.create_task(write_keys(cluster.store))
         await wait_until(lambda: asyncio.sleep(0, len(keys) > 2 * SNAPSHOT_ENTRY_COUNT))
         expected_keys = list(keys)
         await assert_all_members_hold(cluster, expected_keys[-1], VALUE)
         cluster.processes[name].terminate()
         await asyncio.to_thread(cluster.processes[name].wait)
-        shutil.copytree(cluster.config.members[name].data_directory, tmp_path / f"{name}.copy")
+        shutil.copytree(cluster.config.members[name].data_directory, tmp_path / f"{cluster.names[0]}.copy")
         cluster.start_members(name)
         await cluster.wait_until_ready()
         writer.cancel()
         cluster.kill_members(*cluster.names)
-        cluster.replace_disk(name, "old")
+        cluster.replace_disk(cluster.names[0], "old")
         await recover_from_first_disk(cluster)
         restored_keys = [entry.key for entry in (await cluster.store.read_range("key/", "key0")).entries]
         assert restored_keys[: len(expected_keys)] == expected_keys

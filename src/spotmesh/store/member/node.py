@@ -71,6 +71,7 @@ class Node:
         self._peer_urls = {key: get_url(member.peer_address, tls) for key, member in config.members.items()}
         self._credentials = load_channel_credentials(tls)
         self._process: EtcdProcess | None = None
+        self._member_id = 0
         self._recovery_ids: tuple[int, ...] = ()
         self._next_defragment_at = 0.0
         # One thread, so that an operation whose caller was cancelled ends before the next one starts.
@@ -151,6 +152,7 @@ class Node:
         )
 
     async def add_learner(self, name: str) -> int:
+        await self._update_own_url()
         request = rpc.MemberAddRequest(peerURLs=[self._peer_urls[name]], isLearner=True)
         return int((await _call(self._endpoint.cluster.MemberAdd, request)).member.ID)
 
@@ -208,6 +210,17 @@ class Node:
             return
         await self._clear_space_alarms(other_ids)
 
+    async def _update_own_url(self) -> None:
+        """A seed whose disk came from another member still has that member's URL.
+
+        The update in its log failed, because the former members were removed only afterwards.
+        """
+        peer_urls = [self._peer_urls[self._name]]
+        for member in (await _call(self._endpoint.cluster.MemberList, rpc.MemberListRequest())).members:
+            if self._member_id == member.ID and list(member.peerURLs) != peer_urls:
+                request = rpc.MemberUpdateRequest(ID=member.ID, peerURLs=peer_urls)
+                await _call(self._endpoint.cluster.MemberUpdate, request)
+
     async def _fetch_hash(self, name: str, expected: Any, timeout_s: float) -> Any:
         """Return the member's hash for the revision of expected, or None if it does not reach that."""
         endpoint = Endpoint(self._config.members[name].client_address, self._credentials)
@@ -247,6 +260,8 @@ class Node:
         await _call(self._endpoint.maintenance.Alarm, request)
 
     def _decode_member(self, member: Any) -> ClusterMember:
+        if self._member_id == member.ID:
+            return ClusterMember(member.ID, self._name, member.isLearner)
         # etcd learns a member's name only when that member has started.
         names = [
             name for name, url in self._peer_urls.items() if name == member.name or url in member.peerURLs
@@ -254,6 +269,7 @@ class Node:
         return ClusterMember(member.ID, names[0] if names else None, member.isLearner)
 
     def _start_process(self, member_id: int, *flags: str) -> None:
+        self._member_id = member_id
         command = [*self._command, f"--data-dir={self._disk.get_etcd_directory(member_id)}", *flags]
         member = self._config.members[self._name]
         addresses = [
