@@ -9,10 +9,9 @@ after resharding from a machine with a slow clock.
 
 **Fix.** Every recovery raises the watermark, but only provisionally. The first server to append waits until its clock
 is within 60 s of the routers' median, and raises the watermark to 60 s after the later of them. It keeps a higher
-provisional value, unless that is over 15 minutes higher (storage-12). The median of the three clocks was rejected:
+provisional value (disks-3). The median of the three clocks was rejected:
 operator and ledger often share a host, and so a wrong clock.
 
 **Test.** `tests/ledger/test_watermark.py`. The cases with a wrong clock or a halted backup fail at ce442ee.
 
-**Costs and limits.** UUIDv7 IDs are refused for 60 s after the shard resumes, instead of after the halt. If the ledger
-and most routers are all over 15 minutes slow during a recovery, they overrule a correct operator.
+**Costs and limits.** UUIDv7 IDs are refused for 60 s after the shard resumes, instead of after the halt.

@@ -16,7 +16,8 @@ from spotmesh.ledger import client as client_module
 from spotmesh.ledger import server as server_module
 from spotmesh.ledger import service as service_module
 from spotmesh.ledger.client import LedgerClient
-from spotmesh.ledger.log import Clock, RequestLog
+from spotmesh.ledger.clocks import Clock
+from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.server import serve_ledger
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
@@ -229,26 +230,45 @@ async def test_idle_ledger_whose_store_reads_but_does_not_write_stays_unavailabl
     assert await complete_id(client, b"id") is Verdict.GRANTED
 
 
-async def test_server_whose_clock_steps_back_is_unavailable_until_a_standby_takes_over(
-    deployment, monkeypatch
-):
-    skew_s = 0
+def create_skewed_log(skew_s):
+    return partial(RequestLog, clock=Clock(lambda: time.time() + skew_s))
+
+
+@pytest.mark.parametrize("skew_s", [-120, -8 * 3600])
+async def test_server_that_starts_with_a_slow_clock_gives_way_to_a_standby(deployment, monkeypatch, skew_s):
     with monkeypatch.context() as patch:
-        patch.setattr(
-            server_module, "RequestLog", partial(RequestLog, clock=Clock(lambda: time.time() + skew_s))
-        )
+        patch.setattr(server_module, "RequestLog", create_skewed_log(skew_s))
         deployment.start_servers("s0-0")
         client = await deployment.start_client()
-    skew_s = -120
-    claim = asyncio.create_task(claim_id(client, format_uuid7(time.time())))
-    await wait_for_availability(client, False)
-    assert "s0-0: the server's clock is over 60 s behind" in client.unavailable_reason
-    assert "s0-1: unreachable" in client.unavailable_reason
     deployment.start_servers("s0-1")
-    assert (await claim)[0] is Verdict.GRANTED
+    await deployment.wait_for_text("s0-1", "/status", '"worker_count": 1')
+    await deployment.wait_for_text("s0-1", "/status", '"state": "standby"')
+    request_id = format_uuid7(time.time())
+    assert (await claim_id(client, request_id))[0] is Verdict.GRANTED
+    assert [await complete_id(client, request_id) for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
+    for offset_s in (-4000, 600):
+        assert await complete_id(client, format_uuid7(time.time() + offset_s)) is Verdict.EXPIRED
 
 
-@pytest.mark.parametrize("step_s", [120, 8 * 3600])
+@pytest.mark.parametrize("names", [["s0-0"], ["s0-0", "s0-1"]])
+async def test_servers_behind_the_routers_and_an_id_refuse_only_that_id(deployment, monkeypatch, names):
+    with monkeypatch.context() as patch:
+        patch.setattr(server_module, "RequestLog", create_skewed_log(-120))
+        deployment.start_servers(*names)
+        client = await deployment.start_client()
+    request_id = format_uuid7(time.time())
+    assert (await claim_id(client, request_id))[0] is Verdict.UNAVAILABLE
+    assert await complete_id(client, request_id) is Verdict.UNAVAILABLE
+    for other_id in (b"opaque", format_uuid7(time.time() - 120)):
+        assert [await complete_id(client, other_id) for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
+    reasons = [await deployment.call_admin(name, "/readyz") for name in names]
+    assert any("correct the server's clock or the routers'" in reason for reason in reasons)
+    await deployment.stop(*names[1:])
+    deployment.start_servers("s0-1")
+    await wait_for_claim(client, request_id)
+
+
+@pytest.mark.parametrize("step_s", [-120, -8 * 3600, 120, 8 * 3600])
 async def test_server_whose_clock_differs_from_the_routers_judges_uuid7s_correctly(
     deployment, monkeypatch, step_s
 ):

@@ -26,7 +26,7 @@ def start_log(shard, skew_s=0, router_skews_s=()):
     clock.skew_s = skew_s
     offset_s = shard.time.get_wall_s() - clock.clock.get_monotonic_s()
     if router_skews_s:
-        log.set_router_clocks([offset_s + router_skew_s for router_skew_s in router_skews_s])
+        log.wall_clocks.set_router_offsets([offset_s + router_skew_s for router_skew_s in router_skews_s])
     return log
 
 
@@ -54,10 +54,21 @@ def test_halting_servers_clock_does_not_decide_the_watermark(shard, skew_s):
     assert_protects_and_resumes(shard, lost_id)
 
 
-@pytest.mark.parametrize("skew_s", SKEWS_S)
-def test_operators_clock_does_not_decide_the_watermark(shard, skew_s):
+@pytest.mark.parametrize("skew_s", [-8 * 3600, -300, 0])
+def test_operators_clock_does_not_lower_the_watermark(shard, skew_s):
     lost_id = lose_commit(shard)
     recover_shard(shard, skew_s)
+    assert_protects_and_resumes(shard, lost_id)
+
+
+def test_recovery_with_a_fast_clock_gives_no_verdict_on_uuid7s_until_it_is_repeated(shard):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, 8 * 3600)
+    log = shard.start_log()
+    assert shard.commit(log, b"opaque", 5) is Verdict.GRANTED
+    for request_id in (lost_id, format_uuid7(shard.time.get_wall_s())):
+        assert shard.commit(log, request_id, 6) is Verdict.DISPUTED
+    recover_shard(shard)
     assert_protects_and_resumes(shard, lost_id)
 
 
@@ -78,13 +89,17 @@ def test_recovered_log_waits_for_a_server_that_agrees_with_the_routers(shard, sk
     recover_shard(shard, skew_s)
     assert shard.commit(start_log(shard, skew_s, [0]), b"new", 5) is Verdict.UNAVAILABLE
     assert shard.commit(start_log(shard, 0, [0, skew_s]), b"new", 5) is Verdict.GRANTED
+    if skew_s > 0:
+        assert shard.commit(shard.start_log(), lost_id, 2) is Verdict.DISPUTED
+        recover_shard(shard)
     assert_protects_and_resumes(shard, lost_id)
 
 
-def test_slow_server_and_routers_keep_the_operators_watermark(shard):
+@pytest.mark.parametrize("skew_s", [-300, -1200, -8 * 3600])
+def test_slow_server_and_routers_keep_the_operators_watermark(shard, skew_s):
     lost_id = lose_commit(shard)
     recover_shard(shard)
-    assert shard.commit(start_log(shard, -300, [-300]), b"new", 5) is Verdict.GRANTED
+    assert shard.commit(start_log(shard, skew_s, [skew_s]), b"new", 5) is Verdict.GRANTED
     assert_protects_and_resumes(shard, lost_id)
 
 
@@ -136,18 +151,45 @@ def test_rollback_that_no_process_witnessed_is_detected(shard):
     assert shard.commit(shard.start_log(), lost_id, 2) is not Verdict.GRANTED
 
 
-def test_fast_routers_stop_a_server_only_for_an_id_that_would_raise_the_watermark(shard):
+def test_fast_routers_cost_only_an_id_that_would_raise_the_watermark(shard):
     log = start_log(shard, 0, [8 * 3600])
     assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
-    assert shard.commit(log, format_uuid7(shard.time.get_wall_s() + 8 * 3600), 2) is Verdict.UNAVAILABLE
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s() + 8 * 3600), 2) is Verdict.DISPUTED
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s(), 1), 4) is Verdict.GRANTED
     shard.advance(log, 3900, interval_s=100)
-    log.set_router_clocks([])
+    log.wall_clocks.set_router_offsets([])
     assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 3) is Verdict.GRANTED
 
 
-@pytest.mark.xfail(reason="storage-12: the server and a client are ahead together", strict=True)
 def test_id_that_a_fast_server_accepted_does_not_block_current_ones(shard):
     log = start_log(shard, 8 * 3600, [0])
+    shard.commit(log, format_uuid7(shard.time.get_wall_s() + 8 * 3600), 1)
+    shard.advance(log, 3900, interval_s=100)
+    assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 2) is Verdict.GRANTED
+
+
+def test_fast_servers_id_stays_refused_and_is_trimmed_once_its_time_has_passed(shard):
+    log, request_id = start_log(shard, 8 * 3600, [0]), format_uuid7(shard.time.get_wall_s() + 8 * 3600)
+    assert shard.commit(log, request_id, 1) is Verdict.GRANTED
+    shard.advance(log, 8 * 3600, interval_s=600)
+    assert shard.commit(shard.start_log(), request_id, 2) is Verdict.COMPLETED
+    shard.advance(log, 4800, interval_s=600)
+    assert shard.commit(shard.start_log(), request_id, 2) is Verdict.EXPIRED
+    assert log.head.first_position > 40
+
+
+def test_routers_whose_clock_steps_back_do_not_delay_trimming(shard):
+    log = start_log(shard, 0, [0])
+    offset_s = shard.time.get_wall_s() - shard.clocks[log].clock.get_monotonic_s()
+    log.wall_clocks.set_router_offsets([offset_s - 8 * 3600])
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
+    shard.advance(log, 4800, interval_s=600)
+    assert log.head.first_position > 1
+
+
+@pytest.mark.xfail(reason="storage-12: no clock in the service is right", strict=True)
+def test_id_that_every_clock_found_current_does_not_block_later_ones(shard):
+    log = start_log(shard, 8 * 3600, [8 * 3600])
     shard.commit(log, format_uuid7(shard.time.get_wall_s() + 8 * 3600), 1)
     shard.advance(log, 3900, interval_s=100)
     assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 2) is Verdict.GRANTED

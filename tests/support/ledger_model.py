@@ -3,8 +3,9 @@
 import random
 import uuid
 
+from spotmesh.ledger.clocks import Clock
 from spotmesh.ledger.format import build_records
-from spotmesh.ledger.log import Clock, RequestLog
+from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import Verdict, make_request_key
 from spotmesh.store.base import Entry, Put, RangeResult, StoreFullError, get_delete_end, validate_transaction
 

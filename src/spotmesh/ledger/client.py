@@ -21,6 +21,7 @@ from spotmesh.protocol.ledger import (
     DIGEST_BYTES,
     PROTOCOL_VERSION,
     Checkpoint,
+    ClockState,
     Request,
     RequestKey,
     ServerState,
@@ -57,6 +58,7 @@ class _ServerLink(Link[Status | Verdicts]):
         self.state = ServerState.LOADING
         self.reason = "not answering"
         self.is_blocked = False
+        self.clock_state = ClockState.CURRENT
         self.checkpoint = Checkpoint()
         self.has_matching_layout = False
 
@@ -153,14 +155,19 @@ class _ShardClient:
         if status.is_blocked:
             logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
+        link.clock_state = status.clock_state
         self._record_checkpoint(link, status.checkpoint)
         self.select_server()
 
     def handle_verdicts(self, link: _ServerLink, message: Verdicts) -> None:
         self._record_checkpoint(link, message.checkpoint)
         for token, code in zip(message.tokens, message.verdicts, strict=True):
+            if code == Verdict.UNAVAILABLE and link is not self._selected:
+                continue
             if message.is_commit:
                 if commit := self._commits.pop(token, None):
+                    if code == Verdict.UNAVAILABLE:
+                        self.revoke(commit[0], token)
                     self._claims.pop(token, None)
                     self._commit_verdicts.add_verdict(token, commit[1], _VERDICTS[code])
                 else:
@@ -176,6 +183,10 @@ class _ShardClient:
         links = [
             link for link in self.links.values() if link and link.silent_interval_count < SUSPICION_TICKS
         ]
+        if any(link.clock_state is ClockState.DISPUTED for link in links):
+            current_links = [link for link in links if link.clock_state is ClockState.CURRENT]
+            if any(link.state in (ServerState.ACTIVE, ServerState.STANDBY) for link in current_links):
+                links = current_links
         standby_links = [link for link in links if link.state is ServerState.STANDBY]
         is_stalled = any(
             link is self._selected and link.state is ServerState.STALLED and not link.is_blocked

@@ -14,23 +14,21 @@ A full store refuses the append that would record a trim, so expired batches are
 TRIMS_RECORDED_KEY. A process that finds the oldest batches missing for any other cause appends no ID until
 they have expired.
 
-A UUIDv7 is too old only by both this server's clock and the routers'. It is never accepted ahead of this
-server's clock, because its time ends up in the watermark. If the routers find such an ID current, the server
-stops. Only a recovery stores a clock reading, and needs both clocks to agree.
+A UUIDv7 is too old only by both this server's clock and the routers' (clocks.py), and both must agree to trim
+it. It is never accepted ahead of this server's clock, because its time ends up in the watermark. Only a
+recovery stores a clock reading, and only a recovery lowers the watermark.
 """
 
 import logging
 import random
-import statistics
-import time
-from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from spotmesh.config.base import ConfigError
+from spotmesh.ledger.clocks import SYSTEM_CLOCK, Clock, WallClocks
 from spotmesh.ledger.format import (
     DIGEST_HIGH,
     HEAD_KEY,
@@ -50,12 +48,12 @@ from spotmesh.ledger.format import (
 )
 from spotmesh.ledger.index import Index
 from spotmesh.ledger.retention import MAX_TRIMMED_BATCHES, RetainedBatches
-from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoint, Verdict
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoint, ClockState, Verdict
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID, has_wrong_checksum
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, StoreUnavailableError, read_value
 
 MAX_WATERMARK_LEAD_MS = 15 * 60_000
-"""A recovery's watermark that is further ahead of this server and the routers came from a wrong clock."""
+"""If a watermark is further ahead of a clock, one of the two is wrong."""
 MAX_BATCH_RECORDS = 65_536
 TAIL_BATCH_COUNT = 32
 PAGE_BYTES = 4 << 20
@@ -65,14 +63,6 @@ PendingCommits = Sequence[dict[int, bytes]]
 """Each worker's unanswered commits, from token to encoded key."""
 
 logger = logging.getLogger(__name__)
-
-
-class Clock(NamedTuple):
-    get_wall_s: Callable[[], float] = time.time
-    get_monotonic_s: Callable[[], float] = time.monotonic
-
-
-SYSTEM_CLOCK = Clock()
 
 
 class _RollbackError(Exception):
@@ -102,9 +92,8 @@ class RequestLog:
         self._writer_id = CHECKSUM_WRITER_ID | self._rng.getrandbits(63) | 1
         self._page_batch_count = TAIL_BATCH_COUNT
         self.conflict_count = 0
+        self.wall_clocks = WallClocks(clock)
         self._has_seen_disputed_id = False
-        self._router_clock_offset_s: float | None = None
-        """The routers' wall clock less this process's monotonic clock. None while no router reports one."""
         self._reset(epoch=0)
 
     def _reset(self, epoch: int) -> None:
@@ -144,21 +133,18 @@ class RequestLog:
 
     def is_awaiting_clocks(self) -> bool:
         """Return whether the clocks differ too much to replace a provisional watermark."""
-        times_ms = self.get_wall_times_ms()
-        return self.is_watermark_provisional and max(times_ms) - min(times_ms) > MAX_ID_LEAD_MS
+        return self.is_watermark_provisional and abs(self.wall_clocks.get_lag_ms()) > MAX_ID_LEAD_MS
 
-    def is_clock_disputed(self) -> bool:
-        """Return whether the routers and a client are both ahead of this server."""
-        lag_ms = self.get_latest_wall_ms() - self.get_wall_times_ms()[0]
-        self._has_seen_disputed_id &= lag_ms > MAX_ID_LEAD_MS
-        return self._has_seen_disputed_id
+    def get_clock_state(self) -> ClockState:
+        if self.wall_clocks.get_lag_ms() <= MAX_ID_LEAD_MS:
+            self._has_seen_disputed_id = False
+            return ClockState.CURRENT
+        return ClockState.DISPUTED if self._has_seen_disputed_id else ClockState.BEHIND
 
     def get_watermark_ms(self) -> int:
         if not self.is_watermark_provisional:
             return self.head.watermark_ms
-        checked_ms = compute_loss_watermark_ms(self.head, self.get_latest_wall_ms())
-        is_plausible = self.head.watermark_ms <= checked_ms + MAX_WATERMARK_LEAD_MS
-        return max(checked_ms, self.head.watermark_ms) if is_plausible else checked_ms
+        return halt_head(self.head, self.wall_clocks.get_latest_ms()).watermark_ms
 
     def get_idle_s(self) -> float:
         return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
@@ -175,20 +161,21 @@ class RequestLog:
         """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended.
 
         Revocations in pending_commits count too, so that a retry need not wait for their append.
-        The verdicts are void if is_clock_disputed() holds afterwards.
         """
         tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
         verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
+        wall_times_ms, watermark_ms = self.wall_clocks.get_times_ms(), self.get_watermark_ms()
         is_current = np.zeros(len(records), np.bool_)
-        for now_ms in self.get_wall_times_ms():
-            is_current |= (times_ms >= max(0, now_ms - self._retention_ms)) & (
+        for now_ms in {*wall_times_ms, *self.wall_clocks.get_readings_ms()}:
+            is_current |= (times_ms >= max(1, now_ms - self._retention_ms)) & (
                 times_ms <= now_ms + MAX_ID_LEAD_MS
             )
-        is_ahead = times_ms > self.get_wall_times_ms()[0] + MAX_ID_LEAD_MS
-        self._has_seen_disputed_id |= bool((is_ahead & is_current).any())
-        verdicts[(times_ms > 0) & (is_ahead | ~is_current | (times_ms < self.get_watermark_ms()))] = (
-            Verdict.EXPIRED
-        )
+        verdicts[(times_ms > 0) & (~is_current | (times_ms < watermark_ms))] = Verdict.EXPIRED
+        is_disputed = is_current & (times_ms > wall_times_ms[0] + MAX_ID_LEAD_MS)
+        self._has_seen_disputed_id |= bool(is_disputed.any())
+        if watermark_ms > max(wall_times_ms) + MAX_WATERMARK_LEAD_MS:
+            is_disputed = is_current
+        verdicts[is_disputed] = Verdict.DISPUTED
         if len(rows := np.flatnonzero(tokens)):
             is_revoked = self._find_revoked(records[rows], tokens[rows], pending_commits)
             verdicts[rows[~is_revoked]] = Verdict.COMPLETED
@@ -221,8 +208,6 @@ class RequestLog:
                 await self._append_batch(records[:0])
             return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         verdicts = self.get_verdicts(records, pending_commits)
-        if self.is_clock_disputed():
-            return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         rows = np.flatnonzero(verdicts == Verdict.UNAVAILABLE)
         # Of several attempts at one ID, the first is appended, and the retry finds the ID completed.
         rows = rows[np.unique(records[rows, DIGEST_HIGH] >> np.uint64(1), return_index=True)[1]]
@@ -249,7 +234,8 @@ class RequestLog:
     async def _append_batch(self, records: Records) -> bool:
         if self.is_awaiting_expiry() or self.is_awaiting_clocks():
             return False
-        head, log_time_ms, wall_time_ms = self.head, self._get_log_time_ms(), self.get_wall_times_ms()[0]
+        head, log_time_ms = self.head, self._get_log_time_ms()
+        wall_time_ms = self.wall_clocks.get_earliest_ms()
         first_position, watermark_ms = self.batches.plan_trim(log_time_ms, wall_time_ms, self._retention_ms)
         if self.is_prefix_missing:
             watermark_ms = max(watermark_ms, self.batches.get_prefix_watermark_ms())
@@ -290,7 +276,7 @@ class RequestLog:
     async def _delete_expired_batches(self, compare: Compare) -> None:
         """Keep the last expired batch, which shows a reader that the deleted ones have expired."""
         count = self.batches.count_expired(
-            self._get_log_time_ms(), self.get_wall_times_ms()[0], self._retention_ms
+            self._get_log_time_ms(), self.wall_clocks.get_earliest_ms(), self._retention_ms
         )
         start = max(self._first_undeleted_position, self.batches.first_position)
         end = min(self.batches.first_position + count - 1, start + MAX_TRIMMED_BATCHES)
@@ -389,29 +375,13 @@ class RequestLog:
         if stored_head.epoch > self._epoch:
             self._reset(stored_head.epoch)
         elif not stored_head.is_halted:
-            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self.get_latest_wall_ms())
+            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self.wall_clocks.get_latest_ms())
             await self._store.commit([Compare(HEAD_KEY, value)], [Put(HEAD_KEY, encode_header(halted_head))])
 
     def _decode_head(self, value: bytes | None) -> Header:
         head = decode_header(value) if value is not None else self._empty_head
         check_layout(head, self._empty_head.shard_index, self._empty_head.shard_count)
         return head
-
-    def get_wall_times_ms(self) -> list[int]:
-        """Return this server's wall time, followed by the routers' if it is known."""
-        times_s = [self._clock.get_wall_s()]
-        if self._router_clock_offset_s is not None:
-            times_s.append(self._clock.get_monotonic_s() + self._router_clock_offset_s)
-        return [int(time_s * 1000) for time_s in times_s]
-
-    def get_latest_wall_ms(self) -> int:
-        return max(self.get_wall_times_ms())
-
-    def set_router_clocks(self, offsets_s: list[float]) -> None:
-        """Use the median of the workers' wall clocks, each given less this process's monotonic clock."""
-        own_offset_s = self._clock.get_wall_s() - self._clock.get_monotonic_s()
-        tie_breaker = [] if len(offsets_s) % 2 else [own_offset_s]
-        self._router_clock_offset_s = statistics.median(offsets_s + tie_breaker) if offsets_s else None
 
     def _get_monotonic_ms(self) -> int:
         return int(self._clock.get_monotonic_s() * 1000)

@@ -6,7 +6,13 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from spotmesh.ledger.format import HEAD_KEY, Header, decode_header, encode_header, get_batch_key
-from spotmesh.ledger.log import check_layout, delete_batches, halt_head
+from spotmesh.ledger.log import (
+    MAX_WATERMARK_LEAD_MS,
+    check_layout,
+    compute_loss_watermark_ms,
+    delete_batches,
+    halt_head,
+)
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
 
 
@@ -21,8 +27,9 @@ async def recover_log(
 ) -> Header:
     """Start a new epoch, which excuses every checkpoint of the earlier ones, and return its first header.
 
-    UUIDv7 IDs from before the recovery stay refused: the first server to append checks the watermark against
-    its own and the routers' clocks. Other IDs in lost or discarded batches can complete again.
+    UUIDv7 IDs from before the recovery stay refused: the first server to append raises the watermark to its
+    own and the routers' clocks. That also makes it safe to reset a watermark far ahead of wall_time_ms.
+    Other IDs in lost or discarded batches can complete again.
     max_id_time_ms is the latest UUIDv7 time of another shard whose IDs move to this one.
     On StoreFullError with discards_log, repeat the call once the store has compacted.
     """
@@ -31,7 +38,10 @@ async def recover_log(
         head = decode_header(value) if value is not None else Header(shard_index, shard_count)
         if not discards_log:
             check_layout(head, shard_index, shard_count)
-        head = halt_head(replace(head, max_id_time_ms=max(head.max_id_time_ms, max_id_time_ms)), wall_time_ms)
+        head = replace(head, max_id_time_ms=max(head.max_id_time_ms, max_id_time_ms))
+        if head.watermark_ms > compute_loss_watermark_ms(head, wall_time_ms) + MAX_WATERMARK_LEAD_MS:
+            head = replace(head, watermark_ms=0)
+        head = halt_head(head, wall_time_ms)
         position = head.position + 1
         header = replace(
             head,

@@ -29,6 +29,7 @@ from spotmesh.protocol.ledger import (
     RECOVERY_COMMAND,
     REVOCATION_BIT,
     Checkpoint,
+    ClockState,
     ServerState,
     Status,
     Verdict,
@@ -50,6 +51,7 @@ CHECKPOINT_TIMEOUT_S = 2.0
 """A new server waits this long for the checkpoints of all workers, since only one may know of a rollback."""
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
+_WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED]), bytes([Verdict.UNAVAILABLE]))
 logger = logging.getLogger(__name__)
 
 Attempts = list[tuple[Session, dict[int, bytes]]]
@@ -89,6 +91,7 @@ class LedgerService:
         self._checkpoint_deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
         self._reason = "loading the log"
         self._is_blocked = False
+        self._clock_state = ClockState.CURRENT
         self._has_work = asyncio.Event()
         self._claim_throttle = Throttle(self._answer_claims, CLAIM_REPLY_INTERVAL_S)
 
@@ -96,11 +99,16 @@ class LedgerService:
         return Session(self.claim_owners, self._handle_session_change)
 
     def get_unready_reason(self) -> str | None:
-        lead_ms = self.log.get_watermark_ms() - self.log.get_latest_wall_ms()
+        lead_ms = self.log.get_watermark_ms() - self.log.wall_clocks.get_latest_ms()
         if not self._reason and lead_ms > 2 * MAX_ID_LEAD_MS:
             return (
                 f"the watermark is {lead_ms // 1000} s ahead of the clocks, so current UUIDv7 IDs are "
                 f"refused; correct the clocks, or run `{RECOVERY_COMMAND}` if they are right"
+            )
+        if not self._reason and self._clock_state is ClockState.DISPUTED:
+            return (
+                f"most routers and a client's UUIDv7 are {self.log.wall_clocks.get_lag_ms() // 1000} s ahead "
+                "of this server, which refuses such IDs; correct the server's clock or the routers'"
             )
         return self._reason or None
 
@@ -161,7 +169,7 @@ class LedgerService:
 
     def _update_router_clocks(self) -> None:
         offsets_s = (session.clock_offset_s for session in self.sessions)
-        self.log.set_router_clocks([offset_s for offset_s in offsets_s if offset_s is not None])
+        self.log.wall_clocks.set_router_offsets([offset_s for offset_s in offsets_s if offset_s is not None])
 
     def _record_store_error(self, error: StoreUnavailableError, is_append: bool) -> None:
         self.store_error_count += 1
@@ -181,11 +189,6 @@ class LedgerService:
             return (
                 f"the batches before {self.log.batches.first_position} are missing; this server resumes once "
                 f"ledger.retention_s has passed for them, or after `{RECOVERY_COMMAND} --discard-log`"
-            )
-        if self.log.is_clock_disputed():
-            return (
-                f"the server's clock is over {MAX_ID_LEAD_MS // 1000} s behind that of most routers and a "
-                "client, so it would refuse current UUIDv7 IDs"
             )
         if self.log.is_awaiting_clocks():
             return (
@@ -240,7 +243,9 @@ class LedgerService:
                 codes = codes.replace(bytes([_UNAVAILABLE]), b"")
             if tokens:
                 session.end_attempts(tokens)
-                session.send(Verdicts(self.log.head.get_checkpoint(), True, tokens, codes))
+                session.send(
+                    Verdicts(self.log.head.get_checkpoint(), True, tokens, codes.translate(_WIRE_CODES))
+                )
         self._count_verdicts(self.commit_counts, verdicts[records[:, TOKEN] < REVOCATION_BIT].tobytes())
 
     def _answer_claims(self) -> None:
@@ -257,8 +262,7 @@ class LedgerService:
             return
         records = _build_attempt_records(attempts)
         log_verdicts = self.log.get_verdicts(records, self._list_pending_commits()).tobytes()
-        if self.log.is_clock_disputed():
-            return
+        self._update_state()
         checkpoint, replies = self.log.head.get_checkpoint(), []
         for session, keys, codes in _split_verdicts(attempts, log_verdicts):
             acquire_claim = session.acquire_claim
@@ -269,7 +273,7 @@ class LedgerService:
                 ]
             )
             session.unanswered_claims = {}
-            session.send(Verdicts(checkpoint, False, list(keys), verdicts))
+            session.send(Verdicts(checkpoint, False, list(keys), verdicts.translate(_WIRE_CODES)))
             replies.append(verdicts)
         self._count_verdicts(self.claim_counts, b"".join(replies))
 
@@ -305,10 +309,12 @@ class LedgerService:
 
     def _update_state(self) -> None:
         state, reason, is_blocked = self._compute_state()
-        if (state, reason) != (self.state, self._reason):
+        clock_state = self.log.get_clock_state()
+        if (state, reason, clock_state) != (self.state, self._reason, self._clock_state):
             message = f"the ledger is {state.value} at position {self.log.head.position}"
             logger.info("%s", f"{message}: {reason}" if reason else message)
             self.state, self._reason, self._is_blocked = state, reason, is_blocked
+            self._clock_state = clock_state
             self._send_status(self.sessions)
 
     def _send_status(self, sessions: Iterable[Session]) -> None:
@@ -320,6 +326,7 @@ class LedgerService:
             head.shard_count,
             self._reason,
             self._is_blocked,
+            self._clock_state,
         )
         for session in sessions:
             session.send(status)

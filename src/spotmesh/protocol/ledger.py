@@ -45,6 +45,16 @@ class Verdict(enum.IntEnum):
     """The ID is a UUIDv7 whose time is below the watermark, older than the retention or too far ahead."""
     UNAVAILABLE = 4
     """The outcome is unknown."""
+    DISPUTED = 5
+    """The clocks and the watermark disagree on whether a UUIDv7 is current. Sent as UNAVAILABLE."""
+
+
+class ClockState(enum.IntEnum):
+    CURRENT = 0
+    BEHIND = 1
+    """The server's clock is over MAX_ID_LEAD_MS behind that of most routers."""
+    DISPUTED = 2
+    """And behind a client's UUIDv7, so workers prefer a CURRENT server."""
 
 
 class ServerState(enum.StrEnum):
@@ -124,6 +134,7 @@ class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
     """Why the server is neither active nor a standby."""
     is_blocked: bool = False
     """The cause outlasts a failover, so workers do not wait for this server."""
+    clock_state: ClockState = ClockState.CURRENT
 
 
 class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):

@@ -1,0 +1,60 @@
+"""The two wall clocks by which a server judges a UUIDv7: its own, and the median of the routers'."""
+
+import statistics
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS
+
+
+class Clock(NamedTuple):
+    get_wall_s: Callable[[], float] = time.time
+    get_monotonic_s: Callable[[], float] = time.monotonic
+
+
+SYSTEM_CLOCK = Clock()
+
+
+class WallClocks:
+    """An offset is a wall time less this process's monotonic time."""
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._router_offset_s: float | None = None
+        self._agreed_offset_s: float | None = None
+        """From the last time that both clocks agreed. It shows which of them has stepped since."""
+
+    def set_router_offsets(self, offsets_s: list[float]) -> None:
+        own_offset_s = self._clock.get_wall_s() - self._clock.get_monotonic_s()
+        tie_breaker = [] if len(offsets_s) % 2 else [own_offset_s]
+        self._router_offset_s = statistics.median(offsets_s + tie_breaker) if offsets_s else None
+        if offsets_s and abs(statistics.median_low(offsets_s) - own_offset_s) <= MAX_ID_LEAD_MS / 1000:
+            self._agreed_offset_s = own_offset_s
+
+    def get_readings_ms(self) -> list[int]:
+        """Return this server's time, then the routers' if it is known."""
+        times_s = [self._clock.get_wall_s()]
+        if self._router_offset_s is not None:
+            times_s.append(self._clock.get_monotonic_s() + self._router_offset_s)
+        return [int(time_s * 1000) for time_s in times_s]
+
+    def get_times_ms(self) -> list[int]:
+        """Like get_readings_ms(), but if only one of two clocks has stepped back, undo that step."""
+        times_ms = self.get_readings_ms()
+        if len(times_ms) > 1 and self._agreed_offset_s is not None:
+            agreed_ms = int((self._clock.get_monotonic_s() + self._agreed_offset_s) * 1000)
+            if abs(max(times_ms) - agreed_ms) <= MAX_ID_LEAD_MS:
+                return [max(time_ms, agreed_ms) for time_ms in times_ms]
+        return times_ms
+
+    def get_earliest_ms(self) -> int:
+        return min(self.get_times_ms())
+
+    def get_latest_ms(self) -> int:
+        return max(self.get_times_ms())
+
+    def get_lag_ms(self) -> int:
+        """Return how far this server is behind the routers."""
+        times_ms = self.get_times_ms()
+        return times_ms[-1] - times_ms[0]
