@@ -24,6 +24,7 @@ from prometheus_client import (
 from spotmesh.config.base import split_address
 from spotmesh.config.security import CertificateConfig, SecurityConfig
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context, read_secrets
+from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.sockets import explain_listen_error
 
 PROBE_PATHS = ("/healthz", "/readyz")
@@ -163,15 +164,19 @@ async def call_admin(
 ) -> bytes:
     """Return the body of a successful reply, or raise AdminError."""
     try:
-        async with aiohttp.request(
-            method,
-            get_admin_url(address, security) + path,
-            json=json,
-            headers={"Authorization": f"Bearer {read_secrets(security.admin_token_file)[0]}"},
-            timeout=aiohttp.ClientTimeout(total=timeout_s),
-            ssl=create_tls_context(security.tls, is_server=False) if security.tls else True,
-            server_hostname=INTERNAL_SERVER_NAME if security.tls else None,
-        ) as response:
+        async with (
+            aiohttp.TCPConnector(resolver=HostResolver(), force_close=True) as connector,
+            aiohttp.request(
+                method,
+                get_admin_url(address, security) + path,
+                json=json,
+                connector=connector,
+                headers={"Authorization": f"Bearer {read_secrets(security.admin_token_file)[0]}"},
+                timeout=aiohttp.ClientTimeout(total=timeout_s),
+                ssl=create_tls_context(security.tls, is_server=False) if security.tls else True,
+                server_hostname=INTERNAL_SERVER_NAME if security.tls else None,
+            ) as response,
+        ):
             body = await response.read()
     except (aiohttp.ClientError, TimeoutError) as error:
         raise AdminError(f"{address} is unreachable: {str(error) or 'timeout'}") from None

@@ -5,6 +5,7 @@ answers `spotmesh/VERSION refused`, with its own version, and closes. An empty f
 """
 
 import asyncio
+import contextlib
 import hmac
 import logging
 import random
@@ -20,6 +21,7 @@ import msgspec
 from spotmesh.config.base import ConfigError, is_loopback, split_address
 from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, STORE_ACCESS_NAME, Credentials
+from spotmesh.runtime.resolver import resolve_host
 from spotmesh.runtime.sockets import disable_pacing, explain_listen_error
 
 PROTOCOL_VERSION = 2
@@ -249,14 +251,23 @@ async def open_link(address: str, credentials: Credentials, link: Link[Any]) -> 
     """Connect the link, or raise OSError."""
     require_tls_outside_loopback(address, credentials)
     host, port = split_address(address)
-    async with asyncio.timeout(CONNECT_TIMEOUT_S):
+
+    async def connect(ip_address: str) -> None:
         await asyncio.get_running_loop().create_connection(
             lambda: prepare_link(link, credentials, is_dialer=True),
-            host,
+            ip_address,
             port,
             ssl=credentials.client_context,
             server_hostname=INTERNAL_SERVER_NAME if credentials.client_context else None,
         )
+
+    async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        *first_addresses, last_address = await resolve_host(host)
+        for ip_address in first_addresses:
+            with contextlib.suppress(OSError):
+                await connect(ip_address)
+                return
+        await connect(last_address)
 
 
 async def attach_link(
