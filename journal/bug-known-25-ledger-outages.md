@@ -15,5 +15,10 @@ accepts no record of a trim, so a new server could not tell it from a loss.
 `tests/ledger/test_watermark.py`, and `test_server_that_starts_after_a_full_store_was_trimmed_resumes_at_once` in
 `tests/ledger/test_log.py`.
 
-**Costs and limits.** One small write per trim. If the store is still full, a restarted ledger measures further expiry
-from the last append, since no later time could be stored.
+**Costs and limits.** One small write per trim.
+
+**A restart while the store is still full.** No later time can be stored, so the new server measured expiry from the last
+append. Each worker now reports for how long it has seen a stalled server at the same head, by its monotonic clock, and the
+server adds that. `test_server_that_starts_on_a_full_store_continues_from_the_workers_time` in
+`tests/ledger/test_service.py` fails without it. If all routers restart too, only wall clocks remain, and a wrong one would
+forget IDs early; `test_restart_on_a_full_store_does_not_delay_expiry` is expected to fail.

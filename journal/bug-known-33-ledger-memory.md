@@ -1,12 +1,22 @@
-# known-33: a ledger gains about 3 KB per fault (open)
+# known-33: a ledger gained about 3 KB per fault
 
 **Found by.** The project's own journal and documents.
 
 **Symptom.** Allocated memory had not levelled off after 600 faults.
 
-**Cause.** Unknown. [The soak](soak.md#the-ledger) lists the attempts, which place it outside CPython's heap.
+**Cause.** NumPy keeps up to 7 freed buffers of each size below 1,024 bytes (`NBUCKETS` and `NCACHE` in its `alloc.c`).
+After each fault the backlog makes a batch of a new size, whose arrays fill another bucket. So it was a cache with a limit
+of 3.7 MB, outside CPython's heap. Allocated KB of one log, without glibc's thread caches:
 
-**Fix.** None, and no further attempt was made.
+| Batches | 20 | 200 | 600 | 2,000 | 6,000 |
+| --- | --- | --- | --- | --- | --- |
+| Of random sizes from 10 to 1,300 | 5,200 | 5,873 | 6,824 | 8,296 | 8,896 |
+| All of size 600 | 5,148 | 5,148 | 5,148 | 5,148 | 5,148 |
+| Random, with the cache filled first | 8,911 | 8,944 | 8,929 | 8,927 | 8,922 |
 
-**Test.** None in the suite, because the growth shows only over hundreds of faults. `python -m benchmarks.soak.ledger`
-measures it in 22 minutes.
+**Fix.** A server fills the cache when it starts. That saves no memory, but makes it flat, so that a real leak would show.
+NumPy has no Python interface to empty or disable the cache.
+
+**Test.** `tests/ledger/test_memory.py`. The log gains 2.6 MB without the fix and 0.2 MB with it.
+
+**Cost.** 3.7 MB from the start.

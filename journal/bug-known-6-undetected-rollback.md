@@ -7,16 +7,22 @@ restarted ledger could also serve a restarted router before the one that knew of
 
 **Cause.** The only evidence is in the memory of processes that stayed up.
 
-**Fix.** A starting ledger waits up to 2 s for the checkpoints of all configured workers. Without any witness, the state
-equals that of an ordinary restart at the earlier time, so no check can tell them apart. Refusing all earlier UUIDv7 IDs
-after each full restart was rejected: it would refuse valid IDs, and protect no others. Remembering other IDs forever
-needs unbounded space.
+**Fix.** A starting ledger waits up to 2 s for the checkpoints of all configured workers. The active ledger also copies its
+checkpoint to the control store every second while IDs are committed, and a starting one checks its log against that. So a
+restored or emptied ledger store halts the shard even after every process has stopped.
 
-**Test.** `test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback` in `tests/ledger/test_service.py`; its
-case without the wait grants the ID twice. That case and `test_rollback_that_no_process_witnessed_is_detected` are
-expected to fail.
+**What no fix can cover.** If the control store is rolled back too, the state equals that of an ordinary restart at the
+earlier time, so no check can tell them apart. Waiting without a limit for the control store or a worker would make their
+outage the ledger's. Refusing all earlier UUIDv7 IDs after each full restart was rejected: it would refuse valid IDs, and
+protect no others. Remembering other IDs forever, or after their record is lost, needs unbounded or lost data.
 
-**Costs and limits.** While a router is down, a restarted ledger takes over up to 2 s later.
+**Test.** In `tests/ledger/test_service.py`, `test_control_store_shows_a_rollback_after_every_process_has_stopped` and
+`test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback`. The latter's case without the wait, and
+`test_rollback_that_no_process_witnessed_is_detected`, are expected to fail.
+
+**Costs and limits.** While a router or the control store is down, a restarted ledger takes over up to 2 s later. One
+small write per second and shard. Replacing a ledger's store by an empty one now needs `recover-ledger`. Commits of the last
+second before the stop can be missing from the copy.
 
 **A second cause.** That test also showed that a late worker did not halt the shard at all. It adopted the head of the
 longer, forked log, and its next request overwrote the checkpoint before the server had verified it. A session now

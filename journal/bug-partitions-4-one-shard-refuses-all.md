@@ -8,4 +8,10 @@
 
 **Test.** `test_unavailable_ledger_shard_refuses_only_its_own_ids` in `tests/router/test_partitions.py`.
 
-**Cost.** None.
+**A router that starts during the outage** still refused all IDs, because of the fix of procedures-7. A server now reports
+whether it has seen an ID committed since it loaded its log. Some worker had then confirmed the layout, so a new one need
+not. IDs in the stored log do not count: the store may be left from an earlier use of the same layout. The test is
+`test_worker_that_starts_while_one_shard_is_down_uses_the_other` in `tests/ledger/test_service.py`.
+
+**Limit.** If all routers and that shard's servers restart too, IDs are refused until the other shard is back. That case of
+the test is expected to fail.

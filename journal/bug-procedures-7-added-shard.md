@@ -13,4 +13,5 @@ router uses no shard until every shard has confirmed the layout once.
 **Test.** `tests/ledger/test_recover_command.py`, `test_discarding_the_old_shard_also_protects_an_added_one`. It fails
 at ce442ee.
 
-**Costs and limits.** A router that starts while a whole shard is down refuses the IDs of all shards.
+**Costs and limits.** A router that starts while a whole shard is down refuses the IDs of a shard that is not yet in use
+(partitions-4).

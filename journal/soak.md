@@ -197,9 +197,8 @@ medians of 20 faults, from the second on.
   The etcd client now limits its process to one. Its effect on throughput was not measured. Resident memory still alternates
   between two levels 4 MB apart, probably the 1.5 MB warm-up reads between two trims.
 - **Bounded: about 1.3 MB of thread caches.**
-- **Open: about 3 KB per fault**, which had not levelled off after 600. It is outside CPython's small-object heap, which stayed at
-  24.0 MB, and without faults nothing grows. Loops of refused, cancelled and expired gRPC calls, of reconnections and of TLS links
-  did not reproduce it.
+- **Bounded: about 3 KB per fault**, which had not levelled off after 600. Loops of refused, cancelled and expired gRPC calls, of
+  reconnections and of TLS links did not reproduce it. It was [NumPy's buffer cache](bug-known-33-ledger-memory.md).
 
 ### The worker
 

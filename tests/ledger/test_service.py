@@ -17,13 +17,15 @@ from spotmesh.ledger import server as server_module
 from spotmesh.ledger import service as service_module
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.ledger.clocks import Clock
+from spotmesh.ledger.format import get_batch_key
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.server import serve_ledger
+from spotmesh.ledger.witness import open_witness_store
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
-from spotmesh.store.base import StoreUnavailableError
+from spotmesh.store.base import StoreUnavailableError, read_value
 from tests.support.ledger_cluster import (
     claim_id,
     commit_id,
@@ -338,6 +340,51 @@ async def test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback(
     assert Verdict.GRANTED not in verdicts
 
 
+@pytest.mark.parametrize("disk", ["current", "old", "empty"])
+async def test_control_store_shows_a_rollback_after_every_process_has_stopped(
+    deployment, tmp_path, short_timeouts, disk
+):
+    deployment.config = replace(deployment.config, control_store=SqliteConfig(str(tmp_path / "control.db")))
+    deployment.start_servers("s0-0")
+    store, client = deployment.stores[0], await deployment.start_client()
+    backup = dict(store.values) if disk == "old" else {}
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    async with contextlib.AsyncExitStack() as stack:
+        witness_store = open_witness_store(deployment.config)
+        stack.push_async_callback(witness_store.close)
+        await wait_until(lambda: read_value(witness_store, "ledger-checkpoint/0-of-1"))
+    await deployment.stop("s0-0", client)
+    store.values = store.values if disk == "current" else backup
+    deployment.start_servers("s0-1")
+    client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
+    deployment.tasks[client] = asyncio.create_task(client.run())
+    if disk == "current":
+        await wait_for_availability(client, True)
+        assert await complete_id(client, b"id") is Verdict.COMPLETED
+        return
+    assert await complete_id(client, b"id") is Verdict.UNAVAILABLE
+    await deployment.wait_for_text("s0-1", "/readyz", RECOVERY_COMMAND)
+    await recover_log(store, 0, 1, wall_time_ms=1)
+    await wait_for_availability(client, True)
+    assert await complete_id(client, b"new") is Verdict.GRANTED
+
+
+async def test_server_that_starts_on_a_full_store_continues_from_the_workers_time(deployment, client):
+    store, shard = deployment.stores[0], client._shards[0]
+    for number in range(3):
+        await complete_id(client, b"%d" % number)
+    store.is_full = True
+    await wait_until(lambda: asyncio.sleep(0, not client.is_available and shard.stalled_s > 0.3))
+    await deployment.stop("s0-0")
+    await wait_until(lambda: asyncio.sleep(0, not any(shard.links.values())))
+    stalled_s = shard.stalled_s
+    await asyncio.sleep(0.3)
+    assert shard.stalled_s == stalled_s
+    shard.stalled_s += deployment.config.ledger.retention_s + 100
+    deployment.start_servers("s0-1")
+    await wait_until(lambda: asyncio.sleep(0, get_batch_key(1) not in store.values), timeout_s=20)
+
+
 async def test_id_whose_grant_never_reached_its_worker_can_be_retried(
     deployment, client, short_timeouts, monkeypatch
 ):
@@ -473,6 +520,26 @@ async def test_shard_is_available_alone_only_after_the_other_has_confirmed_the_l
     await deployment.stop("s0-0")
     await wait_until(lambda: asyncio.sleep(0, not client.is_available_for(keys[0])))
     await wait_until(lambda: asyncio.sleep(0, client.is_available_for(keys[1])))
+
+
+@pytest.mark.parametrize(
+    "has_restarted",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="partitions-4", strict=True))],
+)
+async def test_worker_that_starts_while_one_shard_is_down_uses_the_other(deployment, has_restarted):
+    deployment.configure(shard_count=2)
+    request_ids = {make_key(b"%d" % n).get_shard_index(2): b"%d" % n for n in range(20)}
+    deployment.start_servers("s0-0", "s1-0")
+    assert await complete_id(await deployment.start_client(), request_ids[1]) is Verdict.GRANTED
+    await deployment.stop("s0-0")
+    if has_restarted:
+        await deployment.stop(*deployment.tasks)
+        deployment.start_servers("s1-0")
+    client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
+    deployment.tasks[client] = asyncio.create_task(client.run())
+    await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
+    assert not client.is_available_for(make_key(request_ids[0]))
+    assert client.is_available_for(make_key(request_ids[1]))
 
 
 async def test_unknown_server_name_lists_the_names(deployment):

@@ -144,7 +144,7 @@ def test_uuid7_that_was_stored_without_its_time_never_completes_again(lead_s):
     assert verdicts == {Verdict.COMPLETED, Verdict.EXPIRED}
 
 
-@pytest.mark.xfail(reason="known-6", strict=True)
+@pytest.mark.xfail(reason="known-6: the control store was rolled back too", strict=True)
 def test_rollback_that_no_process_witnessed_is_detected(shard):
     shard.commit(shard.start_log(), b"first", 1)
     lost_id = lose_commit(shard)

@@ -69,7 +69,7 @@ def create_service_config(ledger, security):
         replica=ReplicaConfig(1, 1, 1, 0, 1),
         regions={},
         security=security,
-        control_store=SqliteConfig("unused"),
+        control_store=SqliteConfig(f"{os.devnull}/unusable"),
         ledger=ledger,
         controllers={},
         routers={},

@@ -66,6 +66,8 @@ class _ServerLink(Link[Status | Verdicts]):
         if not self.has_matching_layout:
             # A server of another shard would take this shard's checkpoint for a lost commit, and halt.
             request.checkpoint = Checkpoint()
+        elif request.checkpoint == self._shard.checkpoint:
+            request.stalled_ms = int(self._shard.stalled_s * 1000)
         request.wall_time_ms = int(time.time() * 1000)
         self.send(request)
 
@@ -97,6 +99,10 @@ class _ShardClient:
         self.is_available = False
         self.is_layout_confirmed = False
         """A server with this worker's layout has found that layout in its store."""
+        self.is_in_use = False
+        """A server has reported Status.is_in_use."""
+        self.stalled_s = 0.0
+        self._last_tick_time = time.monotonic()
         self._layout = (shard_index, len(config.shards))
         self._selected: _ServerLink | None = None
         self._tick_count = 0
@@ -152,6 +158,7 @@ class _ShardClient:
             link.has_matching_layout = True
             link.send_request(Request(self.checkpoint, is_selected=False))
         self.is_layout_confirmed |= status.state is not ServerState.LOADING
+        self.is_in_use |= status.is_in_use
         if status.is_blocked:
             logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
@@ -218,6 +225,10 @@ class _ShardClient:
 
     def advance_tick(self) -> None:
         self._tick_count += 1
+        now = time.monotonic()
+        if any(link and link.state is ServerState.STALLED for link in self.links.values()):
+            self.stalled_s += min(now - self._last_tick_time, SUSPICION_TICKS * TICK_S)
+        self._last_tick_time = now
         self.select_server()
         if self._tick_count - self._last_active_tick >= UNAVAILABLE_AFTER_TICKS:
             self.is_available = False
@@ -239,7 +250,8 @@ class _ShardClient:
 
     def _record_checkpoint(self, link: _ServerLink, checkpoint: Checkpoint) -> None:
         link.checkpoint = checkpoint
-        self.checkpoint = max(self.checkpoint, checkpoint)
+        if checkpoint > self.checkpoint:
+            self.checkpoint, self.stalled_s, self._last_tick_time = checkpoint, 0.0, time.monotonic()
 
     def _flush(self) -> None:
         # Without a link the message is dropped: the next selection sends every open attempt.
@@ -269,9 +281,13 @@ class LedgerClient:
     def is_available_for(self, key: RequestKey) -> bool:
         """Like is_available, for the shard of key.
 
-        Each other shard must have answered once: an added shard is protected only by the old ones' recovery.
+        An added shard is protected only by the old ones' recovery. So unless it is already in use, each other
+        shard must have answered once.
         """
-        return self._get_shard(key).is_available and all(shard.is_layout_confirmed for shard in self._shards)
+        shard = self._get_shard(key)
+        return shard.is_available and (
+            shard.is_in_use or all(other.is_layout_confirmed for other in self._shards)
+        )
 
     @property
     def has_pending_revocations(self) -> bool:

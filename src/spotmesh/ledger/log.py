@@ -46,7 +46,7 @@ from spotmesh.ledger.format import (
     get_batch_key,
     list_revocations,
 )
-from spotmesh.ledger.index import Index
+from spotmesh.ledger.index import Index, fill_array_cache
 from spotmesh.ledger.retention import MAX_TRIMMED_BATCHES, RetainedBatches
 from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoint, ClockState, Verdict
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID, has_wrong_checksum
@@ -84,6 +84,7 @@ class RequestLog:
         clock: Clock = SYSTEM_CLOCK,
         rng: random.Random | None = None,
     ) -> None:
+        fill_array_cache()
         self._store = store
         self._empty_head = Header(shard_index, shard_count)
         self._retention_ms = round(retention_s * 1000)
@@ -104,6 +105,8 @@ class RequestLog:
         self.is_current = False
         """False after a conflict or a failed call, until a read has reached the head."""
         self.halt_reason: str | None = None
+        self.last_commit: Checkpoint | None = None
+        """The last batch with an ID, among those that were appended after this process had loaded the log."""
         self._epoch = epoch
         self._first_undeleted_position = 0
         self._expired_end_position = 0
@@ -148,6 +151,11 @@ class RequestLog:
 
     def get_idle_s(self) -> float:
         return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
+
+    def add_idle_time(self, checkpoint: Checkpoint, idle_ms: int) -> None:
+        """Advance the log time, given that checkpoint was committed at least idle_ms ago."""
+        if checkpoint == self.head.get_checkpoint():
+            self._log_time_offset_ms += max(0, self.head.log_time_ms + idle_ms - self._get_log_time_ms())
 
     def contains(self, checkpoint: Checkpoint) -> bool:
         """Return whether the checkpoint is applied, trimmed, or from before a recovery."""
@@ -224,7 +232,9 @@ class RequestLog:
                 for checkpoint in checkpoints:
                     if not self.contains(checkpoint):
                         self._epoch = max(self._epoch, checkpoint.epoch)
-                        raise _RollbackError(f"a router has seen {checkpoint}, which the store does not hold")
+                        raise _RollbackError(
+                            f"a router or the control store has seen {checkpoint}, which the store lacks"
+                        )
             except _RollbackError as error:
                 self.halt_reason = f"the log is halted: {error}. To resume, run `{RECOVERY_COMMAND}`"
                 logger.critical("%s", self.halt_reason)
@@ -289,6 +299,8 @@ class RequestLog:
         self.batches.append(header)
         self.batches.drop_before(header.first_position)
         self.head = header
+        if self.is_loaded and len(records):
+            self.last_commit = header.get_checkpoint()
 
     def _apply_stored_batches(self, values: Iterable[bytes]) -> None:
         """Apply values up to the first gap."""

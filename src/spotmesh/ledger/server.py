@@ -16,6 +16,7 @@ from spotmesh.ledger.format import RECORD_BYTES, LogFormatError
 from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
 from spotmesh.ledger.metrics import collect_metrics
 from spotmesh.ledger.service import LedgerService
+from spotmesh.ledger.witness import Witness, open_witness_store
 from spotmesh.protocol.ledger import ServerState
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials
@@ -42,7 +43,9 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     credentials = load_credentials(config.security)
     store = create_store(shard.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES)
     log = RequestLog(store, shard_index, len(config.ledger.shards), config.ledger.retention_s)
-    service = LedgerService(log, sum(router.worker_count for router in config.routers.values()))
+    witness_store = open_witness_store(config)
+    witness = Witness(witness_store, log)
+    service = LedgerService(log, witness, sum(router.worker_count for router in config.routers.values()))
 
     async def get_status(_: web.Request) -> web.Response:
         return web.json_response(
@@ -61,6 +64,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
 
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(store.close)
+        stack.push_async_callback(witness_store.close)
         await stack.enter_async_context(
             serve_admin(
                 shard.servers[name].admin_address,
@@ -73,6 +77,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
         listener = await accept_links(shard.servers[name].address, credentials, service.create_session)
         stack.callback(listener.close)
         stack.callback(asyncio.create_task(collect_cycles()).cancel)
+        stack.callback(asyncio.create_task(witness.run()).cancel)
         try:
             await service.run()
         except LogFormatError as error:

@@ -24,6 +24,7 @@ from spotmesh.ledger.timing import (
     TICK_S,
     Throttle,
 )
+from spotmesh.ledger.witness import Witness
 from spotmesh.protocol.ledger import (
     MAX_ID_LEAD_MS,
     RECOVERY_COMMAND,
@@ -48,7 +49,7 @@ BURST_STALL_MARGIN_S = 1.5
 BURST_RECORD_COUNT = 2048
 MAX_LATENCY_SAMPLE_S = 1.0
 CHECKPOINT_TIMEOUT_S = 2.0
-"""A new server waits this long for the checkpoints of all workers, since only one may know of a rollback."""
+"""A new server waits this long for the checkpoints of the workers and the witness."""
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
 _WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED]), bytes([Verdict.UNAVAILABLE]))
@@ -70,8 +71,9 @@ def _split_verdicts(attempts: Attempts, verdicts: bytes) -> Iterator[tuple[Sessi
 
 
 class LedgerService:
-    def __init__(self, log: RequestLog, worker_count: int) -> None:
+    def __init__(self, log: RequestLog, witness: Witness, worker_count: int) -> None:
         self.log = log
+        self._witness = witness
         self.state = ServerState.LOADING
         self.sessions: set[Session] = set()
         self.claim_owners: dict[bytes, int] = {}
@@ -90,7 +92,7 @@ class LedgerService:
         self._worker_count = worker_count
         self._checkpoint_deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
         self._reason = "loading the log"
-        self._is_blocked = False
+        self._is_blocked = self._is_in_use = False
         self._clock_state = ClockState.CURRENT
         self._has_work = asyncio.Event()
         self._claim_throttle = Throttle(self._answer_claims, CLAIM_REPLY_INTERVAL_S)
@@ -145,8 +147,13 @@ class LedgerService:
         log, was_writer = self.log, self.log.is_writer
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
         unverified = [
-            item for session in self.sessions for item in session.checkpoints if not log.contains(item)
+            item
+            for source in (self._witness.checkpoints, *(session.checkpoints for session in self.sessions))
+            for item in source
+            if not log.contains(item)
         ]
+        for session in self.sessions:
+            log.add_idle_time(*session.stall)
         is_append = not unverified and log.is_current and self._has_pending_write()
         try:
             self._stall_margin_s = STALL_MARGIN_S
@@ -211,7 +218,8 @@ class LedgerService:
     def _is_awaiting_checkpoints(self) -> bool:
         # A worker's first request precedes its check of the layout, and so has no checkpoint.
         checkpoint_count = sum(session.request_count > 1 for session in self.sessions)
-        return checkpoint_count < self._worker_count and time.monotonic() < self._checkpoint_deadline
+        is_incomplete = checkpoint_count < self._worker_count or self._witness.is_pending
+        return is_incomplete and time.monotonic() < self._checkpoint_deadline
 
     def _is_selected_by_majority(self) -> bool:
         votes = [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
@@ -309,12 +317,13 @@ class LedgerService:
 
     def _update_state(self) -> None:
         state, reason, is_blocked = self._compute_state()
-        clock_state = self.log.get_clock_state()
-        if (state, reason, clock_state) != (self.state, self._reason, self._clock_state):
+        if is_changed := (state, reason) != (self.state, self._reason):
             message = f"the ledger is {state.value} at position {self.log.head.position}"
             logger.info("%s", f"{message}: {reason}" if reason else message)
             self.state, self._reason, self._is_blocked = state, reason, is_blocked
-            self._clock_state = clock_state
+        clock_state, is_in_use = self.log.get_clock_state(), self.log.last_commit is not None
+        if is_changed or (clock_state, is_in_use) != (self._clock_state, self._is_in_use):
+            self._clock_state, self._is_in_use = clock_state, is_in_use
             self._send_status(self.sessions)
 
     def _send_status(self, sessions: Iterable[Session]) -> None:
@@ -327,6 +336,7 @@ class LedgerService:
             self._reason,
             self._is_blocked,
             self._clock_state,
+            self._is_in_use,
         )
         for session in sessions:
             session.send(status)

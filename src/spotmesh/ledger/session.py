@@ -23,6 +23,8 @@ class Session(Link[Request]):
         super().__init__()
         self.checkpoints: list[Checkpoint] = []
         """The worker's first and latest. It may adopt this server's head before the first is verified."""
+        self.stall = (Checkpoint(), 0)
+        """The last Request.checkpoint and Request.stalled_ms."""
         self.request_count = 0
         self.is_selected = False
         self.clock_offset_s: float | None = None
@@ -39,6 +41,7 @@ class Session(Link[Request]):
     def handle_message(self, message: Request) -> None:
         if message.checkpoint.position:
             self.checkpoints[1:] = [message.checkpoint]
+        self.stall = (message.checkpoint, message.stalled_ms)
         self.request_count += 1
         self.is_selected = message.is_selected
         if message.wall_time_ms:

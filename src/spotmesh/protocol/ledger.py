@@ -121,6 +121,8 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     commits: dict[Token, EncodedKey] = {}
     wall_time_ms: int = 0
     """The worker's clock, which the server uses beside its own. 0 if unknown."""
+    stalled_ms: int = 0
+    """For how long the worker has seen a server stalled at checkpoint. A full store cannot record that."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
@@ -135,6 +137,8 @@ class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
     is_blocked: bool = False
     """The cause outlasts a failover, so workers do not wait for this server."""
     clock_state: ClockState = ClockState.CURRENT
+    is_in_use: bool = False
+    """The server has seen an ID committed under its layout, so some worker had confirmed that layout."""
 
 
 class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):
