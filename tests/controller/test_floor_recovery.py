@@ -1,10 +1,12 @@
 """While a market sells, the floor returns within one load time plus 60 s, and no deficit blocks the fleet."""
 
 import math
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.config.router import RouterConfig
 from tests.support.control_plane.world import build_config
 from tests.support.policy import POLICY_NAMES
 
@@ -287,3 +289,88 @@ def test_engine_that_fails_a_restart_keeps_its_slot_during_a_pause(start_world):
     world.schedule(3, setattr, machine, "engine_error", "exit code 1")
     world.run_for(60)
     assert machine in world.list_ready_machines()
+
+
+@pytest.mark.parametrize("policy", ["risk", "spothedge"])
+@pytest.mark.parametrize("on_demand_capacity", [0, 100])
+def test_rollout_at_max_replicas_ends_when_the_floors_reserve_needs_a_region_without_spot(
+    start_world, policy, on_demand_capacity
+):
+    world = start_world(build_config(5, 4, policy=policy, min_ready_replicas=3, max_replicas=5))
+    region = min(world.markets, key=lambda name: len(world.markets[name].machines))
+    world.markets[region].capacity = {"spot": 0, "on-demand": on_demand_capacity}
+    world.change_settings(revision="2")
+
+    def is_complete():
+        counts = Counter(machine.identity.offering.region for machine in world.list_serving_machines())
+        assert counts.total() - (max(counts.values()) if on_demand_capacity else 0) >= 3
+        return list_revisions(world) == {"2"}
+
+    world.run_until(is_complete, 300)
+    assert len(world.list_machines()) <= 5 + 9
+
+
+def test_rollout_at_max_replicas_uses_the_floors_slack(start_world):
+    world = start_world(build_config(40, 1, load_time_s=2, min_ready_replicas=40, max_replicas=41))
+    world.change_settings(revision="2")
+    world.run_until(lambda: not world.holds_floor() or len(world.list_machines()) > 43, 90)
+    assert world.holds_floor()
+
+
+def test_rollout_at_max_replicas_takes_the_slot_of_a_silent_machine(start_world):
+    world = start_world(build_single_cloud_config(4, 4, max_replicas=4))
+    world.markets["r0"].machines[0].is_silent = True
+    world.routers["router"] = {"ready_replica_count": 0}
+    world.change_settings(revision="2")
+    world.run_until(lambda: list_revisions(world) == {"2"}, 200)
+
+
+@pytest.mark.parametrize("router_region", ["r0", "r1"])
+def test_silent_router_protects_silent_replicas_only_if_its_region_is_silent(start_world, router_region):
+    routers = {"silent": RouterConfig(region=router_region, address="", admin_address="")}
+    config = build_single_cloud_config(4, 2, min_ready_replicas=4, max_replicas=4, routers=routers)
+    world = start_world(config)
+    silent_machines = list(world.markets["r0"].machines)
+    for machine in silent_machines:
+        machine.is_silent = True
+    world.routers["router"] = {"ready_replica_count": 2}
+    world.run_for(70)
+    assert {machine.is_running for machine in silent_machines} == {router_region == "r0"}
+    assert world.holds_floor() == (router_region == "r1")
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
+def test_failed_engine_keeps_its_machine_until_a_pause_ends(start_world, is_hung):
+    world = start_world(build_config(3, 1))
+    world.change_settings(mode="paused")
+    machine = world.list_machines()[0]
+    vars(machine).update({"speed": 0} if is_hung else {"ready_at": math.inf, "engine_error": "exit code 1"})
+    world.run_for(200)
+    assert machine.is_running
+    world.change_settings(mode="running")
+    world.run_until(lambda: not machine.is_running, 5)
+
+
+def test_rebalance_recommendation_during_a_load_starts_one_successor(start_world):
+    config = build_config(3, policy="spothedge", load_time_s=100)
+    world = start_world(config, is_converged=False)
+    world.run_for(20)
+    machine = world.markets["r0"].machines[0]
+    world.markets["r0"].on_launch = lambda machine: setattr(machine, "is_reclaim_likely", True)
+    machine.is_reclaim_likely = True
+    world.run_until(lambda: len(world.list_machines()) == 4, 3)
+    world.run_for(70)
+    assert len(world.list_running_machines()) == len(world.list_machines()) == 4
+
+
+def test_zone_with_a_rebalance_recommendation_restores_the_floor_when_no_other_sells(start_world):
+    world = start_world(build_config(3, 1, policy="spothedge", min_ready_replicas=3, max_replicas=40))
+    market = world.markets["r0"]
+    market.capacity["on-demand"] = 0
+    market.on_launch = lambda machine: setattr(machine, "is_reclaim_likely", True)
+    market.machines[0].is_reclaim_likely = True
+    market.reclaim_machine(market.machines[1], 0)
+    world.run_for(1)
+    world.run_until(world.holds_floor, 70)
+    world.run_for(100)
+    assert len(market.machines) <= 5

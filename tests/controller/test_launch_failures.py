@@ -212,3 +212,18 @@ def test_regions_that_list_each_others_machines_terminate_none(start_world, monk
     world.run_for(30)
     assert "terminate" not in {decision.action for decision in world.leader.get_status().decisions}
     assert world.is_consistent()
+
+
+def test_throttled_call_long_after_an_earlier_one_does_not_close_the_region(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3))
+    market = world.markets["r0"]
+    market.launch_error, call_count = ThrottledError("injected"), len(market.launch_calls)
+    market.reclaim_machine(market.machines[0], 0)
+    world.run_until(lambda: len(market.launch_calls) > call_count, 10)
+    world.change_settings(mode="paused")
+    world.run_for(600)
+    call_count = len(market.launch_calls)
+    world.change_settings(mode="running")
+    world.run_until(lambda: len(market.launch_calls) > call_count, 10)
+    market.launch_error = None
+    world.run_until(lambda: len(world.list_running_machines()) == 3, 5)

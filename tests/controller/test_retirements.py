@@ -304,3 +304,55 @@ def test_links_that_just_closed_justify_no_retirement(start_world):
         machine.router_link_count = 0
     world.run_for(5)
     assert set(old_machines) <= set(world.list_serving_machines())
+
+
+def test_silent_replica_does_not_hide_a_silent_routers_clients(start_world):
+    world = start_world(build_config(), is_converged=False)
+    world.routers["silent"] = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0}
+    world.run_for(60)
+    old_machines = world.list_machines()
+    for machine in old_machines:
+        machine.stream_count = 140
+    old_machines[0].is_silent = True
+    world.run_for(5)
+    del world.routers["silent"]
+    world.change_settings(revision="2")
+    world.run_for(200)
+    assert not any(machine.is_draining for machine in old_machines)
+    assert "a router that does not report is serving clients" in " ".join(world.leader.get_status().warnings)
+
+
+def test_one_sample_of_unreported_requests_is_no_warning(start_world):
+    world = start_world(build_config(), is_converged=False)
+    world.routers["stopped"] = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0}
+    world.run_for(60)
+    machine = world.list_machines()[0]
+    machine.stream_count = 650
+    del world.routers["stopped"]
+    world.schedule(5, setattr, machine, "stream_count", 550)
+    for _ in range(60):
+        world.run_for(1)
+        assert "serving clients" not in " ".join(world.leader.get_status().warnings)
+
+
+def test_flex_traffic_does_not_delay_a_rollout_at_max_replicas_after_a_restart(start_world):
+    world = start_world(build_config(4, 1, max_replicas=4))
+    world.routers["router"] = dict.fromkeys(["open_stream_count", "attempt_count", "admitted_count"], 0)
+    world.routers["router"]["flex_open_stream_count"] = 40
+    old_machines = world.list_machines()
+    for machine in old_machines:
+        machine.stream_count = 10
+    world.restart_controllers()
+    world.run_for(10)
+    world.change_settings(revision="2")
+    world.run_until(lambda: any(machine.is_draining for machine in old_machines), 45)
+
+
+def test_death_of_the_only_router_retires_no_replica_before_its_successor_is_ready(start_world):
+    world = start_busy_world(start_world)
+    world.change_settings(revision="2")
+    world.run_for(9)
+    world.routers.clear()
+    for machine in world.list_machines():
+        machine.router_link_count = 0
+    assert get_min_serving_count(world, 60) >= 12

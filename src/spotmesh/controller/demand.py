@@ -130,6 +130,8 @@ class DemandEstimator:
         """By router name and instance ID."""
         self._recoveries: dict[tuple[str, str], _Recovery] = {}
         self._unreported_counts: deque[float] = deque(maxlen=COMPARISON_LENGTH)
+        self._partial_counts: deque[bool] = deque(maxlen=COMPARISON_LENGTH)
+        """For each of those, whether it lacks the requests of a silent replica."""
         self._complete_demand: Demand | None = None
         """The last estimate from before clients were served without a report."""
         self._inherited_stream_count = 0.0
@@ -145,8 +147,13 @@ class DemandEstimator:
 
     @property
     def has_unreported_requests(self) -> bool:
-        """Whether the replicas' counts show that a silent router serves clients."""
-        return sum(filter(math.isfinite, self._unreported_counts)) > 0
+        """Whether the replicas' counts suggest that a silent router serves clients."""
+        return sum(self._unreported_counts) > 0
+
+    @property
+    def is_comparison_complete(self) -> bool:
+        """Until then, has_unreported_requests may be sampling noise."""
+        return len(self._unreported_counts) == COMPARISON_LENGTH
 
     def record_report(self, report: DemandReport, now: float) -> None:
         if report.interval_s <= 0 or report.region not in self._config.regions:
@@ -171,15 +178,21 @@ class DemandEstimator:
         if self.demand is None and replica_count is not None:
             self._inherited_stream_count = replica_count * self._config.replica.rated_streams
 
-    def update(self, now: float, stream_slowdown: float = 1.0, open_request_count: int | None = 0) -> None:
+    def update(
+        self,
+        now: float,
+        stream_slowdown: float = 1.0,
+        open_request_count: int = 0,
+        has_silent_replicas: bool = False,
+    ) -> None:
         """Recompute demand and requests_per_s. Call it about once a second.
 
-        `stream_slowdown` is the result of compute_stream_slowdown(). `open_request_count` is the replicas'
-        own count, or None if it is unknown.
+        `stream_slowdown` is the result of compute_stream_slowdown(). `open_request_count` is the count of the
+        replicas that report.
         """
-        is_incomplete = self._has_unreported_traffic(now, open_request_count)
+        self._compare_request_counts(now, open_request_count, has_silent_replicas)
         self._update_demand(now, stream_slowdown)
-        if not is_incomplete:
+        if not self.has_unreported_requests and not any(self._partial_counts):
             self._complete_demand = self.demand
         elif self.demand is not None:
             inherited = msgspec.structs.replace(self.demand, stream_count=self._inherited_stream_count)
@@ -187,20 +200,19 @@ class DemandEstimator:
         live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
         self.requests_per_s = self._sum_windows(live).get_unique_rate()
 
-    def _has_unreported_traffic(self, now: float, open_request_count: int | None) -> bool:
-        """Whether a silent router may still serve clients, as it does when only its link has failed."""
+    def _compare_request_counts(self, now: float, open_request_count: int, has_silent_replicas: bool) -> None:
+        """A silent router may still serve clients, as it does when only its link has failed."""
         reports = [window.reports[-1][0] for window in self._group_windows(now)[0]]
         if self._router_names | self._reported_names <= {report.router_name for report in reports}:
             self._unreported_counts.clear()
-        elif open_request_count is None:
-            self._unreported_counts.append(math.inf)
+            self._partial_counts.clear()
         else:
             reported_count = sum(item.open_stream_count + item.flex_open_stream_count for item in reports)
             # Three standard deviations of the mean difference between two Poisson counts.
             noise_count = 3 * math.sqrt(2 * reported_count / COMPARISON_LENGTH)
             margin_count = UNREPORTED_SHARE * reported_count + noise_count
             self._unreported_counts.append(open_request_count - reported_count - margin_count)
-        return sum(self._unreported_counts) > 0
+            self._partial_counts.append(has_silent_replicas)
 
     def _select_window(self, report: DemandReport, now: float) -> _RouterWindow:
         """Return the window that the report belongs to. A gap starts a new window and a recovery."""

@@ -57,7 +57,7 @@ class Assessment:
     replaced: set[str] = field(default_factory=set)
     """Slots that serve until a successor is ready."""
     at_risk: set[str] = field(default_factory=set)
-    """Replaced slots that their cloud expects to reclaim."""
+    """Loading or replaced slots that their cloud expects to reclaim."""
     crash_looping: list[str] = field(default_factory=list)
     """Missing slots whose engines keep failing. They are retired once the fleet does not need them."""
     capacities: dict[str, float] = field(default_factory=dict)
@@ -146,6 +146,9 @@ class HealthMonitor:
                 self._assess_engine_failures(record, agent, is_fleet_full, assessment, now)
             if record.state == "loading":
                 self._assess_load(record, agent, is_fleet_full, assessment, now)
+                if agent.report.is_reclaim_likely:
+                    assessment.at_risk.add(record.slot_id)
+                    assessment.offerings_at_risk.add(record.offering)
             elif is_recovering or (agent.is_hung and now - agent.working_at >= LOSS_TIMEOUT_S):
                 self._hung_since[record.slot_id] = hung_since.get(record.slot_id, agent.working_at)
                 self._assess_hang(record, agent, is_fleet_full, assessment, now)
@@ -160,12 +163,15 @@ class HealthMonitor:
         observer = self._observer
         if not self._previous.abandoned:
             return []
-        # A machine that this controller cannot hear may still serve a router.
+        # A machine that this controller cannot hear may still serve a router, or one that is cut off with it.
         names = {report.router_name for report in observer.routers.list_latest_reports(now)}
         heard_count = sum(agent.is_ready(now) for agent in observer.registry.agents.values())
         if (
             not names
-            or observer.config.routers.keys() - names
+            or any(
+                name not in names and router.region not in self._reporting_since
+                for name, router in observer.config.routers.items()
+            )
             or observer.routers.count_reached_replicas(now) > heard_count
         ):
             return []
@@ -294,11 +300,19 @@ class HealthMonitor:
         assessment.missing.add(record.slot_id)
         if is_first_load and (agent or record.created_at >= self._observer.get_observation_start()):
             assessment.failed_boots.append((record, cause))
-        is_slot_needed = is_fleet_full and self._observer.mirror.settings.mode == "running"
-        if record.offering.region in self._reachable_since and (
-            duration_s > self._load_timeout_s or (is_slot_needed and self._take_token())
-        ):
+        if duration_s > self._load_timeout_s:
+            is_expired = self._can_replace(record) or (
+                (is_first_load or agent is None) and record.offering.region in self._reachable_since
+            )
+        else:
+            is_expired = is_fleet_full and self._can_replace(record) and self._take_token()
+        if is_expired:
             assessment.expired.append((record, cause))
+
+    def _can_replace(self, record: SlotRecord) -> bool:
+        """During a pause no successor starts, so a failed engine's recovery is the only way back."""
+        is_paused = self._observer.mirror.settings.mode == "paused"
+        return not is_paused and record.offering.region in self._reachable_since
 
     def _assess_engine_failures(
         self, record: SlotRecord, agent: Agent, is_fleet_full: bool, assessment: Assessment, now: float
@@ -320,13 +334,7 @@ class HealthMonitor:
             is_expired = is_fleet_full or not has_served
         else:
             is_expired = is_fleet_full and not has_served
-        if (
-            is_expired
-            and record.state == "loading"
-            and self._observer.mirror.settings.mode == "running"
-            and record.offering.region in self._reachable_since
-            and self._take_token()
-        ):
+        if is_expired and record.state == "loading" and self._can_replace(record) and self._take_token():
             assessment.expired.append((record, cause))
 
     def _assess_hang(
@@ -340,7 +348,7 @@ class HealthMonitor:
         if (
             agent.is_hung
             and now - hung_since >= timeout_s
-            and record.offering.region in self._reachable_since
+            and self._can_replace(record)
             and self._take_token()
         ):
             assessment.expired.append((record, f"its engine has been hanging for {timeout_s:.0f} s"))

@@ -100,14 +100,15 @@ class Observer:
         rated_counts = [agent.report.rated_streams or default for agent in agents if agent.is_ready(now)]
         return compute_stream_slowdown(loads, statistics.fmean(rated_counts or [default]))
 
-    def _count_open_requests(self) -> int | None:
-        """Count at the replicas. Return None if a ready replica is silent, and so may serve any number."""
+    def _count_open_requests(self) -> tuple[int, bool]:
+        """Count at the replicas. Also return whether a ready one is silent, and so may serve any number."""
         now = self.get_time()
         agents = {key: agent for key, agent in self.registry.agents.items() if agent.is_reporting(now)}
-        records = self.mirror.records.values()
-        if any(item.state == "ready" and (item.slot_id, item.machine_id) not in agents for item in records):
-            return None
-        return sum(agent.report.request_count or agent.report.stream_count for agent in agents.values())
+        request_count = sum(item.report.request_count or item.report.stream_count for item in agents.values())
+        return request_count, any(
+            record.state == "ready" and (record.slot_id, record.machine_id) not in agents
+            for record in self.mirror.records.values()
+        )
 
     def _record_slot_change(self, record: SlotRecord) -> None:
         self.record_times.add_record(record, is_watched=self.mirror.is_current)
@@ -140,7 +141,7 @@ class Observer:
                 self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()
                 self.estimator.inherit_forecast(self.mirror.summary.needed_replicas)
                 self.estimator.update(
-                    self.get_time(), self._compute_stream_slowdown(), self._count_open_requests()
+                    self.get_time(), self._compute_stream_slowdown(), *self._count_open_requests()
                 )
                 self.registry.remove_expired(self.mirror.records)
                 self.record_times.remove_expired(self.mirror.records)

@@ -16,7 +16,7 @@ RESET_AFTER_S = 10.0
 class CallPacer:
     def __init__(self, get_time: Callable[[], float]) -> None:
         self.throttled_since = math.inf
-        """When the first throttled call after the last accepted one was sent."""
+        """When the first throttled call after the last accepted one, or after idle time, was sent."""
         self._get_time = get_time
         self._lock = asyncio.Lock()
         self._interval_s = 0.0
@@ -27,7 +27,7 @@ class CallPacer:
         """Wait in FIFO order. Return False, without using the turn, if is_call_needed() no longer holds."""
         async with self._lock:
             if self._get_time() - self._called_at > RESET_AFTER_S:
-                self._interval_s = 0.0
+                self._interval_s, self.throttled_since = 0.0, math.inf
             delay_s = self._called_at + self._interval_s - self._get_time()
             if delay_s > 0 and is_call_needed():
                 await asyncio.sleep(delay_s)

@@ -161,10 +161,12 @@ class Reconciler:
         replicas = self._list_replicas(assessment, restrictions, reachable_regions)
         is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
         self.offerings_in_backoff = (
-            self._launcher.backoff.get_unavailable(now, is_below_floor)
-            | restrictions.closed_offerings
-            | assessment.offerings_at_risk
+            self._launcher.backoff.get_unavailable(now, is_below_floor) | restrictions.closed_offerings
         )
+        if not is_below_floor or other_offerings - assessment.offerings_at_risk:
+            self.offerings_in_backoff |= assessment.offerings_at_risk
+            # Such a load is not cancelled, because that would reopen its offering for the next successor.
+            replicas = [item for item in replicas if item.state == "ready" or not item.is_reclaim_likely]
         events = [event for event in self._events if event.offering in self._offerings]
         self._events.clear()
         lost_launches = self._list_lost_launches()
@@ -299,8 +301,12 @@ class Reconciler:
         floor_deficit = max(
             self._config.min_ready_replicas - counts.total(), self._get_region_deficit(counts)
         )
+        outdated_count = sum(
+            replica.needs_replacement and replica.notice_deadline is None for replica in snapshot.replicas
+        )
+        target_deficit = plan.target_replicas - counts.total() + outdated_count
         for record in self._health.select_silent_slots(
-            floor_deficit - closing_count, plan.target_replicas - counts.total() - closing_count, snapshot.now
+            floor_deficit - closing_count, target_deficit - closing_count, snapshot.now
         ):
             self._terminator.terminate_slot(record, "its agent is silent, and its successor needs the slot")
 

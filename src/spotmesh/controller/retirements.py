@@ -128,10 +128,13 @@ class RetirementGate:
         if self._inherited_ids is None:
             self._inherited_ids = {key for key, record in records.items() if record.state in ACTIVE_STATES}
         if snapshot.demand is None:
-            if observer.estimator.requests_per_s or any(
-                agent.report.stream_count and agent.is_reporting(now)
-                for agent in observer.registry.agents.values()
-            ):
+            # Replicas also count flex streams, which are no demand, so the routers' counts come first.
+            estimator, agents = observer.estimator, observer.registry.agents.values()
+            stream_counts = [item.open_stream_count for item in observer.routers.list_latest_reports(now)]
+            stream_counts = stream_counts or [
+                agent.report.stream_count for agent in agents if agent.is_reporting(now)
+            ]
+            if estimator.requests_per_s or estimator.has_unreported_requests or any(stream_counts):
                 self._traffic_at = now
         elif now < self._measured_at:
             self._measured_at = now

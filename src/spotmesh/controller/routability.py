@@ -25,13 +25,14 @@ class Routability:
             item for item in self._observer.routers.list_latest_reports(now) if not item.unready_reason
         ]
         self._has_serving_router, self.error = bool(reports), None
+        estimator = self._observer.estimator
         if names := sorted({report.router_name for report in reports if not report.is_directory_current}):
             self.error = f"router {', '.join(names)} cannot read the control store or a controller's copy"
-        elif self._observer.estimator.has_unreported_requests:
+        elif estimator.has_unreported_requests and estimator.is_comparison_complete:
             self.error = "a router that does not report is serving clients"
         if not reports:
             self._unserved_at = now
-        if self.error:
+        if self.error or estimator.has_unreported_requests:
             self._error_at = now
 
     def are_routers_current(self, now: float) -> bool:

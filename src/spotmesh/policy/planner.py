@@ -76,6 +76,7 @@ class Planner(abc.ABC):
         self._max_size = config.max_replicas
         self._has_inherited_fleet: bool | None = None
         self._region_floor = self._floor[0]._replace(replica_count=0)
+        self._bare_floor = self._floor[0]._replace(replica_count=config.min_ready_replicas)
         self._reserves_region_slots = False
         """Slots were freed for the regions that the floor lacks, and stay free until those have replicas."""
         self._full_since: float | None = None
@@ -186,8 +187,27 @@ class Planner(abc.ABC):
         if self._reserves_region_slots:
             self._meet_in_any_pool(draft, self._region_floor)
             draft.reserve_slots(self._region_floor.get_deficit(draft.held.by_region))
+            if not draft.starting_replicas and not draft.has_unanswered_launches:
+                regions = self._list_blocked_regions(draft)
+                count = sum(draft.held.by_region[region] for region in regions) + bool(regions)
+                reason = "floor: an outdated replica needs a successor in its region"
+                self._meet_in_any_pool(draft, Requirement(regions, count, 0, reason))
             lacks_region = self._region_floor.get_deficit(draft.ready.by_region) > 0
             self._reserves_region_slots = lacks_region or bool(draft.outdated_replicas)
+
+    def _list_blocked_regions(self, draft: FleetDraft) -> frozenset[int]:
+        """If the floor is met only with every outdated replica, return those of their regions that sell."""
+        counts, regions = draft.ready.by_region, self._topology.region_by_pool
+        outdated_regions = {regions[pool] for pool, _ in draft.outdated_replicas}
+        if any(item.get_deficit(counts) for item in self._floor) or any(
+            can_remove_replica(self._floor, counts, region) for region in outdated_regions
+        ):
+            return frozenset()
+        return frozenset(
+            region
+            for pool, region in enumerate(regions)
+            if region in outdated_regions and draft.is_available(pool) and not draft.is_refusing(pool)
+        )
 
     def _free_slots_for_regions(self, draft: FleetDraft) -> None:
         """At max_replicas, give up replicas of the fullest regions for the regions that the floor lacks.
@@ -230,9 +250,14 @@ class Planner(abc.ABC):
             return
         reason, regions = "frees a slot at max_replicas for a successor", self._topology.region_by_pool
         current = [(pool, items[-1]) for pool, items in enumerate(draft.ready_replicas) if items]
-        # max_replicas may leave no slot beyond the reserve for the loss of a cloud.
-        for requirements in (self._requirements, self._floor[:1]):
-            for pool, replica in draft.outdated_replicas + current:
+        for requirements, candidates in (
+            (self._requirements, draft.outdated_replicas),
+            # A current replica's slot helps only if the successor can start beside an outdated replica.
+            (self._floor, draft.outdated_replicas + (current if self._list_blocked_regions(draft) else [])),
+            # max_replicas may leave no slot beyond the floor's slack and its reserve for the loss of a cloud.
+            ([self._bare_floor], draft.outdated_replicas + current),
+        ):
+            for pool, replica in candidates:
                 if can_remove_replica(requirements, draft.ready.by_region, regions[pool]):
                     draft.retirements.append(Retire(replica.slot_id, reason))
                     self._reserves_region_slots = True
