@@ -2,6 +2,7 @@
 
 import pytest
 
+from spotmesh.controller.progress import TeardownVerifier
 from spotmesh.protocol.slots import Offering
 from tests.support.control_plane.checker import InvariantError
 from tests.support.control_plane.world import build_config
@@ -133,3 +134,56 @@ def test_machine_of_another_deployment_with_the_same_name_keeps_running(start_wo
     machine.is_silent = machine.is_confirmed = True
     world.run_for(400)
     assert machine.is_running
+
+
+def test_machine_that_another_cluster_token_launched_is_neither_adopted_nor_terminated(start_world):
+    other = start_world(build_config(), seed=1, is_converged=False)
+    other.cluster_token = b"another token"
+    other.restart_controllers()
+    other.run_until(other.list_machines, 30)
+    identity = other.list_machines()[0].identity
+    world = start_world(build_config())
+    world.checker.check_tracking = lambda: None
+    machine = world.markets["r0"].create_machine(identity.slot_id, Offering("r0", "a", "spot"), "1")
+    machine.is_silent = machine.is_confirmed = True
+    world.run_for(400)
+    assert machine.is_running
+    assert "1 machines in r0 have the name test but another" in " ".join(world.leader.get_status().warnings)
+    world.change_settings(mode="teardown")
+    verifier = TeardownVerifier()
+    world.run_until(lambda: verifier.get_progress(world.leader.get_status()).is_complete, 90)
+    assert world.list_running_machines() == [machine]
+
+
+def test_machines_with_records_are_terminated_after_a_change_of_the_cluster_token(start_world):
+    world = start_world(build_config())
+    old_machines = world.list_machines()
+    for machine in old_machines:
+        machine.is_silent = True
+    world.cluster_token, world.routers["router"] = b"another token", {"ready_replica_count": 0}
+    world.restart_controllers()
+    world.run_until(lambda: world.is_converged() and not any(item.is_running for item in old_machines), 600)
+
+
+@pytest.mark.parametrize(("replica_count", "regions"), [(6, ["r0", "r1", "r2"]), (30, ["r0"])])
+def test_leader_that_new_agents_cannot_reach_gives_way_to_a_standby(start_world, replica_count, regions):
+    world = start_world(build_config(replica_count))
+    former_leader = world.leader
+    for region in regions:
+        market = world.markets[region]
+        market.on_launch = lambda machine: machine.unreachable_controllers.add(former_leader.name)
+        market.reclaim_machine(market.machines[0], 0)
+    world.run_until(lambda: world.leader not in (None, former_leader), 30)
+    world.run_for(60)
+    assert world.leader.get_status().ready_replicas == replica_count
+    assert len(world.list_machines()) == replica_count + len(regions)
+    assert count_terms(world) == 2
+
+
+def test_leader_stays_while_many_machines_start_and_end(start_world):
+    world = start_world(build_config(6, max_replicas=200), controller_count=3)
+    for market in world.markets.values():
+        market.calls_per_s, market.call_burst = 1, 1
+    for world.demand_replicas in (100, 2):
+        world.run_for(70)
+    assert count_terms(world) == 1

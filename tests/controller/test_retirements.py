@@ -356,3 +356,19 @@ def test_death_of_the_only_router_retires_no_replica_before_its_successor_is_rea
     for machine in world.list_machines():
         machine.router_link_count = 0
     assert get_min_serving_count(world, 60) >= 12
+
+
+@pytest.mark.parametrize("max_replicas", [7, 40])
+def test_restart_on_a_lost_store_keeps_max_replicas_beside_unlisted_launches(start_world, max_replicas):
+    world = start_world(build_config(6, max_replicas=max_replicas, load_time_s=60))
+    for market in world.markets.values():
+        market.list_delay_s = 18
+        market.on_launch = lambda machine: setattr(machine, "is_silent", True)
+    for machine in world.list_machines()[:3]:
+        world.markets[machine.identity.offering.region].reclaim_machine(machine, 0)
+    world.run_until(lambda: len(world.list_running_machines()) == 3, 1)
+    world.run_until(lambda: len(world.list_running_machines()) == 6, 30)
+    world.store.restore({})
+    world.restart_controllers()
+    world.run_for(15)
+    assert len(world.list_running_machines()) == {7: 6, 40: 9}[max_replicas]

@@ -122,7 +122,10 @@ def _create_host_options(
 
 def register_commands(app: typer.Typer) -> None:
     up_help = "Start a scenario's cluster and play its events, without traffic, until SIGTERM or Ctrl-C."
-    run_help = "Run a scenario with traffic and check it. Exit 0 only if it is valid and every promise held."
+    run_help = (
+        "Run a scenario with traffic and check it. Exit 0 only if it is valid and every promise held. "
+        "With --host, 0 means only that this host finished: run `spotmesh check` afterwards."
+    )
     app.command("up", help=up_help)(run_cluster_command)
     app.command("run", help=run_help)(run_cluster_command)
     app.command("create-secrets")(create_secrets)

@@ -106,7 +106,7 @@ class Launcher:
     def launch_replicas(self, launch: Launch, revision: str) -> None:
         for _ in range(launch.count):
             record = SlotRecord(
-                slot_id=f"{self._rng.getrandbits(128):032x}",
+                slot_id=self._observer.slot_ids.generate_id(self._rng),
                 offering=launch.offering,
                 revision=revision,
                 state="launching",

@@ -42,6 +42,8 @@ class Candidate:
         self._rng = rng
         self._fetch_peer_statuses = fetch_peer_statuses
         self._term: Term | None = None
+        self._peer_agent_counts: dict[str, int] = {}
+        """As of the previous check."""
 
     @property
     def summary(self) -> LeaderSummary | None:
@@ -114,9 +116,12 @@ class Candidate:
         regions = {name for name, market in markets.items() if market.is_reachable}
         router_statuses = observer.routers.build_router_statuses(observer.get_time())
         routers = {name for name, router in router_statuses.items() if router.state != "silent"}
-        ready_count = observer.count_ready_replicas().total()
-        connectivity = self._compute_connectivity(len(regions), ready_count)
-        if connectivity >= 1 and len(routers) == len(router_statuses):
+        # Ready replicas are no measure: a replica is not ready until the leader has heard its agent.
+        agent_count = observer.count_reporting_agents()
+        connectivity = self._compute_connectivity(len(regions), agent_count)
+        previous_counts, self._peer_agent_counts = self._peer_agent_counts, {}
+        machine_count = sum(record.machine_id is not None for record in observer.mirror.records.values())
+        if connectivity >= 1 and len(routers) == len(router_statuses) and agent_count >= machine_count:
             return {}
         peers = {}
         for status in await self._fetch_peer_statuses():
@@ -125,10 +130,13 @@ class Candidate:
                 continue
             peer_regions = {region for region in markets if self._does_peer_reach(status, region)}
             peer_routers = get_reported_routers(status)
-            gain = self._compute_connectivity(len(peer_regions), status.ready_replicas) - connectivity
-            # Replica counts are sampled at different times, so a small difference is not evidence.
-            has_fewer = status.ready_replicas * MIN_REACH_RATIO < ready_count
-            has_more = status.ready_replicas > ready_count * MIN_REACH_RATIO
+            # An earlier release reports only its ready replicas.
+            peer_count = max(status.reporting_agents, status.ready_replicas)
+            self._peer_agent_counts[status.source_name] = peer_count
+            gain = self._compute_connectivity(len(peer_regions), peer_count) - connectivity
+            # The counts are sampled at different times, while machines start and end.
+            has_fewer = peer_count * MIN_REACH_RATIO < agent_count
+            has_more = min(peer_count, previous_counts.get(status.source_name, 0)) > agent_count
             if connectivity <= MIN_CONNECTIVITY and gain >= MIN_CONNECTIVITY_GAIN:
                 peers[status.source_name] = 2
             elif (peer_regions >= regions and peer_routers >= routers and not has_fewer) and (
@@ -146,8 +154,8 @@ class Candidate:
         listing_age_s = status.time - region_status.listed_at
         return failing_since is None or listing_age_s < self._observer.get_time() - failing_since
 
-    def _compute_connectivity(self, reachable_region_count: int, ready_replica_count: int) -> float:
+    def _compute_connectivity(self, reachable_region_count: int, agent_count: int) -> float:
         """Return the share of markets or the share of ready replicas that is reached, whichever is lower."""
         record_count = sum(record.state == "ready" for record in self._observer.mirror.records.values())
-        agent_share = ready_replica_count / record_count if record_count else 1.0
+        agent_share = agent_count / record_count if record_count else 1.0
         return min(reachable_region_count / len(self._observer.markets), agent_share)

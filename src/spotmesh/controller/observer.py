@@ -12,11 +12,13 @@ from spotmesh.controller.markets import Market
 from spotmesh.controller.mirror import StoreMirror
 from spotmesh.controller.record_times import RecordTimes
 from spotmesh.controller.settings_backup import SettingsSigner
+from spotmesh.controller.slot_ids import SlotIds
 from spotmesh.controller.tombstones import Tombstones
 from spotmesh.controller.traffic import RouterRegistry
+from spotmesh.controller.unreachable_zones import UnreachableZones
 from spotmesh.protocol.control import AgentReport, DemandReport
 from spotmesh.protocol.slots import SlotRecord
-from spotmesh.providers.base import CloudProvider
+from spotmesh.providers.base import CloudProvider, Machine
 from spotmesh.store.base import Store
 
 UPDATE_INTERVAL_S = 1.0
@@ -37,6 +39,7 @@ class Observer:
         providers: Mapping[str, CloudProvider],
         get_time: Callable[[], float],
         admin_token: str = "",
+        cluster_token: bytes = b"",
     ) -> None:
         self.config = config
         self.get_time = get_time
@@ -49,8 +52,10 @@ class Observer:
         self.record_times = RecordTimes(get_time)
         self.mirror = StoreMirror(store, self._record_slot_change, self._record_slot_close, self.changed.set)
         self._signer = SettingsSigner(config.name, admin_token)
+        self.slot_ids = SlotIds(cluster_token)
         self.estimator = DemandEstimator(config, config.routers)
         self.routers = RouterRegistry(config)
+        self.unreachable_zones = UnreachableZones(config.routers)
         self.markets = {
             region: Market(region, provider, get_time, self.changed.set)
             for region, provider in providers.items()
@@ -77,14 +82,27 @@ class Observer:
             or self.get_time() - self.started_at >= FIRST_LISTING_TIMEOUT_S
         )
 
+    def is_foreign_machine(self, machine: Machine) -> bool:
+        """Whether another deployment launched it. A record shows that only the cluster token has changed."""
+        slot_id = machine.identity.slot_id
+        return self.slot_ids.is_foreign(slot_id) and slot_id not in self.mirror.records
+
     def count_ready_replicas(self) -> Counter[str]:
         """Count by region those that routers can use. The count needs neither the store nor a market."""
+        offerings = (report.identity.offering for report in self._list_ready_reports())
+        return Counter(item.region for item in offerings if not self.unreachable_zones.is_unreachable(item))
+
+    def count_reporting_agents(self) -> int:
         now = self.get_time()
-        return Counter(
-            agent.report.identity.offering.region
+        return sum(agent.is_reporting(now) for agent in self.registry.agents.values())
+
+    def _list_ready_reports(self) -> list[AgentReport]:
+        now = self.get_time()
+        return [
+            agent.report
             for agent in self.registry.agents.values()
             if agent.is_ready(now) and self._is_known_to_routers(agent.report)
-        )
+        ]
 
     def _is_known_to_routers(self, report: AgentReport) -> bool:
         """Routers learn an address only from a stored record. This process's copy of it may be stale."""
@@ -142,6 +160,11 @@ class Observer:
                 self.estimator.inherit_forecast(self.mirror.summary.needed_replicas)
                 self.estimator.update(
                     self.get_time(), self._compute_stream_slowdown(), *self._count_open_requests()
+                )
+                self.unreachable_zones.update_zones(
+                    self._list_ready_reports(),
+                    self.routers.list_latest_reports(self.get_time()),
+                    self.get_time(),
                 )
                 self.registry.remove_expired(self.mirror.records)
                 self.record_times.remove_expired(self.mirror.records)

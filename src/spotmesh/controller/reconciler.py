@@ -6,7 +6,7 @@ from collections import Counter
 from spotmesh.controller.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.health import FULL_FLEET_SILENCE_TIMEOUT_S, Assessment, HealthMonitor
 from spotmesh.controller.launcher import Launcher
-from spotmesh.controller.markets import MAX_LISTING_DELAY_S
+from spotmesh.controller.markets import LISTING_INTERVAL_S, MAX_LISTING_DELAY_S
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.proving import list_working_slots
 from spotmesh.controller.retirements import RetirementGate
@@ -104,6 +104,7 @@ class Reconciler:
             self._launch_fallback_revision(snapshot, reachable_regions - assessment.silent_regions)
             self._apply_launches(self.plan.launches, snapshot, restrictions)
             failures = [Retire(slot_id, "its engine keeps failing") for slot_id in assessment.crash_looping]
+            failures += self._list_unreachable_retirements(snapshot, self.plan)
             for retirement in self._gate.select_retirements(
                 [*failures, *self.plan.retirements], self.plan, snapshot, self._table.records, trusted_ids
             ):
@@ -156,6 +157,14 @@ class Reconciler:
         selling_offerings = usable_offerings - self._launcher.refusal_times.keys()
         restrictions = self._boot_failures.get_restrictions(self._launch_revision, selling_offerings, records)
         other_offerings = selling_offerings - restrictions.closed_offerings - restrictions.probed_offerings
+        zones = self._observer.unreachable_zones
+        unreachable_offerings = set(filter(zones.was_recently_unreachable, self._offerings))
+        other_offerings -= unreachable_offerings
+        restrictions.closed_offerings.update(
+            offering
+            for offering in unreachable_offerings
+            if other_offerings or zones.is_unreachable(offering)
+        )
         if any(offering.region not in assessment.silent_regions for offering in other_offerings):
             self._restrict_silent_regions(assessment.silent_regions, restrictions)
         replicas = self._list_replicas(assessment, restrictions, reachable_regions)
@@ -174,6 +183,8 @@ class Reconciler:
         launch_limit = min(
             max(self._count_free_slots(now) - len(lost_launches), 0), restrictions.launch_limit
         )
+        if self._has_unknown_launches_near_limit(now):
+            launch_limit = 0
         snapshot = Snapshot(
             now=now,
             replicas=replicas,
@@ -195,6 +206,18 @@ class Reconciler:
                 if record.offering.region == region and has_never_loaded(record):
                     restrictions.probe_slot_ids.add(record.slot_id)
                     restrictions.closed_offerings |= offerings
+
+    def _has_unknown_launches_near_limit(self, now: float) -> bool:
+        """Whether the store may have lost launches from before this process that max_replicas cannot absorb.
+
+        They are at most what the fleet lacks of its target, and a listing soon shows them.
+        """
+        listed_by = self._observer.started_at + MAX_LISTING_DELAY_S + LISTING_INTERVAL_S
+        if not self._sweeper.has_found_lost_record or now >= listed_by:
+            return False
+        if self.plan is None:
+            return True
+        return 2 * (self.plan.target_replicas - len(self._table.records)) > self._count_free_slots(now)
 
     def _list_lost_launches(self) -> list[Replica]:
         """Return the launches that the store lost, and that no listing can have shown yet."""
@@ -223,6 +246,8 @@ class Reconciler:
         for record in self._table.records.values():
             offering, state = record.offering, record.state
             if state == "draining" or state == "terminating" or record.slot_id in uncounted_ids:
+                continue
+            if state == "ready" and self._observer.unreachable_zones.is_unreachable(offering):
                 continue
             if is_rollout_suspended and record.revision == revision:
                 continue
@@ -291,24 +316,44 @@ class Reconciler:
                 return
 
     def _free_silent_slots(self, snapshot: Snapshot, plan: Plan, reachable_regions: set[str]) -> None:
-        if snapshot.is_paused or snapshot.launch_limit or self._count_free_slots(snapshot.now):
-            return
-        counts = _count_held_replicas(snapshot)
         closing_count = sum(
             record.state == "terminating" and record.offering.region in reachable_regions
             for record in self._table.records.values()
         )
+        floor_deficit, target_deficit = self._count_missing_slots(snapshot, plan)
+        for record in self._health.select_silent_slots(
+            floor_deficit - closing_count, target_deficit - closing_count, snapshot.now
+        ):
+            self._terminator.terminate_slot(record, "its agent is silent, and its successor needs the slot")
+
+    def _list_unreachable_retirements(self, snapshot: Snapshot, plan: Plan) -> list[Retire]:
+        """Replicas that no router reaches wait for the partition to end, unless they block a change."""
+        records, zones = self._get_configured_records().values(), self._observer.unreachable_zones
+        slot_count = max(self._count_missing_slots(snapshot, plan))
+        slot_count -= sum(record.state in ("draining", "terminating") for record in records)
+        retirements = []
+        for record in records:
+            if record.state == "ready" and zones.is_unreachable(
+                record.offering, FULL_FLEET_SILENCE_TIMEOUT_S
+            ):
+                is_cordoned = record.offering.region in snapshot.cordoned_regions
+                if slot_count > 0 or is_cordoned or record.revision != self._launch_revision:
+                    retirements.append(Retire(record.slot_id, "no router reaches its zone"))
+                    slot_count -= 1
+        return retirements
+
+    def _count_missing_slots(self, snapshot: Snapshot, plan: Plan) -> tuple[int, int]:
+        """Return how many slots max_replicas withholds from the floor, and from the target."""
+        if snapshot.is_paused or snapshot.launch_limit or self._count_free_slots(snapshot.now):
+            return 0, 0
+        counts = _count_held_replicas(snapshot)
         floor_deficit = max(
             self._config.min_ready_replicas - counts.total(), self._get_region_deficit(counts)
         )
         outdated_count = sum(
             replica.needs_replacement and replica.notice_deadline is None for replica in snapshot.replicas
         )
-        target_deficit = plan.target_replicas - counts.total() + outdated_count
-        for record in self._health.select_silent_slots(
-            floor_deficit - closing_count, target_deficit - closing_count, snapshot.now
-        ):
-            self._terminator.terminate_slot(record, "its agent is silent, and its successor needs the slot")
+        return floor_deficit, plan.target_replicas - counts.total() + outdated_count
 
     def _probe_failing_revision(self, snapshot: Snapshot) -> None:
         """Keep trying a suspended rollout's revision, one machine at a time."""

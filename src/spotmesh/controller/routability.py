@@ -3,11 +3,11 @@
 import math
 
 from spotmesh.controller.observer import Observer
+from spotmesh.controller.unreachable_zones import LINK_TIMEOUT_S
 from spotmesh.protocol.slots import SlotRecord
 
 LINK_DELAY_S = 1.5
 """A router that follows the store has linked to a replica this long after its `ready` record was stored."""
-LINK_TIMEOUT_S = 10.0
 
 
 class Routability:

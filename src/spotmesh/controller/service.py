@@ -48,7 +48,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 config, region_name
             )
             stack.push_async_callback(providers[region_name].close)
-        observer = Observer(config, store, providers, create_clock(), admin_token)
+        observer = Observer(config, store, providers, create_clock(), admin_token, credentials.cluster_token)
         peer_names = [peer_name for peer_name in config.controllers if peer_name != name]
         fetch_peer_statuses = functools.partial(fetch_controller_statuses, config, peer_names)
         candidate = Candidate(name, observer, store, random.SystemRandom(), fetch_peer_statuses)

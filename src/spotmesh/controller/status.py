@@ -7,9 +7,11 @@ import msgspec
 
 from spotmesh.controller.diagnosis import list_reasons, list_traffic_warnings
 from spotmesh.controller.keys import LeaderSummary
+from spotmesh.controller.markets import Market
 from spotmesh.controller.observer import Observer
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.protocol.status import CostStatus, Health, RegionStatus, ServiceStatus
+from spotmesh.providers.base import Machine
 from spotmesh.runtime.admin import get_admin_url
 
 
@@ -30,7 +32,12 @@ def build_status(
         for name in config.regions
     }
     now, demand = observer.get_time(), observer.estimator.demand
-    capacity = sum(agent.capacity for agent in observer.registry.agents.values() if agent.is_ready(now))
+    capacity = sum(
+        agent.capacity
+        for agent in observer.registry.agents.values()
+        if agent.is_ready(now)
+        and not observer.unreachable_zones.is_unreachable(agent.report.identity.offering)
+    )
     traffic = msgspec.structs.replace(
         observer.routers.build_service_traffic(now),
         offered_streams=demand.stream_count if demand else None,
@@ -46,6 +53,7 @@ def build_status(
         leader=leader_name,
         ready_replicas=ready_counts.total(),
         ready_regions=len(ready_counts),
+        reporting_agents=observer.count_reporting_agents(),
         min_ready_replicas=config.min_ready_replicas,
         min_regions=config.min_regions,
         max_replicas=config.max_replicas,
@@ -83,6 +91,7 @@ def _build_region_status(
     reporting = [(state, agent) for state, agent in agents if agent and agent.is_reporting(now)]
     loaded_agents = [agent for state, agent in reporting if state == "ready"]
     listing = market.listing if market.listing and market.listing.is_complete else None
+    running_machines = _list_running_machines(market)
     return RegionStatus(
         cloud=region.cloud,
         geography=region.geography,
@@ -105,9 +114,15 @@ def _build_region_status(
         unavailable_offerings=[
             offering for offering in summary.unavailable_offerings if offering.region == name
         ],
-        listed_machines=sum(not machine.is_terminated for machine in listing.machines) if listing else None,
+        listed_machines=sum(not observer.is_foreign_machine(item) for item in running_machines)
+        if listing
+        else None,
         listed_at=listing.requested_at if listing else None,
     )
+
+
+def _list_running_machines(market: Market) -> list[Machine]:
+    return [item for item in market.listing.machines if not item.is_terminated] if market.listing else []
 
 
 def _build_cost_status(observer: Observer, hourly_cost: float, summary: LeaderSummary) -> CostStatus:
@@ -142,6 +157,12 @@ def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
             warnings.append(f"the listing of {name} is overdue: {market.listing_error}")
         elif market.is_reachable and market.listing and not market.listing.is_complete:
             warnings.append(f"the listing of {name} is incomplete: {market.listing_error}")
+        foreign_count = sum(map(observer.is_foreign_machine, _list_running_machines(market)))
+        if foreign_count and mirror.is_current:
+            warnings.append(
+                f"{foreign_count} machines in {name} have the name {config.name} but another cluster token; "
+                "unless another service uses them, terminate them in the cloud"
+            )
     if unknown_regions := status.replicas_by_region.keys() - config.regions.keys():
         warnings.append(
             f"machines may run in unconfigured regions: {', '.join(sorted(unknown_regions))}; "

@@ -29,6 +29,7 @@ class Sweeper:
         launcher: Launcher,
         terminator: Terminator,
     ) -> None:
+        self.has_found_lost_record = False
         self._observer = observer
         self._table = table
         self._decisions = decisions
@@ -60,7 +61,7 @@ class Sweeper:
                 # A machine stays gone, but an old listing is no evidence that one still runs.
                 if machine.is_terminated:
                     self._apply_terminated_machine(machine)
-                elif self._is_recent(listing, now):
+                elif self._is_recent(listing, now) and not self._observer.is_foreign_machine(machine):
                     self._apply_running_machine(machine, now)
 
     def _is_recent(self, listing: Listing, now: float) -> bool:
@@ -152,6 +153,7 @@ class Sweeper:
             self._terminator.resume_termination(record)
             self._decisions.record("terminate", reason, record.offering, slot_id=slot_id)
         else:
+            self.has_found_lost_record = True
             self._decisions.record("adopt", reason, record.offering, slot_id=slot_id)
         return record
 

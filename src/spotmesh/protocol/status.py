@@ -134,6 +134,8 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     leader: str | None = None
     ready_replicas: int = 0
     ready_regions: int = 0
+    reporting_agents: int = 0
+    """The agents, in any state, that report to this controller."""
     min_ready_replicas: int
     min_regions: int
     max_replicas: int

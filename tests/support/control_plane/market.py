@@ -38,6 +38,7 @@ class FakeMachine:
     rated_streams: int | None = None
     router_link_count: int | None = None
     settings_backup: object = None
+    unreachable_controllers: set = field(default_factory=set)
     connections: dict = field(default_factory=dict)
 
     @property
@@ -194,7 +195,12 @@ class FakeMarket:
             return
         if controller.is_alive and 0 < remaining_pause_s < SHORT_PAUSE_S:
             self._world.schedule(remaining_pause_s, self._send_report, machine, controller)
-        elif controller.is_running and controller.can_reach("agents") and not machine.is_silent:
+        elif (
+            controller.is_running
+            and controller.can_reach("agents")
+            and not machine.is_silent
+            and controller.name not in machine.unreachable_controllers
+        ):
             if controller not in machine.connections:
                 machine.connections[controller] = AgentConnection(machine)
             report = machine.build_report(self._world.now)

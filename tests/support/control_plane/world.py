@@ -69,7 +69,11 @@ class SimulatedController(Process):
             region: MarketClient(world.markets[region], region, self) for region in world.config.regions
         }
         self.observer = world.observer_class(
-            world.config, self.store, providers, lambda: world.now + clock_offset_s
+            world.config,
+            self.store,
+            providers,
+            lambda: world.now + clock_offset_s,
+            cluster_token=world.cluster_token,
         )
         rng = random.Random(world.rng.getrandbits(64))
         self.candidate = Candidate(name, self.observer, self.store, rng, self._fetch_peer_statuses)
@@ -158,6 +162,7 @@ class World:
         self.store = FakeStore(self.loop.time, self.checker.check_slot_write)
         self.markets = {region: FakeMarket(self, region) for region in config.regions}
         self.controllers = {}
+        self.cluster_token = b"cluster token"
         self.timeout_rates = {}
         """By kind of call (write, launch, list, terminate): the share that takes effect without a reply."""
         self.late_delivery_share = 0.0

@@ -1,0 +1,87 @@
+"""Replicas whose agents report, but which no router can reach."""
+
+import pytest
+from msgspec.structs import replace
+
+from spotmesh.config.router import RouterConfig
+from tests.support.control_plane.world import build_config
+from tests.support.policy import POLICY_NAMES
+
+
+def set_link_count(world, region, link_count, zone=None):
+    """Set it for the present and future machines of a region, or of one of its zones."""
+
+    def update_machine(machine):
+        if zone in (None, machine.identity.offering.zone):
+            machine.router_link_count = link_count
+
+    world.markets[region].on_launch = update_machine
+    for machine in world.markets[region].machines:
+        update_machine(machine)
+
+
+def count_usable_machines(world):
+    return sum(machine.router_link_count != 0 for machine in world.list_serving_machines())
+
+
+def build_floor_config(**options):
+    config = build_config(6, min_ready_replicas=6, min_regions=2, **options)
+    regions = {name: replace(item, cloud="c", zones=["a", "b"]) for name, item in config.regions.items()}
+    return replace(config, regions=regions)
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("max_replicas", [6, 24])
+def test_floor_returns_beside_a_region_that_no_router_reaches(start_world, policy, max_replicas):
+    world = start_world(build_floor_config(policy=policy, max_replicas=max_replicas))
+    machine_count, lost_count = len(world.list_machines()), len(world.markets["r0"].machines)
+    set_link_count(world, "r0", 0)
+    world.run_for(13)
+    for controller in world.controllers.values():
+        status = controller.get_status()
+        assert status.ready_replicas == count_usable_machines(world) == machine_count - lost_count
+        assert (status.health == "degraded") == (status.ready_replicas < 6)
+    world.run_until(lambda: count_usable_machines(world) >= 6, 70 - 13)
+    world.run_for(200)
+    assert len(world.markets["r0"].machines) == lost_count
+    assert len(world.list_machines()) <= machine_count + 2 * lost_count
+
+
+def test_unreachable_replicas_outlast_the_partition(start_world):
+    world = start_world(build_floor_config())
+    machines = list(world.markets["r0"].machines)
+    set_link_count(world, "r0", 0)
+    world.run_for(400)
+    assert all(machine in world.list_ready_machines() for machine in machines)
+    set_link_count(world, "r0", 1)
+    world.run_until(lambda: world.is_converged() and world.leader.get_status().ready_replicas == 6, 30)
+
+
+@pytest.mark.parametrize("change", [{"revision": "2"}, {"cordon_region": "r0"}])
+def test_unreachable_replicas_block_no_rollout_or_cordon(start_world, change):
+    world = start_world(build_floor_config())
+    machines = list(world.markets["r0"].machines)
+    set_link_count(world, "r0", 0)
+    world.run_for(30)
+    world.change_settings(**change)
+    world.run_until(lambda: not any(machine.is_running for machine in machines), 30)
+
+
+@pytest.mark.parametrize("is_router_stopped", [False, True])
+def test_zone_without_links_is_unreachable_only_while_every_router_serves(start_world, is_router_stopped):
+    routers = {"second": RouterConfig(region="r0", address="", admin_address="")}
+    world = start_world(build_floor_config(routers=routers))
+    if not is_router_stopped:
+        world.routers["second"] = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0}
+    set_link_count(world, "r0", 0, zone="a")
+    world.run_for(60)
+    assert len(world.list_machines()) == (6 if is_router_stopped else 7)
+
+
+def test_no_replica_is_unreachable_while_no_router_serves(start_world):
+    world = start_world(build_floor_config(max_replicas=6))
+    world.routers.clear()
+    for region in world.markets:
+        set_link_count(world, region, 0)
+    world.run_for(200)
+    assert world.list_ready_machines() == world.list_machines()
