@@ -1,14 +1,22 @@
-# recovery-3: a recovery during the upgrade needs an operator again (open)
+# recovery-3: a recovery during the upgrade needed an operator again (partly open)
 
 **Found by.** An independent model tester.
 
-**Symptom.** After `recover-store` with members of ce442ee, an upgraded member refuses to rejoin, and a restart waits
+**Symptom.** After `recover-store` with members of ce442ee, an upgraded member refused to rejoin, and a restart waited
 for an operator.
 
-**Cause.** Members of ce442ee store no recovery IDs, so they appear to have another history.
+**Cause.** Members of ce442ee store no recovery IDs, so they appeared to have another history.
 
-**Fix.** None. Treating missing IDs as unknown was rejected: a log that an aborted recovery moved to a high generation
+**Fix.** Only a recovery starts a generation that is a multiple of a million. Logs of one cluster that are both in that
+generation have one history, unless their IDs contradict each other. The member with fewer IDs adopts the others'.
+
+**Rejected.** Treating missing IDs as unknown in any generation: a log that an aborted recovery moved to a high generation
 looks the same, and could then undo a later recovery (storage-2).
 
-**Test.** `tests/store/test_member_decision.py`, `test_store_that_was_recovered_during_the_upgrade_restarts_unattended`,
-is expected to fail.
+**Test.** `tests/store/test_member_recovery.py`,
+`test_store_that_was_recovered_during_the_upgrade_restarts_unattended`. It fails without the fix.
+
+**Costs and limits.** If a member of ce442ee restarts the recovered store, its generation is no longer the recovery's, and
+the upgraded member waits until its directory is emptied.
+`test_store_that_an_earlier_release_restarted_after_a_recovery_restarts_unattended` is expected to fail. Of two separate
+recoveries that chose one generation, one that only disks of ce442ee hold is not told apart, as in that release.

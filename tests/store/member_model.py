@@ -283,6 +283,10 @@ class FakeNode:
         self._disk.generation = max(self._disk.generation, generation)
         await self._world.delay()
 
+    async def save_recovery_ids(self, recovery_ids):
+        await self._world.delay()
+        self._disk.logs[self._best_id].recovery_ids = recovery_ids
+
     async def set_original(self, is_original):
         await self._world.delay()
         self._disk.is_original = is_original

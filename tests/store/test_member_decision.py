@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from spotmesh.store.member.decision import Seed, Wait, plan_start
+from spotmesh.store.member.decision import Seed, Wait, find_missing_recovery_ids, plan_start
 from spotmesh.store.member.messages import TERMS_PER_GENERATION, DiskReport, LogPosition, Report
 
 NAMES = ["a", "b", "c"]
@@ -60,7 +60,20 @@ def test_members_fail_closed(disks, reason):
         assert reason in plan.reason
 
 
-@pytest.mark.xfail(reason="recovery-3: members of ce442ee do not store recovery IDs", strict=True)
-def test_store_that_was_recovered_during_the_upgrade_restarts_unattended():
-    disks = [replace(create_disk(10**6, 1, 9), recovery_ids=(7,)), *[create_disk(10**6, 2, 20)] * 2]
-    assert any(isinstance(plan, Seed) for plan in plan_for_all(disks))
+def test_disk_without_recovery_ids_adopts_none_from_another_generation_or_from_two_recoveries():
+    disk, recovered = create_disk(10**6, 2, 20), replace(create_disk(10**6, 1, 9), recovery_ids=(7,))
+    for disks, expected in (
+        ([disk, recovered, recovered], (7,)),
+        ([disk, recovered, replace(recovered, recovery_ids=(8,))], None),
+        ([disk, replace(recovered, cluster_id=2)], None),
+        ([create_disk(10**6 + 1, 2, 20), replace(create_disk(10**6 + 1, 1, 9), recovery_ids=(7,))], None),
+    ):
+        reports = {name: Report(name, item) for name, item in zip(NAMES, disks, strict=False)}
+        assert find_missing_recovery_ids(disks[0], reports) == expected
+
+
+@pytest.mark.xfail(reason="recovery-3: a member of ce442ee restarted the recovered store", strict=True)
+def test_store_that_an_earlier_release_restarted_after_a_recovery_restarts_unattended():
+    disks = [replace(create_disk(10**6, 1, 9), recovery_ids=(7,)), *[create_disk(10**6 + 1, 2, 20)] * 2]
+    reports = {name: Report(name, disk) for name, disk in zip(NAMES, disks, strict=True)}
+    assert find_missing_recovery_ids(disks[1], reports) or isinstance(plan_start("b", NAMES, reports), Seed)

@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 
 from spotmesh.store.base import Put
 from spotmesh.store.member import wal
+from spotmesh.store.member.decision import find_join_obstacle
 from spotmesh.store.member.disk import DataDirectory
 from spotmesh.store.member.messages import (
     TERMS_PER_GENERATION,
@@ -107,6 +108,18 @@ def test_log_that_removes_its_own_member_is_not_offered(disk):
 def test_unreadable_log_is_damaged_and_not_empty(disk):
     disk.prepare_seed(1, "member", "http://127.0.0.1:1").last_segment.write_bytes(b"x" * 100)
     assert disk.read_report() == DiskReport(0, is_damaged=True)
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_member_that_crashes_after_preparing_to_learn_can_join_again(disk, is_abandoned):
+    log = disk.prepare_seed(1, "member", "http://127.0.0.1:1", is_forced=True)
+    disk.save_generation(5, "other")
+    recovery_ids = (8, 9) if is_abandoned else (*disk.read_report().recovery_ids, 9)
+    view = ClusterView(log.cluster_id, 5 * TERMS_PER_GENERATION, 1, (), recovery_ids)
+    assert find_join_obstacle(disk.read_report(), view) is None
+    disk.prepare_learner(Invitation("incarnation", 77, view))
+    assert find_join_obstacle(disk.read_report(), view) is None
+    assert (disk.read_report().position is None) == is_abandoned
 
 
 def test_second_supervisor_cannot_lock_the_directory(disk, tmp_path):

@@ -141,15 +141,21 @@ def test_writes_need_a_majority_of_the_configured_members(monkeypatch, do_all_re
     run_world(0, operate, member_count=5)
 
 
-@pytest.mark.xfail(reason="recovery-2", raises=AssertionError, strict=True)
-def test_one_of_three_members_is_replaced_by_a_rolling_restart():
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("member_count", "new_names"), [(3, ["replacement"]), (4, ["replacement"]), (4, [])])
+def test_one_of_few_members_is_replaced_by_a_rolling_restart(seed, member_count, new_names):
     async def operate(world):
         await world.kill_member(world.names[-1])
-        world.names = [*world.names[:-1], "replacement"]
+        kept_names = world.names[:-1]
+        world.names = kept_names + new_names
         world.disks["replacement"] = Disk()
-        await world.start_and_settle(["replacement"])
-        await world.kill_member(world.names[0])
-        await world.start_and_settle(world.names[:1])
-        assert world.is_serving(world.names[0])
+        await world.start_and_settle(new_names)
+        for name in world.random.sample(kept_names, len(kept_names)):
+            writes = list(world.acknowledged)
+            await world.kill_member(name)
+            await world.start_and_settle([name])
+            assert world.is_serving(name) and world.holds_writes(name, writes)
+        assert all(map(world.is_serving, world.names))
+        assert world.violation is None
 
-    run_world(0, operate)
+    run_world(seed, operate, member_count)

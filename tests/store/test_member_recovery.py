@@ -210,6 +210,30 @@ def test_aborted_recovery_does_not_delay_a_later_restart():
     run_world(0, operate)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("do_all_restart", [False, True])
+def test_store_that_was_recovered_during_the_upgrade_restarts_unattended(seed, do_all_restart):
+    async def operate(world):
+        await lose_two_disks(world)
+        await recover_store(FakePeers(world, "operator"), world.names, None)
+        await asyncio.sleep(SETTLE_DURATION_S)
+        source_name, *other_names = world.names
+        for name in other_names:  # As if they had joined under ce442ee.
+            world.processes[name].log.recovery_ids = ()
+        writes = list(world.acknowledged)
+        await world.kill_member(source_name)
+        await asyncio.sleep(10)
+        if do_all_restart:
+            await world.kill_all_members()
+        await world.start_and_settle(world.names if do_all_restart else [source_name])
+        assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in world.names)
+        await world.kill_all_members()
+        await world.start_and_settle(world.names)
+        assert all(world.is_serving(name) and world.processes[name].log.recovery_ids for name in world.names)
+
+    run_world(seed, operate)
+
+
 @pytest.mark.xfail(reason="known-23", strict=True)
 def test_majority_restarts_unattended_while_one_member_stays_down():
     async def operate(world):

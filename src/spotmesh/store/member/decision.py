@@ -17,6 +17,8 @@ disks is intact. No decision reads a clock; timeouts only stop a process, which 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from spotmesh.store.member.messages import (
     GENERATIONS_PER_RECOVERY,
     ClusterMember,
@@ -114,6 +116,29 @@ def find_history_conflict(disks: Mapping[str, DiskReport]) -> str | None:
     return None
 
 
+def merge_recovery_ids(disk: DiskReport, other: DiskReport | ClusterView) -> tuple[int, ...] | None:
+    """Return the longer list if both are in the generation that one recovery started, and one lacks its ID.
+
+    A member that joined under ce442ee stores no IDs. Two recoveries would each have added their own.
+    """
+    generation = get_position(disk).generation
+    other_generation = other.generation if isinstance(other, ClusterView) else get_position(other).generation
+    shorter, longer = sorted([disk.recovery_ids, other.recovery_ids], key=len)
+    is_same_recovery = (
+        (disk.cluster_id, generation) == (other.cluster_id, other_generation)
+        and generation > 0
+        and generation % GENERATIONS_PER_RECOVERY == 0
+    )
+    return longer if is_same_recovery and longer[: len(shorter)] == shorter else None
+
+
+def find_missing_recovery_ids(disk: DiskReport, reports: Reports) -> tuple[int, ...] | None:
+    """Return the list that disk must adopt, if the other disks agree on one."""
+    lists = {merge_recovery_ids(disk, other) for other in get_disks(reports).values()}
+    lists -= {None, disk.recovery_ids}
+    return lists.pop() if len(lists) == 1 else None
+
+
 def find_candidates(
     disks: Mapping[str, DiskReport], excluded_names: Collection[str]
 ) -> dict[str, DiskReport]:
@@ -127,13 +152,19 @@ def find_candidates(
     }
 
 
-def select_seed(disks: Mapping[str, DiskReport]) -> Seed | None:
-    """Return the member that starts from the most advanced log, and a generation above all that were used."""
+def select_seed(disks: Mapping[str, DiskReport], outdated_names: Collection[str]) -> Seed | None:
+    """Return the member that starts from the most advanced log, and a generation above all that were used.
+
+    outdated_names would wait for a member that has left the configuration.
+    """
     newest_name, candidates = find_most_advanced(disks), find_candidates(disks, find_disk_faults(disks))
     if not candidates:
         return None
     # A seed raises the cluster's version to its own, after which an older etcd cannot join.
-    ranks = {name: (disk.failure_rank, disk.etcd_series) for name, disk in candidates.items()}
+    ranks = {
+        name: (name in outdated_names, disk.failure_rank, disk.etcd_series)
+        for name, disk in candidates.items()
+    }
     name = find_most_advanced({key: disks[key] for key in ranks if ranks[key] == min(ranks.values())})
     log_source = None if disks[name].position == disks[newest_name].position else newest_name
     return Seed(name, get_last_generation(disks) + 1, log_source)
@@ -148,7 +179,7 @@ def find_join_obstacle(disk: DiskReport, view: ClusterView) -> str | None:
         view.recovery_ids[: len(disk.recovery_ids)],
     )
     is_abandoned = disk.source_name and get_position(disk).generation < disk.generation <= view.generation
-    if disk.position and not is_same_history and not is_abandoned:
+    if disk.position and not (is_same_history or is_abandoned or merge_recovery_ids(disk, view)):
         return (
             "its disk comes from another cluster or recovery. Empty its data_directory, or restart the "
             "other members with their right disks"
@@ -167,7 +198,9 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
         if offer and own_disk and (obstacle := find_join_obstacle(own_disk, offer.view)):
             return Wait(f"this member does not join {key}, because {obstacle}")
         if invitation:
-            return invitation
+            recovery_ids = own_disk and merge_recovery_ids(own_disk, invitation.view)
+            view = replace(invitation.view, recovery_ids=recovery_ids or invitation.view.recovery_ids)
+            return replace(invitation, view=view)
     if leader_name := next((key for key, report in reports.items() if report.is_leader), None):
         return Wait(f"waiting for an invitation from the leader, {leader_name}")
     if unreachable := [key for key in names if key not in reports]:
@@ -186,7 +219,7 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
     ]
     if len(lost) >= get_quorum_size(len(names)) and not is_first_start(disks):
         return Wait(f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost", True)
-    seed = select_seed(disks)
+    seed = select_seed(disks, [key for key in names if not set(reports[key].member_names) <= set(names)])
     if seed is None:
         return Wait("no member with the current log has a sound disk", True)
     return seed if seed.name == name else Wait(f"waiting for {seed.name} to start from the most advanced log")
@@ -271,6 +304,13 @@ def get_running_voters(view: ClusterView, reports: Reports) -> list[ClusterMembe
 
 
 def _is_retired(member: ClusterMember, reports: Reports) -> bool:
-    """Return whether the member's supervisor has confirmed that it does not run this ID."""
-    report = reports.get(member.name) if member.name else None
-    return report is not None and report.member_id != member.member_id
+    """Return whether the member's supervisor does not run this ID, or is unreachable and was replaced."""
+    if member.name is None:
+        return False
+    if report := reports.get(member.name):
+        return report.member_id != member.member_id
+    return has_left_configuration(member.name, reports)
+
+
+def has_left_configuration(name: str, reports: Reports) -> bool:
+    return any(report.member_names and name not in report.member_names for report in reports.values())

@@ -155,6 +155,10 @@ class DataDirectory:
             for path in old_paths:
                 path.unlink()
 
+    def save_recovery_ids(self, recovery_ids: Sequence[int]) -> None:
+        assert self._best_log is not None
+        _save_recovery_ids(self.get_etcd_directory(self._best_log.member_id), recovery_ids)
+
     def set_original(self, is_original: bool) -> None:
         if is_original:
             self._original_path.touch()
@@ -167,10 +171,11 @@ class DataDirectory:
 
         etcd's own way to join asks any peer for the ID, and a lagging peer answers with the old voter's.
         """
-        log = self._best_log
-        self.delete_other_members(
-            log.member_id if log and log.cluster_id == invitation.view.cluster_id else 0
-        )
+        log, view = self._best_log, invitation.view
+        kept_id = log.member_id if log and log.cluster_id == view.cluster_id else 0
+        recovery_ids = self.read_recovery_ids(kept_id)
+        # After a crash, nothing would show any longer that a log of another history was abandoned.
+        self.delete_other_members(kept_id if view.recovery_ids[: len(recovery_ids)] == recovery_ids else 0)
         self.save_generation(invitation.view.generation)
         for path in self._path.glob("generation-*"):
             path.write_bytes(b"")

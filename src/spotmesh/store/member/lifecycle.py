@@ -67,7 +67,7 @@ class _SeedOrder(NamedTuple):
 
 class Lifecycle:
     def __init__(self, name: str, names: Collection[str], node: Node, peers: Peers) -> None:
-        self.report = Report(secrets.token_hex(8))
+        self.report = Report(secrets.token_hex(8), member_names=tuple(names))
         self.start_counts = {"seed": 0, "learner": 0}
         self._name = name
         self._names = names
@@ -106,7 +106,11 @@ class Lifecycle:
         self._set_wait_reason(f"etcd stopped: {reason}", logging.WARNING)
         await self._node.stop()
         self._membership.handle_stop()
-        self.report = Report(secrets.token_hex(8), failed_generation=self.report.failed_generation)
+        self.report = Report(
+            secrets.token_hex(8),
+            failed_generation=self.report.failed_generation,
+            member_names=tuple(self._names),
+        )
         if has_failed and not self._has_joined:
             if isinstance(order, _SeedOrder):
                 self.report = replace(self.report, failed_generation=order.generation)
@@ -206,6 +210,8 @@ class Lifecycle:
             if self.report.disk and self.report.disk.write_error:
                 self._update_disk_report(write_error=await self._node.find_write_error())
             reports = await self._collect_reports()
+            if await self._adopt_recovery_ids(reports):
+                continue
             self._remaining_hold_passes = max(0, self._remaining_hold_passes - 1)
             interval_s = FAST_INTERVAL_S
             match decision.plan_start(self._name, self._names, reports):
@@ -227,6 +233,18 @@ class Lifecycle:
                 await asyncio.sleep(interval_s)
         order, self._start_order = self._start_order, None
         return order
+
+    async def _adopt_recovery_ids(self, reports: decision.Reports) -> bool:
+        async with self._stopped_lock:
+            disk = self.report.disk
+            if not disk or not (recovery_ids := decision.find_missing_recovery_ids(disk, reports)):
+                return False
+            try:
+                await self._node.save_recovery_ids(recovery_ids)
+            except OSError as error:
+                self._update_disk_report(write_error=error.strerror)
+            self._update_disk_report(recovery_ids=recovery_ids)
+            return True
 
     async def _propose_seed(self, seed: decision.Seed, reports: decision.Reports) -> None:
         """The promises also show that the log's source has stayed stopped during the copy."""
@@ -335,8 +353,8 @@ class Lifecycle:
                 member_id, view, bool(status and status.has_leader), reports
             ):
                 return reason
-            is_stuck = len(reports) == len(self._names) and not any(
-                item.is_leader for item in reports.values()
+            is_stuck = not any(item.is_leader for item in reports.values()) and all(
+                name in reports or decision.has_left_configuration(name, reports) for name in self._names
             )
             # A seed may replay its log for minutes before it first answers.
             is_seeding = not has_voted and len(view.members) == 1

@@ -117,6 +117,8 @@ class Report(msgspec.Struct, frozen=True):
     """Changes while a learner receives entries or a database."""
     failed_generation: int = 0
     """The last generation that this supervisor failed to seed."""
+    member_names: tuple[str, ...] = ()
+    """The members in this supervisor's configuration. Empty up to ce442ee."""
 
     @property
     def is_leader(self) -> bool:

@@ -95,6 +95,9 @@ class Node:
     async def save_generation(self, generation: int, source_name: str | None) -> None:
         await self._access_disk(self._disk.save_generation, generation, source_name)
 
+    async def save_recovery_ids(self, recovery_ids: Sequence[int]) -> None:
+        await self._access_disk(self._disk.save_recovery_ids, recovery_ids)
+
     async def set_original(self, is_original: bool) -> None:
         await self._access_disk(self._disk.set_original, is_original)
 

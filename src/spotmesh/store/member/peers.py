@@ -16,6 +16,7 @@ from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import require_tls_outside_loopback
+from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.member.messages import LogEntry, LogPosition, Proposal, Report
 
@@ -45,6 +46,7 @@ class Peers:
         self._session = aiohttp.ClientSession(
             headers={"Authorization": _get_authorization(credentials)},
             raise_for_status=True,
+            connector=aiohttp.TCPConnector(resolver=HostResolver()),
         )
 
     async def aclose(self) -> None:
