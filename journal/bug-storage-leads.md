@@ -7,7 +7,7 @@ An independent model tester listed these without trying them.
 | A live backup that copies `wal/` before `snap/` | A bug: [procedures-10](bug-procedures-10-live-backup.md). |
 | A restarted router is served before another presents its checkpoint | A bug: [known-6](bug-known-6-undetected-rollback.md). |
 | `--discard-log` runs only on the old shard | A bug: [procedures-7](bug-procedures-7-added-shard.md). |
-| A leader that a member's configuration no longer lists | See below. |
+| A leader that a member's configuration no longer lists | Reproduced when two of five members leave the list but keep running, against the runbook. The store serves, and the restarted member waits; its `/readyz` now says to stop them. With them stopped, the change works. |
 | etcd 3.4, and a member's full disk | Bugs: [procedures-3](bug-procedures-3-etcd-upgrade.md), [procedures-6](bug-procedures-6-full-member-disk.md). |
 
 ## A crash while a member prepares to join

@@ -2,7 +2,14 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.store.member.decision import Seed, Wait, find_missing_recovery_ids, plan_start
-from spotmesh.store.member.messages import TERMS_PER_GENERATION, DiskReport, LogPosition, Report
+from spotmesh.store.member.messages import (
+    TERMS_PER_GENERATION,
+    ClusterView,
+    DiskReport,
+    EtcdStatus,
+    LogPosition,
+    Report,
+)
 
 NAMES = ["a", "b", "c"]
 EMPTY = DiskReport(0)
@@ -58,6 +65,12 @@ def test_members_fail_closed(disks, reason):
     for plan in plan_for_all(disks):
         assert plan.may_need_operator
         assert reason in plan.reason
+
+
+def test_member_names_a_leader_that_has_left_the_configuration():
+    status = EtcdStatus(ClusterView(1, 1, 1, ()), True, is_leader=False, is_learner=False, is_gated=False)
+    reports = {"a": Report("a", EMPTY)} | {name: Report(name, member_id=1, status=status) for name in "bc"}
+    assert "if it has left `members`, stop it" in plan_start("a", NAMES, reports).reason
 
 
 def test_disk_without_recovery_ids_adopts_none_from_another_generation_or_from_two_recoveries():
