@@ -9,6 +9,8 @@ shard.
 **Fix.** Every link refuses a replica's certificate unless it opts in. Only the controller's does, and it refuses a router's
 report from one. Both attempts now fail, and the requests get 200. Existing certificates already carry the name that is checked.
 
+A replica that took over a node's address could also pose as that node, and receive the admin token. Dialers now check the kind of certificate too.
+
 **Test.** `tests/runtime/test_replica_credentials.py`. Its expected failure shows what remains: replicas share one certificate, so
 one can report as another. That needs a credential per machine.
 

@@ -158,6 +158,7 @@ async def test_mutual_tls_admits_only_certificates_of_the_service_authority(tmp_
         for tls in (authority.issue_replica_certificate("listener"), dialer_tls)
     )
     address, accepted, dialed = reserve_address(), RecordingLink(), RecordingLink()
+    dialed.accepts_replicas = True
     async with await accept_links(address, listener_credentials, lambda: accepted):
         await open_link(address, dialer_credentials, dialed)
         dialed.send(b"message")

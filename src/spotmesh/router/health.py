@@ -1,5 +1,6 @@
 """Judges replicas by token progress. Times are sums of ticks, so a paused worker blames no replica."""
 
+import math
 from collections.abc import Collection
 
 from spotmesh.protocol.control import HUNG_SPEED
@@ -20,6 +21,8 @@ class LinkHealth:
     def __init__(self, load: ReplicaLoad) -> None:
         self.is_ejected = False
         self.silent_s = 0.0
+        self.idle_s = math.inf
+        """Since the last output for any stream."""
         self.stalled_s = 0.0
         self.accumulated_delay_s = 0.0
         self.outage_index: int | None = None
@@ -43,6 +46,7 @@ class LinkHealth:
 
     def advance(self, interval_s: float) -> None:
         self.silent_s += interval_s
+        self.idle_s += interval_s
         if self.penalty_s > 0:
             self.penalty_s -= interval_s
         self.is_ejected = self.silent_s > SILENCE_TIMEOUT_S or self._load.speed < HUNG_SPEED

@@ -53,6 +53,7 @@ class LinkOwner(Protocol):
 
 class ReplicaLink(Link[AgentFrame]):
     decoder = msgspec.msgpack.Decoder(AgentFrame)
+    accepts_replicas = True
 
     def __init__(self, owner: LinkOwner, entry: ReplicaEntry, round_trip_s: float) -> None:
         super().__init__()
@@ -166,6 +167,7 @@ class ReplicaLink(Link[AgentFrame]):
         self._owner.handle_link_closed(self)
 
     def _accept_outputs(self, frame: AgentFrame) -> None:
+        self.health.idle_s = 0.0
         self._active_ids.update(frame.stream_ids)
         self._transcripts.append((frame.stream_ids, frame.transcript))
         outputs, queued = zip(frame.stream_ids, frame.outputs, strict=True), self._queued_outputs

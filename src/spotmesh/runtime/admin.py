@@ -23,7 +23,7 @@ from prometheus_client import (
 
 from spotmesh.config.base import split_address
 from spotmesh.config.security import CertificateConfig, SecurityConfig
-from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context, read_secrets
+from spotmesh.runtime.credentials import STORE_ACCESS_NAME, create_tls_context, read_secrets
 from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.sockets import explain_listen_error
 
@@ -174,7 +174,7 @@ async def call_admin(
                 headers={"Authorization": f"Bearer {read_secrets(security.admin_token_file)[0]}"},
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
                 ssl=create_tls_context(security.tls, is_server=False) if security.tls else True,
-                server_hostname=INTERNAL_SERVER_NAME if security.tls else None,
+                server_hostname=STORE_ACCESS_NAME if security.tls else None,
             ) as response,
         ):
             body = await response.read()

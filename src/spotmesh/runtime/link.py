@@ -58,7 +58,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
     max_silent_intervals = 4
     """Silence is counted in timer ticks, not seconds, so that a paused process does not blame its peers."""
     accepts_replicas = False
-    """Whether a process with a replica's certificate may dial this link."""
+    """Whether the peer may have a replica's certificate."""
 
     def __init__(self) -> None:
         self.is_open = False
@@ -114,7 +114,9 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
             self.is_replica_peer = ("DNS", STORE_ACCESS_NAME) not in certificate.get("subjectAltName", ())
         self._peer_address = transport.get_extra_info("peername")
         self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
-        if self._is_dialer:
+        if self._is_dialer and self.is_replica_peer and not self.accepts_replicas:
+            self.reject_replica()
+        elif self._is_dialer:
             self._write_greeting(self._cluster_token)
             self.is_open = True
             self.handle_open()
