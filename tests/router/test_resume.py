@@ -428,6 +428,20 @@ async def test_resume_that_is_always_rejected_ends_after_the_stall_timeout(tmp_p
             await asyncio.wait_for(read_text(await plane.open_stream()), 15)
 
 
+async def test_new_request_leaves_idle_engines_that_have_hung_for_one_that_works(tmp_path):
+    def hang(generation):
+        next(each for each in engines if generation in each.generations).start = lambda _: None
+
+    engines = [ScriptedEngine(hang) for _ in range(3)]
+    async with start_data_plane(tmp_path, limits={"stall_timeout_s": 2}) as plane:
+        busy_streams = [await plane.open_stream(f"{index}", max_tokens=30_000) for index in range(8)]
+        for engine in engines:
+            await plane.add_replica(engine)
+        assert await read_text(await plane.open_stream()) == get_expected_text("hello", 20)
+        for stream in busy_streams:
+            await stream.close()
+
+
 @pytest.mark.xfail(reason="known-3: it cannot be told from a request that hangs engines")
 async def test_new_request_survives_three_engines_that_had_already_hung(tmp_path):
     def hang_or_answer(generation):
@@ -489,9 +503,7 @@ async def test_stream_that_a_replica_keeps_handing_over_waits_between_attempts(t
     assert len(engine.requests) < 20
 
 
-@pytest.mark.parametrize(
-    "fault", ["kill", "reset", pytest.param("partition", marks=pytest.mark.xfail(reason="partitions-7"))]
-)
+@pytest.mark.parametrize("fault", ["kill", "reset", "partition"])
 async def test_answer_continues_on_a_draining_replica_of_its_revision(tmp_path, fault):
     async with start_data_plane(tmp_path, 2, limits={"stall_timeout_s": 3}) as plane:
         stream, links = await plane.open_stream(max_tokens=300), list(plane.worker.dispatcher.links)
@@ -506,6 +518,7 @@ async def test_answer_continues_on_a_draining_replica_of_its_revision(tmp_path, 
                 handle.proxy.is_forwarding.clear()
             await asyncio.sleep(1)
             for handle in plane.replicas:
-                # The controller terminates a draining machine that has no stream.
-                (handle.proxy.is_forwarding.set if handle.replica.stream_count else handle.kill)()
+                # The controller terminates a draining machine that reports no stream.
+                has_streams = handle.agent._build_report().stream_count
+                (handle.proxy.is_forwarding.set if has_streams else handle.kill)()
         assert await read_text(stream) == get_expected_text("hello", 300)

@@ -122,6 +122,7 @@ class ReplicaHandle:
     machine: FakeMachine
     replica: Replica
     proxy: Proxy
+    agent: Agent
 
     def kill(self):
         self.proxy.close()
@@ -160,11 +161,10 @@ class DataPlane:
     async def add_replica(self, engine=None, revision="1", region="r"):
         machine = FakeMachine(f"slot-{len(self.replicas)}", revision)
         engine = engine or SleepingEngine(self.config.replica, self._directory / machine.identity.slot_id, 0)
-        handle = ReplicaHandle(
-            machine, Replica(self.config, machine.identity, engine), Proxy(machine.address)
-        )
+        replica = Replica(self.config, machine.identity, engine)
+        handle = ReplicaHandle(machine, replica, Proxy(machine.address), Agent(self.config, machine, replica))
         self.replicas.append(handle)
-        self._start_task(Agent(self.config, machine, handle.replica).run())
+        self._start_task(handle.agent.run())
         await handle.proxy.start()
         entry = ReplicaEntry(machine.identity.slot_id, region, handle.proxy.address)
         self.supervisor.send(DirectoryUpdate([entry], []))

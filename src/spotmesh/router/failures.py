@@ -62,6 +62,10 @@ class FailureHistory:
     def is_exhausted(self) -> bool:
         return self.weight > MAX_FAILURES
 
+    @property
+    def is_last_outage_next(self) -> bool:
+        return self._outage_count >= MAX_FAILURES - 1
+
     def add_failure(self, *, was_accepted: bool = True) -> None:
         self.weight += 1 if was_accepted else UNACCEPTED_WEIGHT
 

@@ -138,7 +138,7 @@ class Resumer:
         failures = stream.record_cut(link, was_accepted=True)
         if link.health.stalled_s and self._is_cause_of_outage(stream, link):
             return False
-        target = self._balancer.choose_for_resume(stream)
+        target = self._choose_working_link(stream, failures) or self._balancer.choose_for_resume(stream)
         if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
             return False
         link.cancel_stream(stream)
@@ -170,10 +170,23 @@ class Resumer:
         others = self._suspects if stream in self._suspects else ()
         avoided_ids = {other.slot_id for other in others if other.link and not other.is_served}
         stream.failures.avoided_slot_ids = avoided_ids
-        link = self._balancer.choose_for_resume(stream)
+        link = self._choose_working_link(stream, stream.failures) or self._balancer.choose_for_resume(stream)
         max_wait_s = min(self._config.ttft_target_s, self._config.limits.stall_timeout_s) / 2
         may_wait = time.monotonic() - stream.admitted_at < max_wait_s
         return None if link and avoided_ids and may_wait and stream.has_left(link) else link
+
+    def _choose_working_link(self, stream: Stream, failures: FailureHistory) -> ReplicaLink | None:
+        """An idle engine may have hung unnoticed. If one more outage would be blamed on the request, return a
+        replica that has generated since its last attempt began."""
+        if stream.has_first_token or not failures.is_last_outage_next:
+            return None
+        avoided_ids, attempt_s = failures.avoided_slot_ids, time.monotonic() - stream.attached_at
+        idle_ids = {link.slot_id for link in self._balancer.links if link.health.idle_s > attempt_s}
+        failures.avoided_slot_ids = avoided_ids | idle_ids
+        link = self._balancer.choose_for_resume(stream)
+        is_working = link is not None and not stream.has_left(link)
+        failures.avoided_slot_ids = avoided_ids
+        return link if is_working else None
 
     def _record_outage(self, link: ReplicaLink) -> None:
         if link.health.outage_index is None:
