@@ -374,3 +374,39 @@ def test_zone_with_a_rebalance_recommendation_restores_the_floor_when_no_other_s
     world.run_until(world.holds_floor, 70)
     world.run_for(100)
     assert len(market.machines) <= 5
+
+
+def interrupt_region(world, outage_s, uptime_s):
+    """Cut r0 off from the controllers and the router once. Return whether the floor held in each second."""
+    samples = []
+    for second in range(outage_s + uptime_s):
+        for machine in world.markets["r0"].machines:
+            machine.is_silent = second < outage_s
+        world.routers["router"] = {"ready_replica_count": len(world.list_serving_machines())}
+        world.run_for(1)
+        samples.append(world.holds_floor())
+    return samples
+
+
+@pytest.mark.parametrize("max_replicas", [6, 24])
+@pytest.mark.parametrize(("load_time_s", "uptime_s"), [(10, 10), (100, 10), (100, 45)])
+def test_floor_returns_beside_a_region_whose_network_flaps(start_world, max_replicas, load_time_s, uptime_s):
+    config = build_single_cloud_config(
+        6, 3, min_ready_replicas=6, max_replicas=max_replicas, load_time_s=load_time_s
+    )
+    world = start_world(config)
+    samples = [item for _ in range(8) for item in interrupt_region(world, 28, uptime_s)]
+    assert all(samples[28 + uptime_s + load_time_s + 35 :])
+    assert len(world.list_running_machines()) == 6
+    assert len(world.list_machines()) <= 6 + 3 + 2
+
+
+@pytest.mark.parametrize("max_replicas", [6, 24])
+def test_two_short_outages_end_no_replica(start_world, max_replicas):
+    config = build_single_cloud_config(6, 3, min_ready_replicas=6, max_replicas=max_replicas, load_time_s=100)
+    world = start_world(config)
+    machines = world.list_machines()
+    interrupt_region(world, 10, 20)
+    interrupt_region(world, 10, 280)
+    assert set(machines) <= set(world.list_serving_machines())
+    world.run_until(world.is_converged, 40)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from spotmesh.config.controller import ControllerConfig
 from spotmesh.controller.progress import TeardownVerifier
 from spotmesh.protocol.slots import Offering
 from tests.support.control_plane.checker import InvariantError
@@ -187,3 +188,16 @@ def test_leader_stays_while_many_machines_start_and_end(start_world):
     for world.demand_replicas in (100, 2):
         world.run_for(70)
     assert count_terms(world) == 1
+
+
+@pytest.mark.parametrize("is_standby_running", [False, True])
+def test_leader_that_reaches_neither_markets_nor_peers_offers_its_lease(start_world, is_standby_running):
+    controllers = {f"controller-{index}": ControllerConfig("", "") for index in range(2)}
+    world = start_world(build_config(controllers=controllers), controller_count=1 + is_standby_running)
+    former_leader = world.leader
+    former_leader.unreachable_peers |= {"controllers", *world.markets}
+    world.run_for(35)
+    assert count_terms(world) == 2
+    world.run_for(200)
+    assert count_terms(world) == 2
+    assert (world.leader is not former_leader) == is_standby_running

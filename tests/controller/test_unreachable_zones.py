@@ -85,3 +85,14 @@ def test_no_replica_is_unreachable_while_no_router_serves(start_world):
         set_link_count(world, region, 0)
     world.run_for(200)
     assert world.list_ready_machines() == world.list_machines()
+
+
+def test_full_fleet_only_probes_an_unreachable_region_that_its_floor_needs(start_world):
+    world = start_world(replace(build_floor_config(max_replicas=6), min_regions=3))
+    set_link_count(world, "r0", 0)
+    world.run_for(70)
+    for _ in range(200):
+        world.run_for(1)
+        assert count_usable_machines(world) >= 5
+    set_link_count(world, "r0", 1)
+    world.run_until(lambda: count_usable_machines(world) == 6 and world.holds_floor(), 70)

@@ -13,6 +13,7 @@ from spotmesh.controller.agents import REPORT_TIMEOUT_S, Agent
 from spotmesh.controller.boot_failures import has_never_loaded
 from spotmesh.controller.markets import MAX_LISTING_DELAY_S, Listing
 from spotmesh.controller.observer import Observer
+from spotmesh.controller.outages import OutageHistory
 from spotmesh.controller.proving import PROVING_DURATION_S
 from spotmesh.protocol.slots import Offering, SlotRecord
 
@@ -23,7 +24,7 @@ LOSS_TIMEOUT_S = 5.0
 MAX_SETTLING_S = 20.0
 """The same, while the silence may be this controller's own fault."""
 UNSTABLE_LINK_TIMEOUT_S = 40.0
-"""The same, after a loss, until the agent has reported again for UNSTABLE_LINK_RETENTION_S."""
+"""The same, within UNSTABLE_LINK_RETENTION_S of a loss, while routers may still reach the replica."""
 UNSTABLE_LINK_RETENTION_S = 30.0
 HANG_RECOVERY_S = 15.0
 """A replica that got a successor after a hang counts again once it has generated for this long."""
@@ -58,14 +59,14 @@ class Assessment:
     """Slots that serve until a successor is ready."""
     at_risk: set[str] = field(default_factory=set)
     """Loading or replaced slots that their cloud expects to reclaim."""
-    crash_looping: list[str] = field(default_factory=list)
-    """Missing slots whose engines keep failing. They are retired once the fleet does not need them."""
+    failing: dict[str, str] = field(default_factory=dict)
+    """Missing slots that keep failing, with the reason. They are retired once the fleet can spare them."""
     capacities: dict[str, float] = field(default_factory=dict)
     """By slot, the share of its rated load that it can serve. The default is 1."""
     lost: list[SlotRecord] = field(default_factory=list)
     """Missing slots whose agents' processes have ended."""
     abandoned: list[SlotRecord] = field(default_factory=list)
-    """Missing slots that have been silent for FULL_FLEET_SILENCE_TIMEOUT_S."""
+    """Missing slots that have been silent for FULL_FLEET_SILENCE_TIMEOUT_S, in one outage or several."""
     failed_boots: list[tuple[SlotRecord, str]] = field(default_factory=list)
     """Missing slots that never served, each with the cause."""
     expired: list[tuple[SlotRecord, str]] = field(default_factory=list)
@@ -74,6 +75,8 @@ class Assessment:
     """Where a replica is being replaced because its cloud expects to reclaim it."""
     silent_regions: set[str] = field(default_factory=set)
     """Where replicas fell silent without a known cause, and no agent reports. They may be cut off."""
+    flapping_regions: set[str] = field(default_factory=set)
+    """Where all replicas recently fell silent for a second time. Reports do not end this."""
     regions_to_list: dict[str, None] = field(default_factory=dict)
     """Where a listing may confirm that a machine is gone."""
 
@@ -97,6 +100,7 @@ class HealthMonitor:
         """For the slots that have a successor because of a hang."""
         self._lost_at: dict[str, float] = {}
         """For the slots that were missing because of silence, when each was last silent."""
+        self._outages = OutageHistory()
         self._unlisted_since: dict[str, float] = {}
         self._listed_ids: dict[str, tuple[Listing, set[str | None]]] = {}
         self._token_count = 0.0
@@ -106,7 +110,8 @@ class HealthMonitor:
         self, records: Mapping[str, SlotRecord], reachable_regions: Set[str], now: float
     ) -> Assessment:
         """`records` are those of the configured regions."""
-        reporting_counts = Counter[str]()
+        assessment, reporting_counts = Assessment(), Counter[str]()
+        self._outages.remove_expired(now)
         silent: list[tuple[SlotRecord, Agent | None]] = []
         suspects: list[tuple[SlotRecord, Agent]] = []
         for record in records.values():
@@ -117,6 +122,10 @@ class HealthMonitor:
                 silent.append((record, agent))
                 continue
             reporting_counts[record.offering.region] += 1
+            if self._outages.count_outages(record.slot_id) > 1:
+                assessment.missing.add(record.slot_id)
+                if self._outages.get_total_duration(record.slot_id) >= FULL_FLEET_SILENCE_TIMEOUT_S:
+                    assessment.failing[record.slot_id] = "its network keeps failing"
             if (
                 record.state != "ready"
                 or agent.is_hung
@@ -129,7 +138,6 @@ class HealthMonitor:
         self._reporting_since = {name: self._reporting_since.get(name, now) for name in reporting_counts}
         self._reachable_since = {name: self._reachable_since.get(name, now) for name in reachable_regions}
         self._refill_tokens(reporting_counts.total() + len(silent), now)
-        assessment = Assessment()
         is_fleet_full = len(records) >= self._observer.config.max_replicas
         self._assess_silent_replicas(silent, reporting_counts.total(), is_fleet_full, assessment, now)
         self._region_silent_at = {
@@ -138,6 +146,7 @@ class HealthMonitor:
             if name not in reporting_counts and now - time < SILENT_REGION_RETENTION_S
         }
         assessment.silent_regions.update(self._region_silent_at)
+        assessment.flapping_regions.update(self._outages.flapping_regions)
         hung_since, self._hung_since = self._hung_since, {}
         serving = []
         for record, agent in suspects:
@@ -160,26 +169,27 @@ class HealthMonitor:
 
     def select_silent_slots(self, floor_deficit: int, target_deficit: int, now: float) -> list[SlotRecord]:
         """Return the silent slots that a fleet at max_replicas needs. The floor's are not rate-limited."""
-        observer = self._observer
-        if not self._previous.abandoned:
-            return []
-        # A machine that this controller cannot hear may still serve a router, or one that is cut off with it.
-        names = {report.router_name for report in observer.routers.list_latest_reports(now)}
-        heard_count = sum(agent.is_ready(now) for agent in observer.registry.agents.values())
-        if (
-            not names
-            or any(
-                name not in names and router.region not in self._reporting_since
-                for name, router in observer.config.routers.items()
-            )
-            or observer.routers.count_reached_replicas(now) > heard_count
-        ):
+        if not self._previous.abandoned or self._can_silent_replicas_serve(now):
             return []
         return [
             record
             for index, record in enumerate(self._previous.abandoned)
             if index < floor_deficit or (index < target_deficit and self._take_token())
         ]
+
+    def _can_silent_replicas_serve(self, now: float) -> bool:
+        """A machine that this controller cannot hear may serve a router, or one that is cut off with it."""
+        observer = self._observer
+        names = {report.router_name for report in observer.routers.list_latest_reports(now)}
+        heard_count = sum(agent.is_ready(now) for agent in observer.registry.agents.values())
+        return (
+            not names
+            or any(
+                name not in names and router.region not in self._reporting_since
+                for name, router in observer.config.routers.items()
+            )
+            or observer.routers.count_reached_replicas(now) > heard_count
+        )
 
     def _assess_silent_replicas(
         self,
@@ -199,6 +209,7 @@ class HealthMonitor:
         is_cut_off = is_minority and observer.routers.count_reached_replicas(now) >= min_count
         # After a start or a stall of this controller, agents open their links over several seconds.
         is_settled = now - max(observer.registry.reconnected_at, observed_since) >= REPORT_TIMEOUT_S
+        is_outage = bool(silent) and not self._can_silent_replicas_serve(now)
         unlisted_since, self._unlisted_since = self._unlisted_since, {}
         self._lost_at = {
             slot_id: time for slot_id, time in self._lost_at.items() if now - time < UNSTABLE_LINK_RETENTION_S
@@ -227,7 +238,12 @@ class HealthMonitor:
             is_lost = silence_s >= MAX_SETTLING_S or (
                 is_settled and not is_minority and (has_exited or silence_s >= LOSS_TIMEOUT_S)
             )
-            if record.slot_id in self._lost_at:
+            if is_lost and is_outage and agent is not None and not is_cut_off:
+                self._outages.record_outage(record.slot_id, heard_at, silence_s, now)
+                region = record.offering.region
+                if self._outages.count_outages(record.slot_id) > 1 and region not in self._reporting_since:
+                    self._outages.flapping_regions[region] = now
+            elif record.slot_id in self._lost_at:
                 is_lost, self._lost_at[record.slot_id] = silence_s >= UNSTABLE_LINK_TIMEOUT_S, now
             if (is_lost and not is_cut_off) or record.slot_id in self._previous.missing:
                 self._lost_at[record.slot_id] = now
@@ -237,7 +253,8 @@ class HealthMonitor:
                 elif agent is not None and record.notice_deadline is None:
                     self._region_silent_at[record.offering.region] = now
                 reachable_s = now - self._reachable_since.get(record.offering.region, now)
-                if min(silence_s, reachable_s) >= FULL_FLEET_SILENCE_TIMEOUT_S:
+                outage_s = max(silence_s, self._outages.get_total_duration(record.slot_id))
+                if min(outage_s, reachable_s) >= FULL_FLEET_SILENCE_TIMEOUT_S:
                     assessment.abandoned.append(record)
 
     def _track_absence(self, record: SlotRecord, unlisted_since: Mapping[str, float], now: float) -> bool:
@@ -328,7 +345,7 @@ class HealthMonitor:
                 assessment.missing.add(slot_id)
             return
         assessment.missing.add(slot_id)
-        assessment.crash_looping.append(slot_id)
+        assessment.failing[slot_id] = "its engine keeps failing"
         # It is terminated before its successor serves only if it serves nothing, or holds the needed slot.
         if agent.failure_count >= MAX_ENGINE_FAILURES:
             is_expired = is_fleet_full or not has_served

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 from collections.abc import Awaitable, Callable
 
@@ -22,6 +23,11 @@ SUPERSET_CHECK_COUNT = 5
 """A leader with a smaller deficit steps down once a peer has reached strictly more in this many checks."""
 ABSTENTION_S = 15.0
 """A leader that stepped down does not campaign for this long."""
+OFFER_DURATION_S = 3.0
+OFFER_INTERVAL_S = 300.0
+"""A leader with poor connectivity whose peers do not answer cannot compare itself with them. This often, it
+leaves the election to them for OFFER_DURATION_S."""
+UNKNOWN_PEER = ""
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +48,7 @@ class Candidate:
         self._rng = rng
         self._fetch_peer_statuses = fetch_peer_statuses
         self._term: Term | None = None
+        self._offered_at = -math.inf
         self._peer_agent_counts: dict[str, int] = {}
         """As of the previous check."""
 
@@ -56,19 +63,19 @@ class Candidate:
         while True:
             leadership = await election.campaign()
             try:
-                has_stepped_down = await self._lead(leadership)
+                abstention_s = await self._lead(leadership)
             finally:
                 self._term = None
                 await leadership.resign()
-            if has_stepped_down:
-                await asyncio.sleep(ABSTENTION_S)
+            if abstention_s:
+                await asyncio.sleep(abstention_s)
 
     async def _merge_peer_settings(self) -> None:
         for status in await self._fetch_peer_statuses():
             self._observer.mirror.apply_settings(status.settings)
 
-    async def _lead(self, leadership: Leadership) -> bool:
-        """Return when the term ends: True if this controller chose to end it."""
+    async def _lead(self, leadership: Leadership) -> float:
+        """Return when the term ends, with the time for which this controller must not campaign."""
         policy = create_policy(self._observer.config, self._rng.getrandbits(32))
         self._term = Term(
             self._observer,
@@ -79,25 +86,28 @@ class Candidate:
             self.counters,
             self._merge_peer_settings,
         )
-        has_stepped_down = False
+        abstention_s = 0.0
         try:
             async with asyncio.TaskGroup() as tasks:
                 term_task = tasks.create_task(self._term.run(self.name))
                 loss = tasks.create_task(leadership.hold())
                 better_peer = tasks.create_task(self._wait_for_better_peer())
                 await asyncio.wait([loss, better_peer], return_when=asyncio.FIRST_COMPLETED)
-                has_stepped_down = not loss.done()
-                if has_stepped_down:
+                if loss.done():
+                    logger.warning("leadership lost: %s", loss.result().value)
+                elif better_peer.result() == UNKNOWN_PEER:
+                    abstention_s, self._offered_at = OFFER_DURATION_S, self._observer.get_time()
+                    logger.warning("stepping down: markets or agents are unreachable, and no peer answers")
+                else:
+                    abstention_s = ABSTENTION_S
                     logger.warning(
                         "stepping down: %s reaches more markets, agents or routers", better_peer.result()
                     )
-                else:
-                    logger.warning("leadership lost: %s", loss.result().value)
                 for task in (term_task, loss, better_peer):
                     task.cancel()
         except* FencedOutError:
             logger.warning("leadership lost: the store rejected a fenced write")
-        return has_stepped_down
+        return abstention_s
 
     async def _wait_for_better_peer(self) -> str:
         """The leader stays unless a peer does better, so an outage of the markets causes no flapping."""
@@ -123,8 +133,15 @@ class Candidate:
         machine_count = sum(record.machine_id is not None for record in observer.mirror.records.values())
         if connectivity >= 1 and len(routers) == len(router_statuses) and agent_count >= machine_count:
             return {}
-        peers = {}
-        for status in await self._fetch_peer_statuses():
+        peers, statuses = {}, await self._fetch_peer_statuses()
+        is_offer_due = observer.get_time() - self._offered_at >= OFFER_INTERVAL_S
+        if not statuses and len(observer.config.controllers) > 1:
+            return (
+                {UNKNOWN_PEER: SUPERSET_CHECK_COUNT}
+                if is_offer_due and connectivity <= MIN_CONNECTIVITY
+                else {}
+            )
+        for status in statuses:
             # A standby names the leader only while it reaches the store.
             if status.leader != self.name or status.source_name is None:
                 continue

@@ -103,7 +103,7 @@ class Reconciler:
             self.plan = self._policy.plan(snapshot)
             self._launch_fallback_revision(snapshot, reachable_regions - assessment.silent_regions)
             self._apply_launches(self.plan.launches, snapshot, restrictions)
-            failures = [Retire(slot_id, "its engine keeps failing") for slot_id in assessment.crash_looping]
+            failures = [Retire(slot_id, reason) for slot_id, reason in assessment.failing.items()]
             failures += self._list_unreachable_retirements(snapshot, self.plan)
             for retirement in self._gate.select_retirements(
                 [*failures, *self.plan.retirements], self.plan, snapshot, self._table.records, trusted_ids
@@ -157,16 +157,8 @@ class Reconciler:
         selling_offerings = usable_offerings - self._launcher.refusal_times.keys()
         restrictions = self._boot_failures.get_restrictions(self._launch_revision, selling_offerings, records)
         other_offerings = selling_offerings - restrictions.closed_offerings - restrictions.probed_offerings
-        zones = self._observer.unreachable_zones
-        unreachable_offerings = set(filter(zones.was_recently_unreachable, self._offerings))
-        other_offerings -= unreachable_offerings
-        restrictions.closed_offerings.update(
-            offering
-            for offering in unreachable_offerings
-            if other_offerings or zones.is_unreachable(offering)
-        )
-        if any(offering.region not in assessment.silent_regions for offering in other_offerings):
-            self._restrict_silent_regions(assessment.silent_regions, restrictions)
+        self._restrict_disconnected_offerings(assessment, other_offerings, restrictions)
+        other_offerings -= restrictions.closed_offerings
         replicas = self._list_replicas(assessment, restrictions, reachable_regions)
         is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
         self.offerings_in_backoff = (
@@ -196,6 +188,26 @@ class Reconciler:
             cordoned_regions=settings.cordoned_regions,
         )
         return snapshot, restrictions
+
+    def _restrict_disconnected_offerings(
+        self, assessment: Assessment, selling_offerings: set[Offering], restrictions: Restrictions
+    ) -> None:
+        """Avoid those that were lately cut off while others sell. Probe a region that the floor needs."""
+        zones, probed_regions = self._observer.unreachable_zones, set(assessment.silent_regions)
+        suspects = {
+            offering
+            for offering in self._offerings
+            if zones.was_recently_unreachable(offering) or offering.region in assessment.flapping_regions
+        }
+        restrictions.closed_offerings.update(filter(zones.is_unreachable, suspects))
+        other_counts = Counter(offering.region for offering in selling_offerings - suspects)
+        for offering in suspects if other_counts else ():
+            if offering.region in other_counts or not self._get_region_deficit(other_counts):
+                restrictions.closed_offerings.add(offering)
+            else:
+                probed_regions.add(offering.region)
+        if other_counts.keys() - probed_regions:
+            self._restrict_silent_regions(probed_regions, restrictions)
 
     def _restrict_silent_regions(self, regions: set[str], restrictions: Restrictions) -> None:
         """Allow each region one uncounted launch, until an agent's report shows that it is not cut off."""

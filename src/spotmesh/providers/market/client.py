@@ -26,6 +26,7 @@ from spotmesh.providers.market.api import (
 from spotmesh.providers.paging import Page, fetch_all_pages
 from spotmesh.providers.tags import SERVICE_TAG, create_tags
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
+from spotmesh.runtime.resolver import HostResolver
 
 CALL_TIMEOUT_S = 4.0
 
@@ -83,7 +84,9 @@ class MarketProvider:
             # Calls whose replies are lost hold their connections, and must not delay other calls.
             self._session = aiohttp.ClientSession(
                 f"{'https' if tls_context else 'http'}://{self._address}",
-                connector=aiohttp.TCPConnector(limit=0, ssl=tls_context or True, keepalive_timeout=60),
+                connector=aiohttp.TCPConnector(
+                    limit=0, ssl=tls_context or True, keepalive_timeout=60, resolver=HostResolver()
+                ),
                 headers={"Authorization": f"Bearer {self._credentials.cluster_token.decode()}"},
                 timeout=aiohttp.ClientTimeout(total=self._timeout_s),
             )
