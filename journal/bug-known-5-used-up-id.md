@@ -6,8 +6,8 @@
 
 **Cause.** The commit must precede the completion marker, and nothing could cancel a commit.
 
-**Fix.** A worker that knows that it will never send an attempt's marker *revokes* the attempt: after the 8 s timeout, and
-when the client leaves before the verdict. The revocation is an ordinary commit, under a key that is a hash of the ID and
+**Fix.** A worker that knows that it will never send an attempt's marker *revokes* the attempt: after the 8 s timeout,
+when the client leaves before the verdict, and when a connection closes before the kernel has taken any of the marker. The revocation is an ordinary commit, under a key that is a hash of the ID and
 the attempt's token. The worker sends it to each selected server until one answers. A server appends an ID again only if the
 attempt in its latest record is revoked. A revocation counts as soon as it arrives, because it is a fact about the worker and
 needs no agreement.
@@ -29,7 +29,8 @@ appended. A retry's record under a derived key: ce442ee would grant the ID again
 **Test.** `tests/ledger/test_revocations.py` runs 600 seeded interleavings with all the faults above, and shows that a
 revocation without the token would complete IDs twice. In `tests/ledger/test_service.py`,
 `test_id_whose_grant_never_reached_its_worker_can_be_retried` and
-`test_attempt_that_is_released_before_its_grant_arrives_leaves_the_id_free` fail without the fix.
+`test_attempt_that_is_released_before_its_grant_arrives_leaves_the_id_free` fail without the fix, as does
+`tests/router/test_unsent_marker.py`.
 
 **Costs and limits.** 24 bytes per revocation, and one hash per duplicate. A retry that reaches the ledger before the
 revocation gets 409, and a later one succeeds. If the worker dies between the commit and the marker, or the connection fails

@@ -20,6 +20,9 @@ _TCP_CLOSE = 7
 _TCP_CLOSE_WAIT = 8
 _KEEP_ALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 2, socket.TCP_KEEPINTVL: 1, socket.TCP_KEEPCNT: 120}
 _LINGER_RESET = struct.pack("ii", 1, 0)
+_TLS_RECORD_BYTES = 16 << 10
+_MAX_RECORDS_PER_WRITE = 8
+"""OpenSSL may write this many records at once, and reports none of them until the kernel has taken all."""
 
 
 class ClientSocket:
@@ -32,6 +35,7 @@ class ClientSocket:
         "_poller",
         "_socket",
         "_tls",
+        "_unsent_callbacks",
         "descriptor",
         "early_size",
         "is_closed",
@@ -45,6 +49,8 @@ class ClientSocket:
         self.send = accepted.send
         """May be called while `unsent` is empty, if what it does not take goes to buffer_unsent()."""
         self.unsent = bytearray()
+        self._unsent_callbacks: tuple[tuple[int, Callable[[], None]], ...] = ()
+        """Each with the offset in `unsent` of the first byte that must not have been sent."""
         self.early_size = 0
         self.is_closing = False
         self.is_closed = False
@@ -101,6 +107,11 @@ class ClientSocket:
                 self._loop.add_writer(self.descriptor, self._send_unsent)
             self.unsent += data
 
+    def call_if_never_sent(self, size: int, callback: Callable[[], None]) -> None:
+        """Call back at the close, if the kernel has taken none of the last size bytes written so far."""
+        if len(self.unsent) >= size:
+            self._unsent_callbacks += ((len(self.unsent) - size, callback),)
+
     def send_early(self, next_byte: bytes) -> None:
         """Send one more byte of the next write() now, and omit it from that write."""
         try:
@@ -154,7 +165,16 @@ class ClientSocket:
                     socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
             else:
                 self._socket.close()
+            self._run_unsent_callbacks()
             self.handle_close()
+
+    def _run_unsent_callbacks(self) -> None:
+        callbacks, self._unsent_callbacks = self._unsent_callbacks, ()
+        has_several_records = self._tls and len(self.unsent) > _TLS_RECORD_BYTES
+        uncertain_size = _MAX_RECORDS_PER_WRITE * _TLS_RECORD_BYTES if has_several_records else 0
+        for offset, callback in callbacks:
+            if offset >= uncertain_size:
+                callback()
 
     def receive(self) -> None:
         if self.is_closed or self._is_handshaking:
@@ -197,12 +217,18 @@ class ClientSocket:
 
     def _send_unsent(self) -> None:
         try:
-            del self.unsent[: self.send(self.unsent)]
+            sent_size = self.send(self.unsent)
         except WOULD_BLOCK:
             return
         except OSError:
             self.close()
             return
+        del self.unsent[:sent_size]
+        self._unsent_callbacks = tuple(
+            (offset - sent_size, callback)
+            for offset, callback in self._unsent_callbacks
+            if offset >= sent_size
+        )
         if not self.unsent:
             self._loop.remove_writer(self.descriptor)
             if self.is_closing:

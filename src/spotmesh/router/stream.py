@@ -374,7 +374,7 @@ class Stream:
             self.fail(errors.VERDICT_ERRORS[verdict])
             return
         assert self._finish is not None
-        end, self._key = self._finish.end, None
+        end, key, self._key = self._finish.end, self._key, None
         if self.request.is_streaming and not self._has_head:
             self._send_head()
         self._end("completed")
@@ -382,6 +382,11 @@ class Stream:
             self._connection.end_response(format_chunk(end) + LAST_CHUNK)
         else:
             self._connection.respond(200, end, self._format_id_header())
+        if key is not None and self._connection.unsent:
+            # Any part of a stream's end may show the finish reason. A whole reply needs its closing brace.
+            is_streaming = self.request.is_streaming
+            size = len(format_chunk(end) + LAST_CHUNK) if is_streaming else len(end) - len(end.rstrip()) + 1
+            self._connection.call_if_never_sent(size, partial(self._owner.ledger.revoke, key, self._token))
 
     def _handle_hang_up(self) -> None:
         self._end("cancelled")

@@ -29,6 +29,8 @@ from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
 from spotmesh.runtime.watchdog import start_watchdog
 
+REVOCATION_TIMEOUT_S = 3.0
+"""Covers a failover of the ledger."""
 TICKS_PER_REPORT = 2
 TICKS_PER_SWEEP = 5
 FULL_COLLECTION_INTERVAL_S = 3 * 3600.0
@@ -123,6 +125,9 @@ class Worker:
             await asyncio.sleep(0.5)
             for connection in [each for each in self._api.connections if each.get_idle_s() > DRAIN_IDLE_S]:
                 connection.close()
+        deadline = min(deadline, time.monotonic() + REVOCATION_TIMEOUT_S)
+        while self.dispatcher.ledger.has_pending_revocations and time.monotonic() < deadline:
+            await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _wait_for_tick(self) -> float:
         """Return the event loop's longest delay.
