@@ -21,7 +21,7 @@ import msgspec
 from spotmesh.config.base import ConfigError, is_loopback, split_address
 from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, STORE_ACCESS_NAME, Credentials
-from spotmesh.runtime.resolver import resolve_host
+from spotmesh.runtime.lookups import resolve_host
 from spotmesh.runtime.sockets import disable_pacing, explain_listen_error
 
 PROTOCOL_VERSION = 2
