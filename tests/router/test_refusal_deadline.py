@@ -43,7 +43,6 @@ def test_far_request_is_refused_in_time_if_a_long_prompt_takes_the_last_queue_fi
     assert not list_late_refusals(attempts)
 
 
-@pytest.mark.xfail(reason="runs-1", strict=True)
 def test_admitted_request_survives_its_replicas_death_while_all_queues_are_long(tmp_path):
     with simulate_data_plane(tmp_path, 2, prefill_tokens_per_s=1000) as plane:
         worker = plane.add_worker([0.002, 0.05])
