@@ -4,7 +4,8 @@
 
 **Cause.** The store was its only source of addresses.
 
-**Fix.** Until the store answers, it copies the ready replicas from `/replicas` of a controller or router, every 2 s. The new test
+**Fix.** Until the store answers, it copies the ready replicas from `/replicas` of all controllers and routers, every 2 s. Copying only the first list would
+have kept a stale peer's. The new test
 first hung: a router that got SIGTERM just as its store failed never exited, since a task group replaced the cancellation with the
 store's error. Each watch now handles its own errors.
 

@@ -5,6 +5,8 @@ import contextlib
 import ctypes
 import socket
 import struct
+import subprocess
+import sys
 import time
 from unittest.mock import Mock
 
@@ -110,6 +112,24 @@ async def test_request_after_a_short_pause_goes_before_those_that_waited(tmp_pat
             plane.worker.dispatcher.check_pause()
             await wait_until(lambda: check_head.call_count == 301)
     assert [call.args[1].target for call in check_head.call_args_list].index(b"/healthz?new") < 100
+
+
+async def test_directory_without_the_store_is_not_held_by_a_stale_peer(monkeypatch):
+    async def fetch_entries(address, *_):
+        return [ReplicaEntry(f"slot-of-{address}", "r", "127.0.0.1:1")]
+
+    monkeypatch.setattr("spotmesh.router.directory._fetch_entries", fetch_entries)
+    monkeypatch.setattr("spotmesh.router.directory.PEER_POLL_INTERVAL_S", 0.01)
+    directory = Directory(Mock(), lambda update: None)
+    task = asyncio.create_task(directory.follow_peers(["stale", "current"], Mock()))
+    await wait_until(lambda: directory.is_loaded)
+    task.cancel()
+    assert "slot-of-current" in directory.entries
+
+
+def test_worker_does_not_load_aiohttp():
+    code = "import sys, spotmesh.router.worker; sys.exit('aiohttp' in sys.modules)"
+    subprocess.run([sys.executable, "-c", code], check=True)
 
 
 async def test_directory_stops_if_the_store_fails_at_the_same_moment():

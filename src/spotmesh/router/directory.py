@@ -68,11 +68,11 @@ class Directory:
             tasks.create_task(self._retry_demand())
 
     async def follow_peers(self, admin_addresses: Sequence[str], security: SecurityConfig) -> None:
-        """Until the store's first answer, copy the entries of the first peer that knows any."""
+        """Until the store's first answer, copy the entries of all peers, since any one may be stale."""
         await asyncio.sleep(PEER_POLL_INTERVAL_S)
         while not self._has_read_store:
             calls = [_fetch_entries(address, security, REPLICAS_PATH) for address in admin_addresses]
-            entries = next(filter(None, await asyncio.gather(*calls)), None)
+            entries = [entry for reply in await asyncio.gather(*calls) for entry in reply]
             if entries and not self._has_read_store:
                 if not self.is_loaded:
                     logger.warning("serving from a peer's replicas; the control store has not answered")
