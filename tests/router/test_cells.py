@@ -61,7 +61,9 @@ def test_every_replica_is_in_a_cell_and_cells_grow_with_demand(tmp_path, seed):
         share_count = len(entries) * demand[name] / sum(demand.values())
         expected_count = min(len(entries), max(MIN_CELL_REPLICAS, share_count + MIN_SHARED_REPLICAS))
         assert expected_count - 0.01 <= len(slot_ids) <= expected_count + 4
-        share_counts.update(Cell(config, f"{name}-0").compute_plan(entries, demand).share_slot_ids)
+        share_slot_ids = Cell(config, f"{name}-0").compute_plan(entries, demand).share_slot_ids
+        assert share_count - 0.01 <= len(share_slot_ids)
+        share_counts.update(share_slot_ids)
     # Only a replica at the border between two shares is in both.
     assert len(share_counts) == len(entries) and share_counts.total() < len(entries) + len(GEOGRAPHIES)
     assert all_slot_ids == {entry.slot_id for entry in entries}

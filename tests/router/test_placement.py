@@ -116,7 +116,7 @@ async def test_flex_without_output_is_never_evicted_and_leaves_room_for_standard
         await wait_until(lambda: len(engine.generations) == 2)
         with pytest.raises(openai.RateLimitError):
             await asyncio.wait_for(send_flex_request(), 10)
-        standard_streams = [await plane.open_stream(user=f"{index}") for index in range(9)]
+        standard_streams = [await plane.open_stream() for _ in range(9)]
         for generation in list(engine.generations):
             generation.finish()
         assert await asyncio.gather(*flex_tasks) == ["stop"] * 2
@@ -126,7 +126,7 @@ async def test_flex_without_output_is_never_evicted_and_leaves_room_for_standard
 async def test_flex_without_output_is_resumed_on_a_replica_without_flex_room(tmp_path):
     engine = ScriptedEngine(lambda generation: None)
     async with start_data_plane(tmp_path, replica={"rated_streams": 10}) as plane:
-        standard_streams = [await plane.open_stream("standard", 4000, user=f"{index}") for index in range(8)]
+        standard_streams = [await plane.open_stream("standard", 4000) for _ in range(8)]
         await plane.add_replica(engine)
         reply = asyncio.create_task(
             plane.client.completions.create(
