@@ -410,6 +410,22 @@ def test_conversation_leaves_a_replica_at_its_rated_streams_only_if_prefill_is_s
     assert (fleet.choose(create_turn("topic", 3)) is not link) == is_moved
 
 
+@pytest.mark.parametrize(
+    ("other_count", "holder_count", "expected"),
+    [(80, 110, "moved"), (97, 101, "stayed"), (97, 120, "stayed"), (97, 125, "moved"), (106, 110, "refused")],
+)
+def test_conversation_stays_on_a_busy_replica_while_the_fleet_is_nearly_full(
+    fleet, other_count, holder_count, expected
+):
+    fleet.add_links(20, streams=other_count - 1)
+    holder = fleet.admit(create_turn("topic", 2))
+    for link in fleet.links:
+        link.report(credit=10_000, streams=holder_count if link is holder else other_count)
+    fleet.run_tick()
+    link = fleet.choose(create_turn("topic", 3))
+    assert {holder: "stayed", None: "refused"}.get(link, "moved") == expected
+
+
 def test_only_a_lost_replicas_conversations_move_when_the_fleet_changes(fleet):
     links = fleet.add_links(5)
     before = [fleet.admit(create_turn(str(index), 2)) for index in range(2000)]

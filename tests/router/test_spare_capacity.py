@@ -1,5 +1,6 @@
 """No estimate or reservation refuses a request that an idle replica could serve in time."""
 
+import itertools
 import random
 
 import pytest
@@ -91,6 +92,25 @@ def test_burst_of_a_sole_tenant_gets_every_rated_stream(tmp_path):
         attempts = plane.send_requests(80, 0, lambda: plane.send_request(worker, max_tokens=50))
         plane.loop.run_for(3)
     assert count_outcomes(attempts) == {"complete": 80}
+
+
+def test_conversations_keep_their_caches_on_a_fleet_that_a_loss_has_filled(tmp_path):
+    with simulate_data_plane(tmp_path, 8, tokens_per_s=2.5, prefill_tokens_per_s=2000) as plane:
+        worker, keys = plane.add_worker(has_reuse=True), itertools.cycle(map(str, range(200)))
+
+        def send_turn():
+            return plane.send_request(
+                worker, 1500, prompt_cache_key=next(keys), max_tokens=random.randint(10, 32)
+            )
+
+        attempts = plane.schedule_load(14, 90, send_turn)
+        for replica in plane.replicas[:2]:
+            plane.loop.call_later(40, plane.kill_replica, replica)
+        plane.loop.run_for(100)
+    served = [each for each in attempts[len(attempts) * 3 // 4 :] if each.outcome == "complete"]
+    assert len(served) > 0.9 * len(attempts) / 4
+    # A miss takes 0.75 s.
+    assert sum(each.ttft_s > 0.75 for each in served) < 0.15 * len(served)
 
 
 @pytest.mark.xfail(reason="known-1", strict=True)

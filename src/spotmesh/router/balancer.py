@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from operator import attrgetter
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.affinity import ConversationKeys
@@ -27,8 +27,8 @@ from spotmesh.router.stream import Stream, StreamLink
 from spotmesh.router.succession import Succession
 
 MAX_LOSS_PER_SAVED_S = 200
-"""For its cache, a request accepts queueing and congestion of this many times its whole prefill time.
-Only very short prompts leave: each miss lengthens the queues that caused it (journal/routing.md)."""
+"""A cached turn moves only if that saves queueing and congestion of this many times its whole prefill time.
+So only very short prompts do: each miss lengthens the queues that caused it (journal/routing.md)."""
 NEGLIGIBLE_LOSS_S = 0.025
 REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""
@@ -61,6 +61,7 @@ class Balancer:
         self._uncounted_links: list[ReplicaLink] = []
         self._idle_queue_links: list[ReplicaLink] = []
         self._prefill_occupancy = 0.0
+        self._stream_utilization = 0.0
         self._has_spare_prefill = True
 
     def set_cell(self, plan: CellPlan) -> None:
@@ -78,6 +79,7 @@ class Balancer:
             update_relative_speeds(loads)
             wait_s = compute_quartile_wait_s(loads)
             self._has_spare_prefill = wait_s < NEGLIGIBLE_LOSS_S
+            self._stream_utilization = compute_stream_utilization(loads, self._bounds)
             self._prefill_occupancy = compute_prefill_occupancy(
                 wait_s, self._bounds, has_reuse=self.keys.has_reuse
             )
@@ -85,9 +87,7 @@ class Balancer:
     def get_utilization(self) -> tuple[float, float]:
         """Return standard streams over usable streams, and the occupancy of the prefill queues."""
         loads = [link.load for link in self.links]
-        return compute_stream_utilization(
-            loads, self._bounds, has_reuse=self.keys.has_reuse
-        ), self._prefill_occupancy
+        return compute_stream_utilization(loads, self._bounds), self._prefill_occupancy
 
     def count_free_and_total_streams(self) -> tuple[int, int]:
         """Count up to the target, as a new request does."""
@@ -183,32 +183,44 @@ class Balancer:
         self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
         duration_s = self._estimate_duration_s(request, 0)
-        if request.affinity_key:
-            link = self._get_holder(request.affinity_key)
-            if link and link is not failed_link and self._should_stay(link, request, duration_s, elapsed_s):
-                return link
-        return self._choose_by_load(request, duration_s, elapsed_s, failed_link)
+        holder = self._get_holder(request.affinity_key) if request.affinity_key else None
+        if not holder or holder is failed_link or not self._can_stay(holder, request, duration_s, elapsed_s):
+            return self._choose_by_load(request, duration_s, elapsed_s, failed_link)
+        prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
+        min_gain_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
+        if self._has_spare_prefill and self._is_worth_a_miss(holder):
+            min_gain_s = -math.inf
+        if holder.load.loss_s <= min_gain_s:
+            return holder
+        link = self._choose_by_load(request, duration_s, elapsed_s, failed_link)
+        return link if link and holder.load.loss_s - link.load.loss_s > min_gain_s else holder
 
     def _get_holder(self, key: int) -> ReplicaLink | None:
         link = self.placements.get_holder(key)
         return link if link in self._link_set else None
 
-    def _should_stay(
+    def _can_stay(
         self, link: ReplicaLink, request: CompletionRequest, duration_s: float, elapsed_s: float
     ) -> bool:
+        """The target for streams applies to the fleet's mean, since chance alone takes a replica above it."""
         load, bounds = link.load, self._bounds
-        prefill_s = request.prompt_token_count / bounds.prefill_tokens_per_s
-        return (
-            load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s
-            and load.prefill_wait_s + load.congestion_s
-            <= NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
-            and self._has_room(link, request, duration_s, load.estimate_prefill_s(request.prompt_token_count))
-            and not (self._has_spare_prefill and self._is_worth_a_miss(link))
+        is_fleet_full = self._stream_utilization >= TARGET_UTILIZATION
+        extra_count = 0 if is_fleet_full else bounds.credit_streams - bounds.target_streams
+        saved_s = load.estimate_prefill_s(request.prompt_token_count)
+        return load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s and self._has_room(
+            link, request, duration_s, saved_s, extra_count
         )
 
     def _is_worth_a_miss(self, link: ReplicaLink) -> bool:
-        """Streams above the rated figure make long answers late, and overflow takes another cell's room."""
-        return link.load.stream_count >= self._bounds.rated_streams or self._cell.is_busy_overflow(link)
+        """Streams above the rated figure make long answers late, and overflow takes another cell's room.
+
+        Within a standard deviation of that figure, a move only takes another replica above it.
+        """
+        rated_streams = self._bounds.rated_streams
+        has_spare_streams = self._stream_utilization < 1 - rated_streams**-0.5
+        return (has_spare_streams and link.load.stream_count >= rated_streams) or self._cell.is_busy_overflow(
+            link
+        )
 
     def _choose_by_load(
         self, request: CompletionRequest, duration_s: float, elapsed_s: float, failed_link: StreamLink | None
@@ -312,14 +324,21 @@ class Balancer:
         return link.is_ready and link.load.remaining_s > duration_s
 
     def _has_room(
-        self, link: ReplicaLink, request: CompletionRequest, duration_s: float, saved_s: float = 0.0
+        self,
+        link: ReplicaLink,
+        request: CompletionRequest,
+        duration_s: float,
+        saved_s: float = 0.0,
+        extra_count: int = 0,
     ) -> bool:
         load = link.load
         if not self._can_finish(link, request, duration_s):
             return False
         if request.is_flex:
             return load.has_flex_room(request.choice_count)
-        max_count = self._bounds.target_streams + (load.queued_stream_count if request.affinity_key else 0)
+        if request.affinity_key:
+            extra_count = max(extra_count, load.queued_stream_count)
+        max_count = self._bounds.target_streams + extra_count
         return load.has_stream_room(request.choice_count, max_count) and (
             load.relative_speed == 1
             or (duration_s - FINISH_MARGIN_S) * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S + saved_s

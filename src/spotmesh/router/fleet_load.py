@@ -35,15 +35,15 @@ def has_uncounted_streams(load: ReplicaLoad) -> bool:
     return load.remaining_s <= LASTING_S or not load.stream_count
 
 
-def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds, *, has_reuse: bool) -> float:
+def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds) -> float:
     """Return standard streams over rated streams. A slow replica counts in proportion to its speed."""
     stream_count = usable_count = 0.0
     for load in [load for load in loads if load.remaining_s > LASTING_S] or loads:
-        count = load.stream_count - load.queued_stream_count if has_reuse else load.stream_count
         # What a slow replica or a request with many choices adds beyond this takes no room from the others.
         is_slow = load.relative_speed < 1
         stream_count += min(
-            count, bounds.target_streams * load.relative_speed if is_slow else bounds.credit_streams
+            load.stream_count,
+            bounds.target_streams * load.relative_speed if is_slow else bounds.credit_streams,
         )
         usable_count += bounds.rated_streams * load.relative_speed
     return stream_count / usable_count if usable_count else 0.0

@@ -53,6 +53,11 @@ class ReplicaLoad:
         self._unreported_count = 0
         self._unevictable_count = 0
 
+    @property
+    def loss_s(self) -> float:
+        """`cost` without the distance."""
+        return self.prefill_wait_s + self.congestion_s
+
     def record_start(self, stream: "Stream", is_cached: bool) -> Workload:
         request = stream.request
         token_count = request.prompt_token_count + stream.token_count
