@@ -259,7 +259,6 @@ def test_wait_returns_to_zero_after_any_order_of_events(driver, seed):
     assert (driver.get_wait_s(), driver.capacity.stream_count) == (0, 0)
 
 
-@pytest.mark.xfail(reason="known-18", strict=True)
 def test_hits_restore_the_retention_after_one_miss_of_a_fresh_prompt(driver):
     prompts = [create_prompt(seed, 250) for seed in range(200)]
     for cached_token_count in (0, 250):
@@ -269,3 +268,15 @@ def test_hits_restore_the_retention_after_one_miss_of_a_fresh_prompt(driver):
     for prompt in prompts[:10]:
         driver.serve(prompt, 250)
     assert driver.predict_prefill_s(prompts[10]) < 0.1
+
+
+def test_occasional_hits_far_beyond_the_misses_do_not_add_up(driver):
+    prompts = [create_prompt(seed, 250) for seed in range(200)]
+    for prompt in prompts:
+        driver.serve(prompt, 0)
+    driver.serve(prompts[-90], 250)
+    driver.serve(prompts[-100], 0)
+    for prompt in prompts[:3]:
+        driver.serve(prompt, 250)
+    assert driver.predict_prefill_s(prompts[-80]) < 0.1
+    assert driver.predict_prefill_s(prompts[-110]) > 0.2

@@ -4,6 +4,7 @@ import math
 import zlib
 from typing import NamedTuple
 
+from spotmesh.agent.retention import RetentionEstimate
 from spotmesh.agent.reuse_distance import ReuseDistances
 
 MIN_BLOCK_BYTES = 256
@@ -13,8 +14,6 @@ MAX_GENERATION_BLOCKS = 50_000
 """The index keeps two generations of blocks, about 8 MB."""
 MIN_EVIDENCE_SHARE = 0.25
 """A smaller part of a prompt is within the error of blocks, templates and token estimates."""
-RETENTION_MARGIN = 0.9
-"""Of the age of a hit or a miss. A wrongly predicted hit delays every prompt behind it, so this errs low."""
 
 
 class PrefixMatch(NamedTuple):
@@ -33,10 +32,7 @@ class PrefixMatch(NamedTuple):
 class PrefixIndex:
     def __init__(self) -> None:
         self._distances = ReuseDistances()
-        self._retention = -math.inf
-        """The age up to which the engine keeps a prefix. No cache is assumed until it has shown one."""
-        self._shortest_miss_age = math.inf
-        self._has_missed = False
+        self._retention = RetentionEstimate()
         self._used_at: dict[int, int] = {}
         """By block hash, the number of the last prompt that had the block."""
         self._previous_used_at: dict[int, int] = {}
@@ -65,16 +61,14 @@ class PrefixIndex:
                     younger_share = matched_share
                 matched_number, matched_age = used_at, age
             matched_share = size / max(len(prompt), byte_count)
-            if matched_age <= self._retention:
+            if matched_age <= self._retention.max_age:
                 cached_share = matched_share
         return PrefixMatch(hashes, block_sizes, matched_share, matched_age, cached_share, younger_share)
 
     def is_uncertain(self, match: PrefixMatch) -> bool:
         """Return whether much of the prompt has an age at which the engine has neither hit nor missed."""
-        return (
-            match.matched_share - match.cached_share > MIN_EVIDENCE_SHARE
-            and match.age < self._shortest_miss_age
-        )
+        is_unpredicted = match.matched_share - match.cached_share > MIN_EVIDENCE_SHARE
+        return is_unpredicted and not self._retention.is_certain_miss(match.age)
 
     def add_prompt(self, match: PrefixMatch) -> None:
         """Call once the engine has prefilled the prompt."""
@@ -91,24 +85,10 @@ class PrefixIndex:
         if match.matched_share - match.younger_share < MIN_EVIDENCE_SHARE:
             return
         if cached_share is None or cached_share > (match.matched_share + match.younger_share) / 2:
-            self._retention = max(self._retention, self._infer_retention_from_hit(match))
-            if match.age >= self._shortest_miss_age:
-                self._shortest_miss_age = math.inf
+            self._retention.record_hit(match.age, sum(match.block_sizes))
         else:
-            if not self._has_missed:
-                self._has_missed, self._retention = True, RETENTION_MARGIN * self._retention
-            self._shortest_miss_age = min(self._shortest_miss_age, match.age)
-            self._retention = min(self._retention, RETENTION_MARGIN * match.age - 1)
+            self._retention.record_miss(match.age)
 
     def clear(self) -> None:
         """Call when the engine restarts."""
         self._used_at, self._previous_used_at = {}, {}
-
-    def _infer_retention_from_hit(self, match: PrefixMatch) -> float:
-        byte_count = sum(match.block_sizes)
-        if not self._has_missed:
-            # Until a miss shows that the cache is full, the conversations in it may also grow by one prompt.
-            return match.age + byte_count
-        # The hit may be younger than match.age: a prefix that is shorter than a block, or one that a queued
-        # or cancelled request restored. So one hit uses up no more than the margin.
-        return min(RETENTION_MARGIN * match.age, max(self._retention, 0) / RETENTION_MARGIN + byte_count)
