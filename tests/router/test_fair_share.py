@@ -72,7 +72,7 @@ def test_prefill_shortage_is_charged_to_the_long_prompts(tmp_path, light_fields,
     assert compute_refused_share(heavy) < 0.72
 
 
-@pytest.mark.parametrize(("worker_count", "max_refused_share"), [(1, 0.1), (4, 0.2)])
+@pytest.mark.parametrize(("worker_count", "max_refused_share"), [(1, 0.02), (4, 0.04)])
 def test_light_key_of_a_small_fleet_is_served_from_the_start(tmp_path, worker_count, max_refused_share):
     users = map(str, itertools.count())
     with simulate_data_plane(tmp_path, 3, rated_streams=8, tokens_per_s=5) as plane:

@@ -154,6 +154,10 @@ class Admission:
             return link
         if not request.is_flex:
             shedder.record_capacity_refusal(tenant)
+            if shedder.has_dominant_competitor(tenant) and (
+                link := balancer.choose_link_above_target(request)
+            ):
+                return link
         return errors.OVER_CAPACITY if balancer.links else errors.NO_REPLICAS
 
     def _update_mean_load(self, loop_lag_s: float) -> None:

@@ -51,6 +51,7 @@ class Balancer:
         """The links that take new streams."""
         self.keys = ConversationKeys(bounds.rated_streams)
         self._bounds = bounds
+        self._max_extra_count = bounds.credit_streams - bounds.target_streams
         self._tokens_per_s = config.replica.tokens_per_s
         self._first_token_s = config.replica.first_token_s
         self._max_tokens = config.limits.max_tokens
@@ -121,6 +122,11 @@ class Balancer:
         return (
             self._search_links(links, request, self._estimate_duration_s(request, 0), 0.0) if links else None
         )
+
+    def choose_link_above_target(self, request: CompletionRequest) -> ReplicaLink | None:
+        """Return a link for a light client on a full fleet. The heaviest client then gives the stream back."""
+        duration_s = self._estimate_duration_s(request, 0)
+        return self._search_links(self.links, request, duration_s, 0.0, self._max_extra_count)
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
@@ -204,8 +210,7 @@ class Balancer:
     ) -> bool:
         """The target for streams applies to the fleet's mean, since chance alone takes a replica above it."""
         load, bounds = link.load, self._bounds
-        is_fleet_full = self._stream_utilization >= TARGET_UTILIZATION
-        extra_count = 0 if is_fleet_full else bounds.credit_streams - bounds.target_streams
+        extra_count = self._max_extra_count if self._stream_utilization < TARGET_UTILIZATION else 0
         saved_s = load.estimate_prefill_s(request.prompt_token_count)
         return load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s and self._has_room(
             link, request, duration_s, saved_s, extra_count
@@ -240,12 +245,17 @@ class Balancer:
         return self._search_links(links, request, duration_s, elapsed_s)
 
     def _search_links(
-        self, links: list[ReplicaLink], request: CompletionRequest, duration_s: float, elapsed_s: float
+        self,
+        links: list[ReplicaLink],
+        request: CompletionRequest,
+        duration_s: float,
+        elapsed_s: float,
+        extra_count: int = 0,
     ) -> ReplicaLink | None:
         bounds = self._bounds
         max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
         open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
-        links = [link for link in open_links if self._has_room(link, request, duration_s)]
+        links = [link for link in open_links if self._has_room(link, request, duration_s, 0.0, extra_count)]
         if not links and not request.is_flex:
             links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
         candidates = [link for link in links if self._is_assured(link, request, elapsed_s)]

@@ -107,6 +107,15 @@ class LoadShedder:
             reserved_count = max(self._reserved_count, 2.0, 3 * light_count - 1)
             self._reserved_count = min(reserved_count, 2 * self._total_count**0.5)
 
+    def has_dominant_competitor(self, tenant: Tenant) -> bool:
+        """Return whether another key, or another tenant of the same key, holds most of the fleet's streams."""
+        shares, min_count = self._get_fleet_shares().streams, self._total_count / 2
+        own_key_count = shares.by_key.get(tenant.api_key_id, 0)
+        if own_key_count <= min_count:
+            return max(shares.by_key.values(), default=0) > min_count
+        own_count = shares.by_tenant.get(compute_tenant_id(*tenant), 0)
+        return own_count <= min_count < max(shares.by_tenant.values(), default=0)
+
     def is_over_fair_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
         """Judge the tenant's share of the replicas' streams."""
         is_short = pressure > 0 or (is_overdue and self._stream_occupancy * TARGET_UTILIZATION > 1)
