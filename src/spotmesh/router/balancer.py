@@ -124,7 +124,7 @@ class Balancer:
         )
 
     def choose_link_above_target(self, request: CompletionRequest) -> ReplicaLink | None:
-        """Return a link for a light client on a full fleet. The heaviest client then gives the stream back."""
+        """For a light client on a full fleet. The dominant one is refused until the excess has ended."""
         duration_s = self._estimate_duration_s(request, 0)
         return self._search_links(self.links, request, duration_s, 0.0, self._max_extra_count)
 

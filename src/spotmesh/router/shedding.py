@@ -108,7 +108,7 @@ class LoadShedder:
             self._reserved_count = min(reserved_count, 2 * self._total_count**0.5)
 
     def has_dominant_competitor(self, tenant: Tenant) -> bool:
-        """Return whether another key, or another tenant of the same key, holds most of the fleet's streams."""
+        """Return whether another key, or another tenant of the same key, holds most of all streams."""
         shares, min_count = self._get_fleet_shares().streams, self._total_count / 2
         own_key_count = shares.by_key.get(tenant.api_key_id, 0)
         if own_key_count <= min_count:
