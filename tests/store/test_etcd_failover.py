@@ -1,6 +1,8 @@
 import asyncio
+from functools import partial
 
 import pytest
+from aetcd import rpc
 
 from spotmesh.store import etcd as etcd_module
 from spotmesh.store.base import Put, StoreUnavailableError, WatchInterruptedError, read_value
@@ -43,6 +45,28 @@ async def test_call_leaves_a_leader_that_only_its_followers_reach(tmp_path, monk
         endpoint = store._endpoints[cluster.names.index(cluster.wait_for_leader())]
         endpoint.kv.Range = endpoint.maintenance.Status = drop_call
         assert await read_value(store, "key") == b"1"
+        await store.close()
+
+
+async def test_call_leaves_a_hung_leader_that_answers_probes_first(tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_module, "PAGE_TIMEOUT_S", 20)
+
+    async def call_later(call, *arguments, **options):
+        await asyncio.sleep(0.05)
+        return await call(*arguments, **options)
+
+    with EtcdCluster(tmp_path, 3) as cluster:
+        store, leader = cluster.open_store(), cluster.wait_for_leader()
+        await store.commit([], [Put("key", b"1")])
+        hung = store._endpoints[cluster.names.index(leader)]
+        status = await hung.maintenance.Status(rpc.StatusRequest())
+        for endpoint in store._endpoints:
+            endpoint.maintenance.Status = partial(call_later, endpoint.maintenance.Status)
+        hung.maintenance.Status = lambda *_, **__: asyncio.sleep(0, status)
+        hung.kv.Range = lambda *_, **__: asyncio.Event().wait()
+        cluster.pause_member(leader)
+        assert await read_value(store, "key") == b"1"
+        assert (await store._search_route()).endpoint is not hung
         await store.close()
 
 

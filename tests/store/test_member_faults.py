@@ -109,6 +109,45 @@ def test_disks_that_return_to_a_store_that_formed_without_them_are_kept():
     run_world(0, operate)
 
 
+def test_member_with_a_foreign_disk_joins_once_that_is_emptied():
+    async def operate(world):
+        name = world.names[0]
+        await world.kill_member(name)
+        for log in world.disks[name].logs.values():
+            log.cluster_id += 1
+        await world.start_and_settle([name])
+        assert "Empty its data_directory" in world.lifecycles[name].get_unready_reason()
+        world.disks[name].logs.clear()
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert world.is_serving(name)
+
+    run_world(0, operate)
+
+
+def test_leader_that_hangs_without_stepping_down_is_not_ready(monkeypatch):
+    get_status = FakeNode.get_status
+
+    async def operate(world):
+        name = next(name for name, process in world.processes.items() if process.leader is process)
+        lifecycle = world.lifecycles[name]
+        status = lifecycle.report.status
+
+        async def get_old_status(node):
+            return status if node._name == name else await get_status(node)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(FakeNode, "get_status", get_old_status)
+            world.cuts = {("raft", name, other) for other in world.names if other != name}
+            await asyncio.sleep(SETTLE_DURATION_S)
+            assert "check this member's disk" in lifecycle.get_unready_reason()
+            assert not lifecycle.report.is_leader
+        world.cuts.clear()
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert lifecycle.get_unready_reason() is None
+
+    run_world(0, operate)
+
+
 @pytest.mark.parametrize("do_all_restart", [False, True])
 def test_writes_need_a_majority_of_the_configured_members(monkeypatch, do_all_restart):
     start_learner, failing_names = FakeNode.start_learner, set()

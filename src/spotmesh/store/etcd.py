@@ -94,6 +94,8 @@ class EtcdStore:
         self._credentials = load_channel_credentials(tls)
         self._route: Route | None = None
         self._route_expires_at = 0.0
+        self._trusted_term: int | None = None
+        """The last route's term, unless a call has been slow since."""
         self._route_search: asyncio.Task[Route | None] | None = None
         self._is_closed = False
 
@@ -207,8 +209,9 @@ class EtcdStore:
         if self._is_closed:
             raise StoreUnavailableError("the store is closed")
         if self._route_search is None or self._route_search.done():
-            self._route_search = asyncio.create_task(find_route(self._endpoints))
+            self._route_search = asyncio.create_task(find_route(self._endpoints, self._trusted_term))
         route = self._route = await asyncio.shield(self._route_search)
+        self._trusted_term = route.term if route else None
         is_leader = route is not None and route.is_leader
         ttl_s = ROUTE_IDLE_TIMEOUT_S if is_leader else FOLLOWER_ROUTE_TTL_S
         self._route_expires_at = time.monotonic() + ttl_s
@@ -226,6 +229,7 @@ class EtcdStore:
         await asyncio.sleep(delay_s)
         missed_count = 0
         while not self._is_closed:
+            self._trusted_term = None
             current_route = await self._search_route()
             if current_route and current_route.term > route.term:
                 return

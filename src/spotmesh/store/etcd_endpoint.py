@@ -110,10 +110,15 @@ async def _probe_endpoint(endpoint: Endpoint) -> Route | None:
     return Route(endpoint, status.raftTerm, status.leader == status.header.member_id)
 
 
-async def find_route(endpoints: Sequence[Endpoint]) -> Route | None:
-    """Return the leader, or else a follower that has a leader: forwarding adds a round trip to each call."""
+async def find_route(endpoints: Sequence[Endpoint], trusted_term: int | None = None) -> Route | None:
+    """Return the leader, or else a follower that has a leader: forwarding adds a round trip to each call.
+
+    A leader whose disk hangs never steps down. So unless it leads trusted_term, a majority must have
+    replied without a later term.
+    """
     probes = [asyncio.create_task(_probe_endpoint(endpoint)) for endpoint in endpoints]
     best: Route | None = None
+    route_count = 0
     try:
         # A paused leader must not delay the selection when the others have no leader either.
         async with asyncio.timeout(None) as timeout:
@@ -121,9 +126,11 @@ async def find_route(endpoints: Sequence[Endpoint]) -> Route | None:
                 route = await probe
                 if route and (not best or (route.term, route.is_leader) > (best.term, best.is_leader)):
                     best = route
+                route_count += route is not None
                 if best and best.is_leader:
-                    break
-                if timeout.when() is None and (best or reply_count > len(probes) // 2):
+                    if best.term == trusted_term or route_count > len(probes) // 2:
+                        break
+                elif timeout.when() is None and (best or reply_count > len(probes) // 2):
                     timeout.reschedule(asyncio.get_running_loop().time() + LEADER_REPLY_TIMEOUT_S)
     except TimeoutError:
         pass

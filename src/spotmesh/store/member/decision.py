@@ -245,6 +245,17 @@ def find_stop_reason(member_id: int, view: ClusterView, has_leader: bool, report
     return None
 
 
+def find_leader_term(view: ClusterView, reports: Reports) -> int:
+    """Return the latest term that has a leader, in the cluster and generation of view."""
+    views = [report.status.view for report in reports.values() if report.status and report.is_leader]
+    terms = [
+        item.term
+        for item in views
+        if (item.cluster_id, item.generation) == (view.cluster_id, view.generation)
+    ]
+    return max(terms, default=0)
+
+
 def plan_membership(
     names: Collection[str],
     status: EtcdStatus,

@@ -82,6 +82,8 @@ class Lifecycle:
         self._failure_rank = 0
         self._max_failure_rank = 0
         self._running_ids: set[int | None] = set()
+        self._leader_term = 0
+        """The term of the latest leader in the last reports."""
         self._is_stop_requested = False
         self._remaining_hold_passes = 0
         self._stopped_lock = asyncio.Lock()
@@ -137,6 +139,8 @@ class Lifecycle:
             return "etcd is starting, catching up or unresponsive"
         if status.is_learner:
             return "etcd is a learner"
+        if status.view.term < self._leader_term:
+            return "etcd has not noticed that another member leads; check this member's disk and network"
         if not status.has_leader:
             return "etcd has no leader; " + RECOVERY_ADVICE.format(name=self._name)
         if status.is_gated:
@@ -209,6 +213,7 @@ class Lifecycle:
         while self._start_order is None:
             if self.report.disk and self.report.disk.write_error:
                 self._update_disk_report(write_error=await self._node.find_write_error())
+            await self._reread_emptied_disk()
             reports = await self._collect_reports()
             if await self._adopt_recovery_ids(reports):
                 continue
@@ -233,6 +238,12 @@ class Lifecycle:
                 await asyncio.sleep(interval_s)
         order, self._start_order = self._start_order, None
         return order
+
+    async def _reread_emptied_disk(self) -> None:
+        async with self._stopped_lock:
+            if self.report.disk and await self._node.is_log_deleted():
+                disk = await self._node.read_disk()
+                self.report = replace(self.report, incarnation=secrets.token_hex(8), disk=disk)
 
     async def _adopt_recovery_ids(self, reports: decision.Reports) -> bool:
         async with self._stopped_lock:
@@ -266,6 +277,7 @@ class Lifecycle:
 
     async def _start_etcd(self, order: _SeedOrder | Invitation) -> ClusterView:
         self._is_stop_requested = self._has_joined = False
+        self._leader_term = 0
         if isinstance(order, Invitation):
             self._set_wait_reason(f"joining as learner {order.member_id:x}")
             self.start_counts["learner"] += 1
@@ -300,6 +312,9 @@ class Lifecycle:
             status = await self._node.get_status()
         except StoreUnavailableError:
             status = None
+        if status and status.is_leader and status.view.term < self._leader_term:
+            # A leader that is blocked in a write never steps down.
+            status = replace(status, is_leader=False, has_leader=False)
         self.report = replace(self.report, status=status)
         return status
 
@@ -347,6 +362,7 @@ class Lifecycle:
                     await asyncio.sleep(POLL_INTERVAL_S)
                     continue
             reports = await self._collect_reports()
+            self._leader_term = decision.find_leader_term(view, reports)
             for name in self._peer_names:
                 unreachable_passes[name] = 0 if name in reports else unreachable_passes[name] + 1
             if reason := decision.find_stop_reason(
