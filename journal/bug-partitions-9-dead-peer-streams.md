@@ -17,4 +17,5 @@ not in the suite.
 
 **Costs and limits.** It needs Linux 5.6 and permission to trace a child. Otherwise the member logs a warning and
 behaves as before. In a run with three leader partitions 6 s apart, the last still held commits for 6.8 s, which was not
-traced.
+traced. A later run of 15 leader partitions of 4 to 30 s, each 6 s after the last had healed, did not reproduce it: commits
+paused for 1.2 to 1.5 s.

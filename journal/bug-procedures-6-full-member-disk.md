@@ -8,5 +8,5 @@
 
 **Fix.** The write probe of storage-10 reports a full disk, and an OSError counts as a failed start (storage-8).
 
-**Test.** `tests/store/test_member_recovery.py`, `test_recovery_from_a_source_that_cannot_start_is_an_error`, and the
-tests of storage-8 and storage-10.
+**Test.** `tests/store/test_member_recovery.py`, `test_recovery_from_a_source_that_cannot_start_is_an_error`, and, on
+a real full disk, `test_store_restarts_with_the_writes_of_an_unwritable_disk[full]` in `tests/store/test_disk_faults.py`.

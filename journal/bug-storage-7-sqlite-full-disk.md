@@ -11,7 +11,7 @@ deletion had room.
 **Fix.** Below 64 MiB of free space, each write is checkpointed, and `max_page_count` leaves 2 MiB to the write-ahead
 log. The first write that does not fit shrinks the change log to 64 KiB. The ledger splits a deletion that does not fit.
 
-**Test.** `tests/ledger/test_full_disk.py`. It fails at ce442ee.
+**Test.** `tests/ledger/test_full_disk.py`, also on a real tmpfs. It fails at ce442ee.
 
 **Costs and limits.** One `statvfs` per write, and a checkpoint on a nearly full disk. If another program takes all the
 space at once, an operator must free some. With the fix, the original script's 51,082 IDs no longer filled its disk,

@@ -289,6 +289,16 @@ async def test_server_whose_clock_differs_from_the_routers_judges_uuid7s_correct
         assert await complete_id(client, format_uuid7(time.time() + offset_s)) is Verdict.EXPIRED
 
 
+@pytest.mark.parametrize(("lead_s", "advice"), [(780, "wait that long"), (1800, RECOVERY_COMMAND)])
+async def test_watermark_of_a_fast_recovery_gives_a_retryable_error_and_advice_that_helps(
+    deployment, client, lead_s, advice
+):
+    await recover_log(deployment.stores[0], 0, 1, int((time.time() + lead_s) * 1000))
+    await deployment.wait_for_text("s0-0", "/readyz", advice)
+    assert await complete_id(client, format_uuid7(time.time())) is Verdict.UNAVAILABLE
+    assert await complete_id(client, b"opaque") is Verdict.GRANTED
+
+
 async def test_new_server_answers_only_after_it_has_read_the_log(deployment, client):
     await complete_id(client, b"id")
     await deployment.stop("s0-0")

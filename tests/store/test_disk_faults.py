@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import os
 import shutil
-import subprocess
 from pathlib import Path
 
 import msgspec
@@ -16,6 +15,7 @@ from spotmesh.store.etcd_endpoint import Endpoint
 from spotmesh.store.member.node import MAX_QUOTA_SHARE
 from spotmesh.store.member.process import SNAPSHOT_ENTRY_COUNT
 from spotmesh.store.member.recovery import recover_store
+from tests.support.mounts import build_mount_prefix
 from tests.support.store_members import SupervisedCluster, commit_with_retries, open_peers, wait_until
 
 pytestmark = pytest.mark.scenario
@@ -193,11 +193,18 @@ async def test_store_recovers_from_a_log_that_ends_before_its_database(tmp_path,
         await assert_all_members_hold(cluster, "new", b"1")
 
 
-async def test_store_restarts_with_the_writes_of_a_read_only_disk(tmp_path):
-    script = 'mount -o bind,ro "$0" "$0" && exec "$@"'
-    mount_command = ["unshare", "--mount", "--map-root-user", "sh", "-c", script]
-    if subprocess.run([*mount_command, tmp_path, "true"], check=False).returncode:
-        pytest.skip("this machine allows no mount namespace")
+FILL_SCRIPT = (
+    'cd "$0" && mount -t tmpfs -o size=160m tmpfs "$0" && cp -a ./. "$0" && cd "$OLDPWD"'
+    ' && ! cat /dev/zero > "$0/filler"'
+)
+
+
+@pytest.mark.parametrize(
+    ("script", "error"),
+    [('mount -o bind,ro "$0" "$0"', "Read-only file system"), (FILL_SCRIPT, "No space left on device")],
+    ids=["read-only", "full"],
+)
+async def test_store_restarts_with_the_writes_of_an_unwritable_disk(tmp_path, script, error):
     async with SupervisedCluster(tmp_path) as cluster:
         leader = await cluster.wait_until_ready()
         followers = [name for name in cluster.names if name != leader]
@@ -209,12 +216,11 @@ async def test_store_restarts_with_the_writes_of_a_read_only_disk(tmp_path):
         for name in followers:
             cluster.replace_disk(name, "old")
         cluster.start_members(*followers)
-        cluster.start_members(
-            leader, command_prefix=[*mount_command, cluster.config.members[leader].data_directory]
-        )
+        prefix = build_mount_prefix(script, cluster.config.members[leader].data_directory)
+        cluster.start_members(leader, command_prefix=prefix)
         await cluster.wait_until_ready(*followers)
         assert await read_value(cluster.store, "key") == VALUE
-        await cluster.wait_for_unready_reason(leader, "Read-only file system")
+        await cluster.wait_for_unready_reason(leader, error)
 
 
 @pytest.mark.parametrize("source_index", [0, 1])

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 import sqlite3
@@ -10,6 +11,7 @@ import pytest
 from spotmesh.store import sqlite_database
 from spotmesh.store.base import Put, StoreUnavailableError, WatchInterruptedError, read_value
 from spotmesh.store.sqlite import SqliteStore
+from tests.support.data_plane import wait_until
 
 INCREMENT_SCRIPT = """
 import asyncio, os, sys
@@ -138,3 +140,29 @@ async def test_database_reopens_only_after_every_user_of_the_deleted_files_has_l
         assert await store.commit([], [Put("after", b"1")])
         assert await read_value(store, "before") == b"1"
         await store.close()
+
+
+async def test_backup_by_the_runbooks_steps_under_load_restores(tmp_path):
+    store, keys = SqliteStore(str(tmp_path / "store.db")), []
+
+    async def write_keys():
+        for index in itertools.count():
+            await store.commit([], [Put(f"key/{index:08}", bytes(50_000))])
+            keys.append(f"key/{index:08}")
+
+    def copy_database():
+        with contextlib.closing(sqlite3.connect(tmp_path / "store.db")) as connection:
+            connection.execute("VACUUM INTO ?", [str(tmp_path / "copy.db")])
+
+    async with asyncio.TaskGroup() as group:
+        writer = group.create_task(write_keys())
+        await wait_until(lambda: len(keys) > 100)
+        expected_keys = list(keys)
+        await asyncio.to_thread(copy_database)
+        writer.cancel()
+    await store.close()
+    store = SqliteStore(str((tmp_path / "copy.db").replace(tmp_path / "store.db")))
+    restored_keys = [entry.key for entry in (await store.read_range("key/", "key0")).entries]
+    assert restored_keys[: len(expected_keys)] == expected_keys
+    assert await store.commit([], [Put("new", b"1")])
+    await store.close()

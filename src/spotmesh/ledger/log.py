@@ -52,8 +52,6 @@ from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoin
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID, has_wrong_checksum
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, StoreUnavailableError, read_value
 
-MAX_WATERMARK_LEAD_MS = 15 * 60_000
-"""If a watermark is further ahead of a clock, one of the two is wrong."""
 MAX_BATCH_RECORDS = 65_536
 TAIL_BATCH_COUNT = 32
 PAGE_BYTES = 4 << 20
@@ -149,6 +147,10 @@ class RequestLog:
             return self.head.watermark_ms
         return halt_head(self.head, self.wall_clocks.get_latest_ms()).watermark_ms
 
+    def is_watermark_ahead(self) -> bool:
+        """Return whether it is further ahead than a recovery with a correct clock leaves it."""
+        return self.get_watermark_ms() > self.wall_clocks.get_latest_ms() + 2 * MAX_ID_LEAD_MS
+
     def get_idle_s(self) -> float:
         return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
 
@@ -181,7 +183,7 @@ class RequestLog:
         verdicts[(times_ms > 0) & (~is_current | (times_ms < watermark_ms))] = Verdict.EXPIRED
         is_disputed = is_current & (times_ms > wall_times_ms[0] + MAX_ID_LEAD_MS)
         self._has_seen_disputed_id |= bool(is_disputed.any())
-        if watermark_ms > max(wall_times_ms) + MAX_WATERMARK_LEAD_MS:
+        if self.is_watermark_ahead():
             is_disputed = is_current
         verdicts[is_disputed] = Verdict.DISPUTED
         if len(rows := np.flatnonzero(tokens)):

@@ -7,13 +7,19 @@ from msgspec.structs import replace
 
 from spotmesh.ledger.format import HEAD_KEY, Header, decode_header, encode_header, get_batch_key
 from spotmesh.ledger.log import (
-    MAX_WATERMARK_LEAD_MS,
     check_layout,
     compute_loss_watermark_ms,
     delete_batches,
     halt_head,
 )
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
+
+MAX_WATERMARK_LEAD_MS = 15 * 60_000
+"""A recovery keeps a watermark that is less far ahead, in case its own clock and the servers' are slow."""
+
+
+def can_reset_watermark(head: Header, wall_time_ms: int) -> bool:
+    return head.watermark_ms > compute_loss_watermark_ms(head, wall_time_ms) + MAX_WATERMARK_LEAD_MS
 
 
 async def recover_log(
@@ -39,7 +45,7 @@ async def recover_log(
         if not discards_log:
             check_layout(head, shard_index, shard_count)
         head = replace(head, max_id_time_ms=max(head.max_id_time_ms, max_id_time_ms))
-        if head.watermark_ms > compute_loss_watermark_ms(head, wall_time_ms) + MAX_WATERMARK_LEAD_MS:
+        if can_reset_watermark(head, wall_time_ms):
             head = replace(head, watermark_ms=0)
         head = halt_head(head, wall_time_ms)
         position = head.position + 1

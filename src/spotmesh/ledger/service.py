@@ -16,6 +16,7 @@ import numpy as np
 
 from spotmesh.ledger.format import TOKEN, Records, build_records
 from spotmesh.ledger.log import MAX_BATCH_RECORDS, PendingCommits, RequestLog
+from spotmesh.ledger.recovery import can_reset_watermark
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
@@ -101,11 +102,16 @@ class LedgerService:
         return Session(self.claim_owners, self._handle_session_change)
 
     def get_unready_reason(self) -> str | None:
-        lead_ms = self.log.get_watermark_ms() - self.log.wall_clocks.get_latest_ms()
-        if not self._reason and lead_ms > 2 * MAX_ID_LEAD_MS:
+        if not self._reason and self.log.is_watermark_ahead():
+            now_ms = self.log.wall_clocks.get_latest_ms()
+            advice = (
+                f"run `{RECOVERY_COMMAND}`"
+                if can_reset_watermark(self.log.head, now_ms)
+                else "wait that long"
+            )
             return (
-                f"the watermark is {lead_ms // 1000} s ahead of the clocks, so current UUIDv7 IDs are "
-                f"refused; correct the clocks, or run `{RECOVERY_COMMAND}` if they are right"
+                f"the watermark is {(self.log.get_watermark_ms() - now_ms) // 1000} s ahead of the clocks, "
+                f"so current UUIDv7 IDs are refused; correct the clocks, or {advice} if they are right"
             )
         if not self._reason and self._clock_state is ClockState.DISPUTED:
             return (
