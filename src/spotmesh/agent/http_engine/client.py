@@ -1,6 +1,9 @@
 """HTTP requests to the model server."""
 
+import asyncio
 import contextlib
+import math
+import time
 from collections.abc import AsyncIterator, Callable
 
 import aiohttp
@@ -43,6 +46,8 @@ class ServerClient:
     def __init__(self, url: str, model: str, api_key: str | None) -> None:
         self.url = url
         self.model = model
+        self._metrics_lock = asyncio.Lock()
+        self._metrics, self._metrics_requested_at = b"", -math.inf
         headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
         if api_key:
             headers["Authorization"] = f"Bearer {api_key}"
@@ -58,6 +63,14 @@ class ServerClient:
         """POST fields, or GET if there are none."""
         async with self._open_reply(path, fields) as response:
             return await _read_body(response)
+
+    async def fetch_metrics(self, not_before: float) -> bytes:
+        """Return a reply of /metrics that was requested after not_before. Callers share replies."""
+        async with self._metrics_lock:
+            if self._metrics_requested_at <= not_before:
+                now = time.monotonic()
+                self._metrics, self._metrics_requested_at = await self.fetch_body("/metrics"), now
+            return self._metrics
 
     async def read_events(
         self,

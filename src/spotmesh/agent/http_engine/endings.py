@@ -1,12 +1,19 @@
 """Checks of an ending that the server reports as a success."""
 
+import asyncio
+import contextlib
+import re
+import time
 from collections import defaultdict
 
 from spotmesh.agent.answer.deltas import is_json
-from spotmesh.agent.answer.errors import EngineError, RequestRejectedError
+from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
+
+METRICS_INTERVAL_S = 0.25
+_find_token_counts = re.compile(rb"^vllm:generation_tokens_total(\{.*\}) (\S+)", re.MULTILINE).findall
 
 
 class CallArguments:
@@ -31,7 +38,36 @@ async def rule_out_abort(client: ServerClient, generation: Generation, traits: E
         return
     generation.expect_silence()
     fields = {"model": client.model, "messages": [{"role": "user", "content": "Count."}]}
+    check = asyncio.create_task(client.fetch_prompt_count(CHAT_PATH, fields))
+    # On a full server, that request queues until another answer ends.
+    watch = asyncio.create_task(_wait_for_generated_tokens(client))
     try:
-        await client.fetch_prompt_count(CHAT_PATH, fields)
+        done, _ = await asyncio.wait([check, watch], return_when=asyncio.FIRST_COMPLETED)
+        if watch not in done or not watch.result():
+            await check
     except RequestRejectedError as error:
         raise EngineError(f"cannot confirm the end of the answer: {error}") from None
+    finally:
+        check.cancel()
+        watch.cancel()
+
+
+async def _wait_for_generated_tokens(client: ServerClient) -> bool:
+    """Return True once each of vLLM's engines has counted a new token, or False if none counts them.
+
+    A shutdown aborts all requests in one step, so no token follows an abort.
+    """
+    with contextlib.suppress(EngineError, ReplyTooLargeError, RequestRejectedError, ValueError):
+        baseline = await _fetch_token_counts(client)
+        while baseline:
+            counts = await _fetch_token_counts(client)
+            if all(counts.get(labels, 0) > count for labels, count in baseline.items()):
+                return True
+    return False
+
+
+async def _fetch_token_counts(client: ServerClient) -> dict[bytes, float]:
+    started_at = time.monotonic()
+    await asyncio.sleep(METRICS_INTERVAL_S)
+    metrics = await client.fetch_metrics(started_at)
+    return {labels: float(count) for labels, count in _find_token_counts(metrics)}
