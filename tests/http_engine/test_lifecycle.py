@@ -53,6 +53,35 @@ async def test_attached_server_fails_by_repeated_errors_or_a_closed_port():
         assert "cannot connect" in await asyncio.wait_for(engine.wait_until_failed(), 30)
 
 
+@pytest.mark.parametrize("status", [500, 503])
+async def test_healthy_server_that_fails_every_generation_fails_once_earlier_answers_have_ended(
+    monkeypatch, status
+):
+    async with open_engine(token_interval_s=600) as (server, engine):
+        monkeypatch.setattr("spotmesh.agent.http_engine.engine.POLL_INTERVAL_S", 0.01)
+        failure, earlier = asyncio.create_task(engine.wait_until_failed()), RecordedGeneration(CHAT_BODY)
+        engine.start(earlier)
+        await wait_until(lambda: server.requests)
+        server.scripted_reply, server.token_interval_s = (status, b"device error"), 0
+        await run_generation(engine, CHAT_BODY)
+        await wait_until(lambda: len(server.requests) > 20)
+        assert not failure.done()
+        engine.cancel(earlier)
+        assert f"status {status}" in await asyncio.wait_for(failure, 30)
+
+
+async def test_requests_that_fail_by_their_own_fault_do_not_fail_the_engine(monkeypatch):
+    async with open_engine() as (server, engine):
+        monkeypatch.setattr("spotmesh.agent.http_engine.engine.POLL_INTERVAL_S", 0.01)
+        failure, generate_reply = asyncio.create_task(engine.wait_until_failed()), server._generate_reply
+        server._generate_reply = lambda request: (
+            (500, [b"x"]) if "user" in request else generate_reply(request)
+        )
+        while sum("user" not in request for request in server.requests) < 20 and not failure.done():
+            assert (await run_generation(engine, CHAT_BODY | {"user": "a"}))[1] == "engine_failure"
+        assert failure.cancel()
+
+
 async def test_refused_connection_fails_the_engine_without_a_poll_and_tells_the_client_no_address(
     monkeypatch,
 ):

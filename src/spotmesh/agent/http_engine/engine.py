@@ -25,7 +25,12 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.exchange import Exchange
-from spotmesh.agent.http_engine.probe import fetch_max_model_len, measure_prefill_rate, probe_server
+from spotmesh.agent.http_engine.probe import (
+    fetch_max_model_len,
+    generate_plain_answer,
+    measure_prefill_rate,
+    probe_server,
+)
 from spotmesh.agent.http_engine.server_process import ServerProcess
 from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange, can_continue
 from spotmesh.agent.http_engine.typed.probe import probe_response_traits, probe_resumability, probe_shapes
@@ -40,6 +45,7 @@ MAX_RESTART_DELAY_S = 30.0
 HEALTH_TIMEOUT_S = 2.0
 PROBE_TIMEOUT_S = 300.0
 MAX_CONSECUTIVE_HEALTH_ERRORS = 3
+MAX_CONSECUTIVE_GENERATION_ERRORS = 8
 
 logger = logging.getLogger(__name__)
 
@@ -70,6 +76,7 @@ class HttpEngine:
         self.prefill_tokens_per_s = math.inf
         self.last_error: str | None = None
         self._connection_failed = asyncio.Event()
+        self._has_failed_generation = False
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = ServerClient(self._url, model, api_key)
@@ -142,8 +149,39 @@ class HttpEngine:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_until_failed(self) -> str:
-        self.last_error = await self._watch_health()
-        return self.last_error
+        self._has_failed_generation = False
+        watches = [asyncio.create_task(self._watch_health()), asyncio.create_task(self._watch_generations())]
+        try:
+            done, _ = await asyncio.wait(watches, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for watch in watches:
+                watch.cancel()
+        self.last_error = cause = done.pop().result()
+        return cause
+
+    async def _watch_generations(self) -> str:
+        """A server may fail every generation, and still answer health_path."""
+        error_count, earlier_generations = 0, set[Generation]()
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if not (self._has_failed_generation or error_count):
+                continue
+            self._has_failed_generation = False
+            try:
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    await generate_plain_answer(self._client)
+            except TimeoutError:
+                error_count = 0
+            except (EngineError, ReplyTooLargeError, RequestRejectedError) as error:
+                if not error_count:
+                    earlier_generations = set(self._tasks)
+                error_count += 1
+                # A server that is still running earlier answers may only be full.
+                is_idle = earlier_generations.isdisjoint(self._tasks)
+                if is_idle and error_count >= MAX_CONSECUTIVE_GENERATION_ERRORS:
+                    return f"a request for one token failed {error_count} times in a row: {error}"
+            else:
+                error_count = 0
 
     async def _watch_health(self) -> str:
         error_count = 0
@@ -210,6 +248,7 @@ class HttpEngine:
         error = None if task.cancelled() else task.exception()
         if self._tasks.pop(generation, None) is None or not isinstance(error, Exception):
             return
+        self._has_failed_generation |= isinstance(error, EngineError)
         if isinstance(error, EngineUnreachableError):
             self._connection_failed.set()
         if not isinstance(error, RequestRejectedError | ReplyTooLargeError):

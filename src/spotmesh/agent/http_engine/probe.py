@@ -121,16 +121,21 @@ def _build_continuation(content: str, reasoning: str = "") -> JsonObject:
     return {"messages": [QUESTION, message], **CONTINUATION_FIELDS}
 
 
+async def generate_plain_answer(client: ServerClient) -> tuple[JsonObject, ProbeResult]:
+    """Also return the prompt's fields. Raise EngineError or RequestRejectedError if there is no token."""
+    prompt_fields: JsonObject = {"messages": [QUESTION]}
+    with contextlib.suppress(RequestRejectedError):
+        return prompt_fields, await _generate(client, prompt_fields)
+    # A base model has no chat template.
+    prompt_fields = {"prompt": PREFIX}
+    return prompt_fields, await _generate(client, prompt_fields)
+
+
 async def probe_server(client: ServerClient) -> EngineTraits:
     """Raise EngineError or RequestRejectedError if neither endpoint generates a token."""
-    prompt_fields: JsonObject = {"messages": [QUESTION]}
-    try:
-        plain = await _generate(client, prompt_fields)
-    except RequestRejectedError:
-        # A base model has no chat template.
-        prompt_fields = {"prompt": PREFIX}
-        plain, traits = await _generate(client, prompt_fields), EngineTraits()
-    else:
+    prompt_fields, plain = await generate_plain_answer(client)
+    traits = EngineTraits()
+    if "messages" in prompt_fields:
         traits = await _probe_messages(client, plain)
         traits = replace(traits, continues_token_ids=await _probe_token_ids(client))
     counted = await _try_generating(
