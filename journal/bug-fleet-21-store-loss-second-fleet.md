@@ -10,5 +10,10 @@ An independent model tester found it on ce442ee. 8 machines ran for 22 s with `m
 
 **Cost.** A lost launch that had failed is repeated up to 30 s later. The new leader must have been running before the loss.
 
-**Open.** A controller that starts on an empty store cannot tell the loss from a first start. Waiting 20 s for a listing would delay every new
-service's first launch, and was not tried. That variant of the test is expected to fail.
+**After a restart.** A process that starts on the emptied store saw no launch. But a machine that it adopts shows that records were lost, and the
+unknown launches are at most what the fleet lacks of its target. If twice that does not fit under `max_replicas`, the process launches nothing in its
+first 30 s. `test_restart_on_a_lost_store_keeps_max_replicas_beside_unlisted_launches` shows both cases.
+
+**Open.** If no machine is visible yet, the inputs equal those of a first start. Applying the same wait to every empty store was tried: it kept the
+cap, but delayed the first launch of each new service with `max_replicas` below twice its target by 27 s, to avoid an excess that lasts 20 s and
+needs a store loss and a restart of all controllers within a service's first 20 s. That variant of the first test is expected to fail.

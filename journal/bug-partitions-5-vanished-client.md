@@ -14,3 +14,7 @@ packets with a socket filter.
 **Cost.** One system call per ID, and a probe every 2 s without streaming. A slow reader gets the end up to 0.5 s later. A failure
 within one retransmission timeout of the end, or about 3 s without streaming, still uses up the ID. So does one behind a proxy,
 which acknowledges for the client.
+
+**Open.** The commit must precede the last event, so some interval before it is always unacknowledged. Waiting for the acknowledgement of all earlier
+output would add a round trip to every answer, and leave the commit's own duration. Freeing the ID afterwards could complete it twice, because a lost
+acknowledgement looks like a lost answer (known-5). `test_id_of_a_client_that_vanishes_just_before_the_end_can_be_retried` is expected to fail.

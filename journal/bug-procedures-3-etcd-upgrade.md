@@ -9,3 +9,4 @@
 **Fix.** Members report their etcd series, and the oldest seeds, after copying any entries that it lacks.
 
 **Test.** A case of `test_only_the_most_advanced_member_seeds` in `tests/store/test_member_decision.py`.
+Without the series in the order of the members, it fails: the 3.5 member seeds.

@@ -29,3 +29,6 @@ Sample files were then rewritten as editors and spreadsheets save them: 28 varia
 `TIMESTAMP` has no digit is now an error; a file without that column has no such protection. Semicolons, tabs,
 another case in the header or the file name, and `374.0` were rejected and are now read. `1.000` and `3.74E+02` stay
 errors: the first is ambiguous and the second may have lost digits.
+
+The configuration was tried again as YAML and JSON (108 variants), with the keys file (11) and a token file (10). None was misread, and each
+rejection named the field, the line or the cause.

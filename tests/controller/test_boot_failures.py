@@ -2,11 +2,13 @@
 
 import math
 from collections import Counter
+from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from spotmesh.providers.base import RequestDeniedError, UnknownOutcomeError
+from spotmesh.providers.base import IncompleteListingError, RequestDeniedError, UnknownOutcomeError
 from tests.support.control_plane.world import build_config
 
 
@@ -141,3 +143,29 @@ def test_denied_replay_closes_a_slot_only_if_it_has_no_machine(start_world):
     assert "adopt" not in {decision.action for decision in world.leader.get_status().decisions}
     world.change_settings(mode="teardown")
     world.run_until(lambda: not world.read_records(), 30)
+
+
+@pytest.mark.parametrize("is_own_slot", [False, True])
+def test_replica_that_reports_the_machine_id_of_another_cannot_have_it_terminated(start_world, is_own_slot):
+    world = start_world(build_config(2, 2))
+    reporter, other = world.list_ready_machines()[:2]
+    slot_id = reporter.identity.slot_id if is_own_slot else "f" * 32
+    identity = msgspec.structs.replace(other.identity, slot_id=slot_id)
+    report = msgspec.structs.replace(reporter.build_report(world.now), identity=identity, state="draining")
+    connection = Mock()
+    for _ in range(30):
+        world.leader.observer.record_agent_report(connection, report)
+        world.run_for(1)
+    assert other.is_running and world.is_consistent()
+
+
+def test_machine_that_an_incomplete_listing_omits_is_adopted_from_its_report(start_world):
+    def fail_listing(_):
+        raise IncompleteListingError("cannot list a", [])
+
+    world = start_world(build_config(2, 2))
+    world.markets["r0"].filter_listing = fail_listing
+    world.run_for(12)
+    world.store.restore({})
+    world.run_until(world.is_converged, 15)
+    assert len(world.list_machines()) == 2

@@ -410,3 +410,29 @@ def test_two_short_outages_end_no_replica(start_world, max_replicas):
     interrupt_region(world, 10, 280)
     assert set(machines) <= set(world.list_serving_machines())
     world.run_until(world.is_converged, 40)
+
+
+@pytest.mark.parametrize("policy", ["risk", "spothedge", "on-demand"])
+@pytest.mark.parametrize(("floor", "max_replicas"), [(9, 36), (9, 10), (2, 36)])
+def test_old_revision_restores_the_fleet_while_the_new_one_boots_in_one_small_region(
+    start_world, policy, floor, max_replicas
+):
+    config = build_single_cloud_config(
+        9, 3, policy=policy, min_ready_replicas=floor, max_replicas=max_replicas
+    )
+    world = start_world(config)
+    set_capacity(world, "r0", 0)
+    world.markets["r0"].capacity["on-demand" if policy == "on-demand" else "spot"] = (
+        len(world.markets["r0"].machines) + 1
+    )
+    break_revision(world, ["r1", "r2"], ready_at=math.inf, engine_error="exit code 1")
+    world.run_for(200)
+    assert "2" in {machine.identity.revision for machine in world.list_serving_machines()}
+    for machine in [item for item in world.list_serving_machines() if item.identity.revision == "1"][1:]:
+        world.markets[machine.identity.offering.region].reclaim_machine(machine, 0)
+    world.run_for(1)
+    world.run_until(lambda: len(world.list_serving_machines()) >= 9, 70)
+    for market in world.markets.values():
+        market.on_launch = lambda machine: None
+    world.run_until(lambda: list_revisions(world) == {"2"} or len(world.list_serving_machines()) < 9, 900)
+    assert list_revisions(world) == {"2"}

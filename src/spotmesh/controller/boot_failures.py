@@ -108,8 +108,13 @@ class BootFailures:
                 if streak is not None and record.created_at >= streak.launched_at - BATCH_DURATION_S:
                     del self._streaks[record.revision, offering]
 
-    def choose_revision(self, revision: str, records: Mapping[str, SlotRecord], proven_ids: Set[str]) -> str:
-        """Return the revision of new machines: `revision`, unless its rollout is incomplete and failing."""
+    def choose_revision(
+        self, revision: str, records: Mapping[str, SlotRecord], proven_ids: Set[str], has_shortage: bool
+    ) -> str:
+        """Return the revision of new machines: `revision`, unless its rollout is incomplete and failing.
+
+        A revision that serves somewhere and fails elsewhere gives way only while `has_shortage`.
+        """
         proven = [record for record in records.values() if record.slot_id in proven_ids]
         counts = Counter(record.revision for record in proven)
         min_regions = min(self._config.min_regions, self._config.min_ready_replicas)
@@ -118,15 +123,27 @@ class BootFailures:
             self.fallback_revision = counts.most_common(1)[0][0]
         elif is_serving and len({record.offering.region for record in proven}) >= min_regions:
             self.fallback_revision = revision
-        if is_serving or not self._is_failing(revision):
-            return revision
-        return self.fallback_revision or revision
+        if is_serving:
+            streaks = self._get_offering_streaks(revision)
+            failure_counts = {
+                (item.region, item.zone): streaks[item].machine_count
+                for item in self.list_fallback_offerings(revision)
+            }
+            is_failing = has_shortage and sum(failure_counts.values()) >= MIN_REPEATED_FAILURES
+        else:
+            is_failing = self._is_failing(revision)
+        return (self.fallback_revision or revision) if is_failing else revision
 
     def choose_probe_offering(
         self, revision: str, offerings: Set[Offering], records: Mapping[str, SlotRecord]
     ) -> Offering | None:
         """Return where to try a failing revision now: in the zone where it has failed least, on spot."""
-        if self._is_delayed(self._streaks[revision, None]) or self._list_booting_slots(revision, records):
+        revision_streak = self._streaks.get((revision, None))
+        if (
+            not revision_streak
+            or self._is_delayed(revision_streak)
+            or self._list_booting_slots(revision, records)
+        ):
             return None
 
         def get_rank(offering: Offering) -> tuple[int, bool, Offering]:

@@ -14,6 +14,7 @@ from spotmesh.controller.sweep import Sweeper
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
 from spotmesh.policy.base import Launch, MarketEvent, Plan, Policy, Replica, Retire, Snapshot
+from spotmesh.policy.planner import get_rollout_size
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 
 ROLLOUT_SURGE_SHARE = 0.25
@@ -96,9 +97,9 @@ class Reconciler:
             self.plan = Plan([], [], 0.0, 0)
         elif self._observer.has_inventory():
             self._launch_revision = self._boot_failures.choose_revision(
-                self._observer.revision, self._table.records, proven_ids
+                self._observer.revision, self._table.records, proven_ids, self._has_shortage(assessment)
             )
-            snapshot, restrictions = self._build_snapshot(assessment, reachable_regions, now)
+            snapshot, restrictions = self._build_snapshot(assessment, proven_ids, reachable_regions, now)
             self._gate.track_demand(snapshot, self._table.records)
             self.plan = self._policy.plan(snapshot)
             self._launch_fallback_revision(snapshot, reachable_regions - assessment.silent_regions)
@@ -148,7 +149,7 @@ class Reconciler:
             self._terminator.terminate_slot(record, "teardown")
 
     def _build_snapshot(
-        self, assessment: Assessment, reachable_regions: set[str], now: float
+        self, assessment: Assessment, proven_ids: set[str], reachable_regions: set[str], now: float
     ) -> tuple[Snapshot, Restrictions]:
         settings, records = self._observer.mirror.settings, self._table.records
         usable_regions = reachable_regions.difference(settings.cordoned_regions)
@@ -159,7 +160,7 @@ class Reconciler:
         other_offerings = selling_offerings - restrictions.closed_offerings - restrictions.probed_offerings
         self._restrict_disconnected_offerings(assessment, other_offerings, restrictions)
         other_offerings -= restrictions.closed_offerings
-        replicas = self._list_replicas(assessment, restrictions, reachable_regions)
+        replicas = self._list_replicas(assessment, proven_ids, restrictions, reachable_regions)
         is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
         self.offerings_in_backoff = (
             self._launcher.backoff.get_unavailable(now, is_below_floor) | restrictions.closed_offerings
@@ -247,7 +248,11 @@ class Reconciler:
         return replicas
 
     def _list_replicas(
-        self, assessment: Assessment, restrictions: Restrictions, reachable_regions: set[str]
+        self,
+        assessment: Assessment,
+        proven_ids: set[str],
+        restrictions: Restrictions,
+        reachable_regions: set[str],
     ) -> list[Replica]:
         cordoned_regions, revision = self._observer.mirror.settings.cordoned_regions, self._observer.revision
         is_rollout_suspended = revision != self._launch_revision
@@ -261,7 +266,7 @@ class Reconciler:
                 continue
             if state == "ready" and self._observer.unreachable_zones.is_unreachable(offering):
                 continue
-            if is_rollout_suspended and record.revision == revision:
+            if is_rollout_suspended and record.revision == revision and record.slot_id not in proven_ids:
                 continue
             if state == "ready" and record.address is None:
                 # Adopted from a listing. It prevents a second launch, but must not justify a retirement.
@@ -379,6 +384,15 @@ class Reconciler:
             if offering := self._boot_failures.choose_probe_offering(revision, offerings, records):
                 reason = f"tests whether revision {revision} becomes ready"
                 self._launcher.launch_replicas(Launch(offering, 1, reason), revision)
+
+    def _has_shortage(self, assessment: Assessment) -> bool:
+        """Whether the floor or the demand lacks more ready replicas than a rollout itself gives up."""
+        ready_count = sum(
+            record.state == "ready" and record.notice_deadline is None and slot_id not in assessment.missing
+            for slot_id, record in self._get_configured_records().items()
+        )
+        needed_count = min(self.plan.needed_replicas if self.plan else 0, get_rollout_size(self._config))
+        return ready_count < max(needed_count, self._config.min_ready_replicas)
 
     def _holds_floor(self, ready_counts: Counter[str]) -> bool:
         return ready_counts.total() >= self._config.min_ready_replicas and not self._get_region_deficit(

@@ -69,10 +69,25 @@ class Sweeper:
         has_stalled = listing.requested_at < self._observer.get_observation_start()
         return now - (listing.requested_at if has_stalled else listing.received_at) <= MAX_LISTING_AGE_S
 
+    def _is_contradicted(self, identity: MachineIdentity) -> bool:
+        """Any replica can send any identity. Only a slot ID is secret, so a machine ID proves nothing."""
+        market = self._observer.markets.get(identity.offering.region)
+        listing = market.listing if market else None
+        if (
+            listing is None
+            or not listing.is_complete
+            or not self._is_recent(listing, self._observer.get_time())
+        ):
+            return False
+        listed_ids = ((item.identity.slot_id, item.identity.machine_id) for item in listing.machines)
+        return (identity.slot_id, identity.machine_id) not in listed_ids
+
     def _apply_report(self, agent: Agent) -> None:
         report = agent.report
         record = self._table.records.get(report.identity.slot_id)
         if record is None or record.machine_id != report.identity.machine_id:
+            if (record is None or record.state != "launching") and self._is_contradicted(report.identity):
+                return
             launched_at = agent.reported_at
             if report.state != "loading":
                 launched_at -= self._observer.config.replica.load_time_s

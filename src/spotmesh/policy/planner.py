@@ -55,6 +55,11 @@ class FleetSize(NamedTuple):
     """Below this count, on-demand is bought, and no ready replica is retired."""
 
 
+def get_rollout_size(config: FleetConfig) -> int:
+    """Return the largest fleet that leaves slots for successors."""
+    return config.max_replicas - max(1, int(ROLLOUT_RESERVE_SHARE * config.max_replicas))
+
+
 class Planner(abc.ABC):
     """Implements `Policy`. A subclass says how large the fleet is and where it runs."""
 
@@ -94,10 +99,8 @@ class Planner(abc.ABC):
         draft = FleetDraft(self._topology, snapshot, self._refusing_pools, self._config.replica.load_time_s)
         # A slow replica counts as a whole one in `draft`, so what it lacks is added to the demand.
         forecast = demand_forecast._replace(replicas=demand_forecast.replicas + draft.missing_capacity)
-        self._max_size = self._config.max_replicas
         is_replacing = bool(draft.outdated_replicas) and not snapshot.is_paused
-        if is_replacing:
-            self._max_size -= max(1, int(ROLLOUT_RESERVE_SHARE * self._max_size))
+        self._max_size = get_rollout_size(self._config) if is_replacing else self._config.max_replicas
 
         self._observe_snapshot(snapshot, draft, forecast)
         self._use_reserved_slots(draft)
