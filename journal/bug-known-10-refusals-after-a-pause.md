@@ -9,6 +9,10 @@ only after pauses of over 5 s.
 **Fix.** The queue holds 4,096, and the backlog is deferred after any pause of 1 s, newest first. The tester's case then had no
 late refusal among 3,519 (one run). A pause that fills the larger queue still costs a second.
 
+On a loaded machine the case still had 4 to 21 late refusals in 5 of 11 runs. Its client's own event loop stalled for 0.2 to 0.5 s in every run. In
+the two failures that were traced, the late requests were sent within 10 ms of each other, 0.8 and 2.8 s after the pause. A client in a separate process,
+with 50 new connections per second, saw no refusal over 0.1 s after a pause in the eight runs that had it. So these are attributed to the script's client.
+
 **Test.** `test_request_after_a_short_pause_goes_before_those_that_waited` in `tests/router/test_partitions.py`.
 
 **Cost.** The oldest requests of a pause wait longest.

@@ -13,4 +13,5 @@ retryable 503.
 **Cost.** One send per abandoned connection.
 
 **Not kept.** Serving a client that sends `close_notify` without a FIN. asyncio's clients hang up in exactly this way, and their
-IDs would be used up. It remains an expected failure.
+IDs would be used up. It remains an expected failure. Both kinds of client send the same bytes and acknowledge
+every write, so no probe tells them apart. An nginx that terminated TLS served the first kind, and then did not cancel the second's request.

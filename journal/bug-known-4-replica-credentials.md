@@ -11,7 +11,11 @@ report from one. Both attempts now fail, and the requests get 200. Existing cert
 
 A replica that took over a node's address could also pose as that node, and receive the admin token. Dialers now check the kind of certificate too.
 
+On real processes, a report with an invented slot ID and another replica's machine ID was adopted, and the controller then terminated that replica.
+Invented machines were adopted too. A report is now not adopted if the region's recent, complete listing lacks the machine.
+
 **Test.** `tests/runtime/test_replica_credentials.py`. Its expected failure shows what remains: replicas share one certificate, so
-one can report as another. That needs a credential per machine.
+one can report as another, if it learns that one's random slot ID. It can also report false load, and invented replicas, which count in the status.
+That needs a credential per machine, which a cloud's launch call would have to deliver.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ got 503 without end.
 **Fix.** That process now sends `Connection: close`, except to `fetch` clients, which get a keep-alive timeout that makes them
 leave.
 
-**Test.** The two reload tests in `tests/deploy/test_proxy_endings.py`.
+**Test.** `test_reload_moves_clients_and_sends_fetch_no_connection_close` in `tests/deploy/test_proxy_endings.py`.
 
 **Cost.** None.

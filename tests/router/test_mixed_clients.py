@@ -112,8 +112,14 @@ async def start_sibling(plane):
 @pytest.mark.parametrize("has_tls", [False, True])
 @pytest.mark.parametrize("has_handoffs", [False, True])
 async def test_bad_clients_harm_no_healthy_stream_and_leave_nothing_behind(
-    tmp_path, caplog, has_tls, has_handoffs
+    tmp_path, caplog, monkeypatch, has_tls, has_handoffs
 ):
+    def record_handoff(sibling, descriptor):
+        handoff_results.append(send_connection(sibling, descriptor))
+        return handoff_results[-1]
+
+    handoff_results, send_connection = [], Sibling.send_connection
+    monkeypatch.setattr(Sibling, "send_connection", record_handoff)
     authority, server = create_authority(tmp_path / "tls"), ModelServer(token_interval_s=0.01)
     tls = msgspec.to_builtins(authority.issue_server_certificate("router", ["127.0.0.1"]))
     context = ssl.create_default_context(cafile=authority.ca_file) if has_tls else None
@@ -142,9 +148,12 @@ async def test_bad_clients_harm_no_healthy_stream_and_leave_nothing_behind(
         await wait_until(lambda: not any(handle.replica.stream_count for handle in plane.replicas))
         assert [worker.dispatcher.links for worker in workers] == links
         assert any(link.last_received_id for link in links[-1])
+        assert any(handoff_results) == has_handoffs
         for worker in workers:
             memory = worker._api.memory
             budgets = [memory.uploads, memory.keyless_requests, memory.open_requests, memory.unread_responses]
             assert {each.used_bytes for each in (*budgets, *memory.uploads_by_key_id.values())} == {0}
-            assert not worker.dispatcher.streams
+            assert not worker.dispatcher.streams and not worker.dispatcher.admission.shedder.open_count
+            assert not worker.dispatcher.resumer.queued_count
+            assert not any(link.streams for link in worker.dispatcher.links)
     assert not [record for record in caplog.records if record.name == "spotmesh.router.errors"]

@@ -163,3 +163,14 @@ async def test_behind_a_tcp_proxy_only_a_client_that_still_reads_uses_up_its_id(
                 )
         await wait_until(lambda: not plane.worker.dispatcher.streams)
         assert (await plane.exchange(request)).split()[1] == (b"409" if is_half_close else b"200")
+
+
+@pytest.mark.xfail(reason="partitions-5: the answer ends before TCP has timed out", raises=AssertionError)
+async def test_id_of_a_client_that_vanishes_just_before_the_end_can_be_retried(tmp_path):
+    request = format_request({"prompt": "a", "max_tokens": 1}, headers="Idempotency-Key: id\r\n")
+    async with start_data_plane(tmp_path) as plane:
+        _, writer = await plane.connect()
+        with contextlib.closing(writer), drop_incoming_packets(writer.get_extra_info("socket")):
+            writer.write(request)
+            await asyncio.sleep(1)
+            assert b'"finish_reason":"length"' in await plane.exchange(request)
