@@ -372,3 +372,15 @@ def test_restart_on_a_lost_store_keeps_max_replicas_beside_unlisted_launches(sta
     world.restart_controllers()
     world.run_for(15)
     assert len(world.list_running_machines()) == {7: 6, 40: 9}[max_replicas]
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_restart_on_an_old_backup_keeps_a_busy_fleet(start_world, policy):
+    world = start_world(build_config(1, policy=policy, min_ready_replicas=2, max_replicas=40))
+    world.run_for(45)
+    backup = {key: value for key, value in world.store.values.items() if key != "controller/leader"}
+    world.demand_replicas = 12
+    world.run_for(200)
+    world.restart_controllers()
+    world.store.restore(backup)
+    assert get_min_serving_count(world, 90) >= 12

@@ -124,6 +124,9 @@ class DemandForecaster:
         if not self._has_own_sample:
             # initial_replicas or a restored forecast may be far too low, and no bucket is complete yet.
             self._has_own_sample = True
+            if state.bucket_times and now - state.bucket_times[-1] > self._fit_timescale_s / 2:
+                # The step from an old backup's buckets would be taken for noise, and lower the estimate.
+                state.bucket_times, state.bucket_demands = [], []
             if replicas > state.replicas:
                 state.replicas = replicas
                 state.deviation = max(state.deviation, self._get_prior_deviation(replicas))
