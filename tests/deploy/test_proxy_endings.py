@@ -120,6 +120,8 @@ async def test_disconnect_cancels_a_request_without_streaming(tmp_path, proxy):
 
 def send_request(directory, url, token_count):
     context = ssl.create_default_context(cafile=directory / "ca.crt")
+    # At the end of the connection, OpenSSL 3 would otherwise write an alert to a half-closed socket.
+    context.options |= ssl.OP_IGNORE_UNEXPECTED_EOF
     plain = socket.create_connection(split_address(url.removeprefix("https://")), timeout=30)
     client = context.wrap_socket(plain, server_hostname="127.0.0.1")
     client.sendall(format_request({"prompt": "a", "max_tokens": token_count}, headers="Host: a\r\n"))

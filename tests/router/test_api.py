@@ -359,6 +359,8 @@ async def test_hang_up_before_any_response_cancels_the_generation(tmp_path, has_
 async def test_half_closed_tls_client_gets_its_answer(tmp_path, is_streaming, signal):
     def exchange():
         context = ssl.create_default_context(cafile=authority.ca_file)
+        # At the end of the connection, OpenSSL 3 would otherwise write an alert to the half-closed socket.
+        context.options |= ssl.OP_IGNORE_UNEXPECTED_EOF
         plain = socket.create_connection(split_address(plane.address), timeout=30)
         with context.wrap_socket(plain, server_hostname="127.0.0.1") as client:
             client.sendall(format_request({"prompt": "a", "max_tokens": 30, "stream": is_streaming}))
