@@ -176,6 +176,7 @@ class SimulatedDataPlane:
         self._links[replica] += [agent_end, worker_end]
 
     def _send_heartbeats(self, replica):
+        replica.report_blocked_streams(self.loop.time())
         for session in replica.sessions:
             session.outbox.send_heartbeat_if_due(self.loop.time())
 

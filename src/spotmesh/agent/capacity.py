@@ -3,6 +3,7 @@
 import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from spotmesh.agent.client_shares import ShareAccount, ShareMeter
 from spotmesh.agent.conversations import HeldConversations
@@ -29,6 +30,12 @@ class _Admission:
     account: WorkerAccount
 
 
+class _Reservation(NamedTuple):
+    token_count: int
+    max_wait_s: float
+    """The prompts that overtake it may fill the queue up to this."""
+
+
 class Capacity:
     def __init__(self, config: FleetConfig) -> None:
         self.bounds = derive_replica_bounds(config)
@@ -45,6 +52,7 @@ class Capacity:
         self._evictable: dict[Hashable, None] = {}
         """Flex streams whose client has output, oldest first. Cutting any other would be a late refusal."""
         self._evictable_count = 0
+        self._reservation: _Reservation | None = None
 
     def open_account(self) -> WorkerAccount:
         account = WorkerAccount(self._stream_credit.open_account(), self._prompt_credit.open_account())
@@ -60,14 +68,46 @@ class Capacity:
         self._stream_credit.expire_grants()
         self._prompt_credit.expire_grants()
 
+    def reserve_queue(self, workload: Workload, prompt: bytes, account: WorkerAccount, now: float) -> bool:
+        """Return whether the caller must wait for max_round_trip_s, then release_queue() and admit_stream().
+
+        A prompt that alone exceeds the TTFT target voids all credit, and a far worker would learn of its
+        rejection too late to refuse. So load reports count such a prompt at once, and the Starts that are in
+        flight go before it.
+        """
+        bounds = self.bounds
+        max_token_count = bounds.max_delay_s * self.prefill.tokens_per_s
+        has_far_workers = bounds.max_round_trip_s > 0 and self._stream_credit.account_count > 1
+        if not has_far_workers or self._reservation or workload.prompt_token_count <= max_token_count:
+            return False
+        _, token_count = self._match_prompt(workload, prompt)
+        max_wait_s = min(bounds.max_prefill_wait_s, workload.max_wait_s - bounds.max_round_trip_s)
+        if (
+            token_count > max_token_count
+            and self.prefill.get_wait_s(now) <= max_wait_s
+            and self._has_stream_room(workload, account)
+            and self._has_prefill_room(workload, token_count, account, now)
+        ):
+            self._reservation = _Reservation(token_count, max_wait_s)
+        return self._reservation is not None
+
+    def release_queue(self) -> None:
+        self._reservation = None
+
     def admit_stream(
-        self, key: Hashable, workload: Workload, prompt: bytes, account: WorkerAccount, now: float
+        self,
+        key: Hashable,
+        workload: Workload,
+        prompt: bytes,
+        account: WorkerAccount,
+        now: float,
+        *,
+        was_reserved: bool = False,
     ) -> bool:
         """Charge the account, and return whether the stream was admitted."""
-        match = self.index.match_prompt(prompt, workload.prompt_token_count * BYTES_PER_TOKEN)
-        token_count = math.ceil(workload.prompt_token_count * (1 - match.cached_share))
-        has_room = self._has_stream_room(workload, account) and self._has_prefill_room(
-            workload, token_count, account, now
+        match, token_count = self._match_prompt(workload, prompt)
+        has_room = self._has_stream_room(workload, account) and (
+            was_reserved or self._has_prefill_room(workload, token_count, account, now)
         )
         self.charge_account(account, workload)
         if has_room:
@@ -133,9 +173,16 @@ class Capacity:
             return None
         return next(reversed(self._evictable), None)
 
+    def list_blocked_streams(self, now: float) -> list[Hashable]:
+        """Return the streams that would wait past the TTFT target behind a wrongly predicted hit."""
+        waits = self.prefill.list_waits_behind_miss(self.bounds.spare_prefill_wait_s, now)
+        return [key for key, wait_s in waits if wait_s > self._admissions[key].workload.max_wait_s]
+
     def report_load(self, account: WorkerAccount, now: float) -> Load:
         """Grant the account new credit."""
         wait_s, tokens_per_s = self.prefill.get_wait_s(now), self.prefill.tokens_per_s
+        if self._reservation:
+            wait_s += self._reservation.token_count / tokens_per_s
         free_stream_count = self.bounds.credit_streams - self.stream_count + self._evictable_count
         free_token_count = int((self.bounds.credit_prefill_wait_s - wait_s) * tokens_per_s)
         return Load(
@@ -152,6 +199,11 @@ class Capacity:
             unevictable_stream_count=self.flex_stream_count - self._evictable_count,
             client_shares=self._shares.take_report(account.shares, now),
         )
+
+    def _match_prompt(self, workload: Workload, prompt: bytes) -> tuple[PrefixMatch, int]:
+        """Also return the number of tokens that are probably not cached."""
+        match = self.index.match_prompt(prompt, workload.prompt_token_count * BYTES_PER_TOKEN)
+        return match, math.ceil(workload.prompt_token_count * (1 - match.cached_share))
 
     def _has_stream_room(self, workload: Workload, account: WorkerAccount) -> bool:
         if workload.kind == "warm":
@@ -173,6 +225,10 @@ class Capacity:
     ) -> bool:
         bounds, wait_s = self.bounds, self.prefill.get_wait_s(now)
         own_s, max_wait_s = token_count / self.prefill.tokens_per_s, bounds.max_prefill_wait_s
+        if self._reservation:
+            is_rejection_late = workload.is_far or workload.kind == "committed"
+            max_wait_s = min(self._reservation.max_wait_s - own_s, workload.max_wait_s)
+            return is_rejection_late and wait_s <= max_wait_s
         if wait_s <= bounds.idle_prefill_wait_s:
             return True
         if workload.kind == "warm":

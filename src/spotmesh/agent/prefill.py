@@ -23,6 +23,7 @@ MAX_SPEEDUP_PER_SAMPLE = 4.0
 class _Prompt:
     token_count: int
     """Predicted to be uncached."""
+    cached_token_count: int
     arrived_at: float
     ends_at: float
     is_sampled: bool
@@ -54,10 +55,28 @@ class PrefillQueue:
         """Return how long a new prompt would queue."""
         self._remove_oldest_prompts(lambda prompt: prompt.is_silent and prompt.ends_at < now)
         for oldest in self._prompts.values():
-            overdue_s = now - max(oldest.ends_at + self._first_token_s, self._progressed_at)
             # The queue has not advanced while its oldest prompt was overdue, which may need as long again.
-            return max(0.0, self._ends_at - now + 2 * max(0.0, overdue_s))
+            return max(0.0, self._ends_at - now + 2 * self._get_overdue_s(oldest, now))
         return 0.0
+
+    def list_waits_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:
+        """Return the total waits that result if the oldest prompt has missed the cache.
+
+        Only those later prompts count that are overdue by min_overdue_s, and that would lose less time by
+        giving up their own cache.
+        """
+        prompts = iter(self._prompts.items())
+        _, oldest = next(prompts, (None, None))
+        if oldest is None or oldest.is_silent or not self._get_overdue_s(oldest, now):
+            return []
+        rate = self.tokens_per_s
+        miss_s = oldest.cached_token_count / rate
+        return [
+            (key, prompt.ends_at - prompt.token_count / rate + miss_s - prompt.arrived_at)
+            for key, prompt in prompts
+            if self._get_overdue_s(prompt, now) >= min_overdue_s
+            and now + prompt.cached_token_count / rate < oldest.ends_at + miss_s
+        ]
 
     def count_queued_prompts(self, now: float) -> int:
         return sum([prompt.ends_at > now for prompt in self._prompts.values()])
@@ -75,7 +94,7 @@ class PrefillQueue:
         # The time of a mostly cached prompt is mostly not prefill.
         is_sampled &= token_count >= cached_token_count
         self._ends_at = max(now, self._ends_at) + token_count / self.tokens_per_s
-        self._prompts[key] = _Prompt(token_count, now, self._ends_at, is_sampled)
+        self._prompts[key] = _Prompt(token_count, cached_token_count, now, self._ends_at, is_sampled)
 
     def record_first_token(self, key: Hashable, now: float) -> None:
         if (prompt := self._prompts.get(key)) is None:
@@ -112,6 +131,9 @@ class PrefillQueue:
         """
         due_at = now - self._first_token_s
         self._remove_oldest_prompts(lambda prompt: prompt.arrived_at < arrived_at and prompt.ends_at < due_at)
+
+    def _get_overdue_s(self, prompt: _Prompt, now: float) -> float:
+        return max(0.0, now - max(prompt.ends_at + self._first_token_s, self._progressed_at))
 
     def _remove_oldest_prompts(self, is_finished: Callable[[_Prompt], bool]) -> None:
         while self._prompts:

@@ -149,6 +149,9 @@ class ProgressMeter:
     def is_silent(self, key: Hashable) -> bool:
         return self._progresses[key].is_silent
 
+    def may_be_silent(self, key: Hashable) -> bool:
+        return self._progresses[key].may_be_silent
+
     def expect_silence(self, key: Hashable) -> None:
         """The engine will send nothing before its whole reply."""
         progress = self._progresses[key]

@@ -106,6 +106,25 @@ class Replica:
             self.capacity.index.clear()
             self.capacity.conversations.clear()
 
+    def expects_prefill(self, request: Start) -> bool:
+        """Return False if the request will probably be returned or rejected at once."""
+        return (
+            self.is_engine_ready
+            and not self.has_handed_over
+            and request.workload.prompt_token_count <= (self.engine.max_model_len or math.inf)
+            and self.has_time_for(request)
+        )
+
+    def schedule_statuses(self) -> None:
+        for session in self.sessions:
+            session.outbox.schedule_status()
+
+    def report_blocked_streams(self, now: float) -> None:
+        """Their workers move them if another replica has room."""
+        for generation in self.capacity.list_blocked_streams(now):
+            if not self.meter.may_be_silent(generation):
+                cast(ForwardedGeneration, generation).report_stall(0.0)
+
     def evict_flex_streams(self) -> None:
         while generation := cast(ForwardedGeneration | None, self.capacity.choose_eviction()):
             self.start_counts["evicted"] += 1
@@ -123,6 +142,7 @@ class WorkerSession:
         self._account = replica.capacity.open_account()
         self._warm_outbox = Outbox(lambda frame: None, self._build_status)
         self._warm_stream_ids = itertools.count(-1, -1)
+        self._reservation: tuple[Start, asyncio.TimerHandle] | None = None
         self._last_stream_id = 0
         self._refill_stream_count = 0
         self._refill_token_count = 0
@@ -130,14 +150,40 @@ class WorkerSession:
         self.outbox.schedule_status()
 
     def start_stream(self, request: Start) -> None:
-        replica, account = self._replica, self._account
+        replica, prompt = self._replica, _parse_prompt(request)
         self.cancel_stream(request.stream_id)
         self._last_stream_id = request.stream_id
         self.outbox.accepts_fragments = request.accepts_fragments
+        if replica.expects_prefill(request) and replica.capacity.reserve_queue(
+            request.workload, prompt, self._account, time.monotonic()
+        ):
+            timer = asyncio.get_running_loop().call_later(
+                replica.bounds.max_round_trip_s, self._start_reserved_stream, request, prompt
+            )
+            self._reservation = (request, timer)
+            replica.schedule_statuses()
+        else:
+            self._admit_stream(request, prompt)
+
+    def _start_reserved_stream(self, request: Start, prompt: bytes) -> None:
+        self._reservation = None
+        self._replica.capacity.release_queue()
+        self._admit_stream(request, prompt, was_reserved=True)
+
+    def _cancel_reservation(self) -> None:
+        if self._reservation:
+            (request, timer), self._reservation = self._reservation, None
+            timer.cancel()
+            self._replica.capacity.release_queue()
+            self._replica.capacity.charge_account(self._account, request.workload)
+            self._replica.schedule_statuses()
+
+    def _admit_stream(self, request: Start, prompt: bytes, *, was_reserved: bool = False) -> None:
+        replica, account = self._replica, self._account
         if replica.has_handed_over or not replica.is_engine_ready:
             replica.capacity.charge_account(account, request.workload)
             self.outbox.add_message(Cut(request.stream_id, "handover"), is_urgent=True)
-        elif not self._start_generation(request, self.outbox):
+        elif not self._start_generation(request, prompt, self.outbox, was_reserved=was_reserved):
             replica.start_counts["rejected"] += 1
             self.outbox.add_message(Cut(request.stream_id, "rejected"), is_urgent=True)
         else:
@@ -162,16 +208,21 @@ class WorkerSession:
             completion_id=WARM_REQUEST_ID,
             created=0,
         )
-        if replica.state == "ready" and self._start_generation(request, self._warm_outbox):
+        if replica.state == "ready" and self._start_generation(
+            request, _parse_prompt(request), self._warm_outbox
+        ):
             replica.start_counts["warmed"] += 1
 
     def cancel_stream(self, stream_id: int) -> None:
         self.outbox.backlog.discard_stream(stream_id)
+        if self._reservation and self._reservation[0].stream_id == stream_id:
+            self._cancel_reservation()
         if generation := self.generations.get(stream_id):
             self._replica.engine.cancel(generation)
             self.handle_end(generation)
 
     def close(self) -> None:
+        self._cancel_reservation()
         if any(stream_id >= 0 for stream_id in self.generations):
             self._replica.streams_lost_at = time.monotonic()
         for stream_id in list(self.generations):
@@ -199,19 +250,21 @@ class WorkerSession:
         replica.capacity.release_stream(generation, now)
         replica.meter.record_end(generation, now)
         if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
-            for session in replica.sessions:
-                session.outbox.schedule_status()
+            replica.schedule_statuses()
 
-    def _start_generation(self, request: Start, outbox: Outbox) -> bool:
+    def _start_generation(
+        self, request: Start, prompt: bytes, outbox: Outbox, *, was_reserved: bool = False
+    ) -> bool:
         replica, capacity, now = self._replica, self._replica.capacity, time.monotonic()
         generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
         generation = generation_type(request, outbox, replica.meter, self)
         if not replica.has_time_for(request):
             capacity.charge_account(self._account, request.workload)
             return False
-        prompt = _parse_prompt(request)
         previous_wait_s = capacity.prefill.get_wait_s(now)
-        if not capacity.admit_stream(generation, request.workload, prompt, self._account, now):
+        if not capacity.admit_stream(
+            generation, request.workload, prompt, self._account, now, was_reserved=was_reserved
+        ):
             return False
         self.generations[request.stream_id] = generation
         replica.evict_flex_streams()
@@ -224,8 +277,7 @@ class WorkerSession:
             self._fail_stream(request.stream_id, error)
         if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.prefill.get_wait_s(now):
             # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
-            for session in replica.sessions:
-                session.outbox.schedule_status()
+            replica.schedule_statuses()
         return True
 
     def _fail_stream(self, stream_id: int, error: Exception) -> None:
@@ -238,8 +290,7 @@ class WorkerSession:
             self._replica.engine.cancel(generation)
             generation.cut("handover")
         # Until they know, workers would warm the conversation on other replicas too.
-        for session in self._replica.sessions:
-            session.outbox.schedule_status()
+        self._replica.schedule_statuses()
 
     def _take_status(self) -> Status:
         """The result must be sent, since each change is reported once."""

@@ -203,6 +203,7 @@ class Agent:
                     self._announce_change()
                 prober.run_tick(now)
                 replica.evict_flex_streams()
+                replica.report_blocked_streams(now)
                 if tick_count % TICKS_PER_STALL_CHECK == 0:
                     self._report_stalls(now)
                 for session in replica.sessions:

@@ -44,6 +44,7 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     """What the TTFT target leaves for round trips, queueing and prefill."""
     max_total_wait_s: float
     """No admitted request spends longer than this in round trips and queues."""
+    max_round_trip_s: float
 
 
 def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
@@ -76,4 +77,5 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
         max_prefill_wait_s=max_wait_s,
         max_delay_s=config.ttft_target_s - config.replica.first_token_s - DELIVERY_MARGIN_S,
         max_total_wait_s=config.ttft_target_s - DELIVERY_MARGIN_S,
+        max_round_trip_s=round_trip_s,
     )
