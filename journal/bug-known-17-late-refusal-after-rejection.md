@@ -2,25 +2,37 @@
 
 It came from the project's own journal and documents.
 
-## Cause
+## Causes
 
-A far agent's rejection arrives after the 200 ms. The request then had six attempts, which could go to replicas whose reports
-already showed that they would reject it, and was refused although most of its TTFT target was left.
+- A far agent's rejection arrives after the 200 ms. The request then had six attempts, which could go to replicas whose reports
+  already showed that they would reject it, and was refused although most of its TTFT target was left.
+- An idle replica takes a prompt of any size, which voided the credit that it had granted. If that happened to every replica
+  within one round trip, a far request could be neither served nor refused in time.
 
-## Fix
+## Fixes
 
-Such a request goes only to replicas whose queue ends within its target. If there is none, it waits for room
-until the target is nearly over.
+A request that is too old to refuse goes only to replicas whose queue ends within its target. If there is none, it waits for
+room until the target is nearly over.
+
+Before a prompt that alone exceeds the TTFT target, an agent reports its queue as full, and waits for the fleet's longest round
+trip. Far requests that arrive meanwhile go first. A prompt above the engine's `max_model_len` does not wait, since the engine
+will reject it at once.
+
+In simulated time, four workers sent prompts of 0.02 to 4 s to 3 or 8 replicas, at 0.7 to 1.5 times their prefill rate and over
+round trips of up to 230 ms:
+
+| 11,930 requests | Before the wait | With it |
+| --- | --- | --- |
+| Late refusals of prompts that could meet the target | 37 | 0 |
+| Late refusals of longer prompts | 9 | 14 |
+| All refusals | 3,327 | 3,562 |
 
 ## Still open
 
-An idle replica takes a prompt of any size, which voids the credit that it has granted. If that happens to every replica
-within one round trip, a far request can be neither served nor refused in time. In simulated time, 2 of about 38,000 requests
-were refused late under an overload of prompts of up to 1.6 s. In `experiments.routing.simulate`, which lacks the wait, a
-wave that saturates prefill had 11 and 1 late refusals on two seeds, against 1 and 0 at ce442ee; two other seeds of ce442ee
-had 1 and 4. The fair sharing of prefill sheds fewer requests, and may have raised that number.
-
-An agent could revoke its credit and wait one round trip before it takes such a prompt. That has not been tried.
+Two far workers can send such a long prompt to the last idle replica within one round trip. The second learns of its rejection
+after 230 ms, and would wait past the target if it were admitted. Asking first takes the same round trip, and never sending
+such prompts far is [contracts-5](bug-contracts-5-far-idle-replicas.md). So only a random backoff makes this rare. A prompt that
+warms a cache does not wait either.
 
 ## Test
 
@@ -28,4 +40,6 @@ tests/router/test_refusal_deadline.py, with an expected failure for the open par
 
 ## Cost
 
-A refusal that is late anyway comes after about 1.4 s instead of earlier.
+A refusal that is late anyway comes after about 1.4 s instead of earlier. In a fleet of several geographies, a prompt that
+misses the TTFT target anyway starts one round trip later, and an idle prefill queue stays idle for that time: 7% more refusals
+in the overload above.

@@ -23,8 +23,16 @@ tests/router/test_small_fleet_fairness.py. In simulated time, over 6 seeds:
 | 1 | 12 to 24% | 5 to 9% | 21.8 | 20.7 |
 | 4 | 46 to 55% | 6 to 11% | 25.0 | 21.8 |
 
-Refusals cannot reach 0 without cutting admitted answers: a burst of the light key can exceed any reserve that leaves most of
-24 streams in use.
+A burst of the light key can exceed any reserve that leaves most of 24 streams in use. I first concluded that only cutting
+admitted answers could serve it. But agents accept streams above the routers' target. So while one key, or one tenant of the
+request's key, holds over half of all streams, another client may use a replica up to 1.25 times its rated streams. The
+dominant client is refused until the excess has ended. Without such a client nobody would give the streams back, so the target
+applies. Over 4 seeds:
+
+| Workers | Light key refused: reserve alone | With the slack | Streams in use |
+| --- | --- | --- | --- |
+| 1 | 4 to 9% | 0 to 0.9% | 21, unchanged |
+| 4 | 11 to 15% | 0 to 3.4% | 22, unchanged |
 
 ## Test
 
@@ -33,4 +41,4 @@ fix.
 
 ## Cost
 
-The streams in the table.
+The streams in the first table. During a light client's burst, answers on a replica are up to a quarter slower.
