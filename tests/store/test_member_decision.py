@@ -5,6 +5,7 @@ from spotmesh.store.member.decision import Seed, Wait, find_missing_recovery_ids
 from spotmesh.store.member.messages import (
     TERMS_PER_GENERATION,
     ClusterView,
+    DatabaseReport,
     DiskReport,
     EtcdStatus,
     LogPosition,
@@ -65,6 +66,20 @@ def test_members_fail_closed(disks, reason):
     for plan in plan_for_all(disks):
         assert plan.may_need_operator
         assert reason in plan.reason
+
+
+@pytest.mark.parametrize(("revision", "expected"), [(55, Seed("b", 2)), (500, Seed("b", 2, log_source="a"))])
+def test_applied_index_beyond_every_log_counts_only_if_the_data_is_newer_too(revision, expected):
+    def add_database(disk, index, revision):
+        return replace(disk, database=DatabaseReport(replace(disk.position, index=index), revision, {}))
+
+    sound = add_database(create_disk(1, 2, 100), 90, 50)
+    damaged = replace(
+        add_database(create_disk(1, 2, 4196), 4196, revision), log_position=sound.position, is_damaged=True
+    )
+    assert [plan for plan in plan_for_all([damaged, sound, sound]) if not isinstance(plan, Wait)] == [
+        expected
+    ]
 
 
 def test_member_names_a_leader_that_has_left_the_configuration():

@@ -9,7 +9,8 @@ from spotmesh.store.member.process import EtcdProcess
 
 @pytest.mark.parametrize("end", ["listener", "dialer"])
 @pytest.mark.parametrize("is_peer_port", [True, False])
-async def test_only_the_childs_peer_sockets_get_a_timeout(caplog, end, is_peer_port):
+async def test_only_the_childs_peer_sockets_get_a_timeout(caplog, monkeypatch, end, is_peer_port):
+    monkeypatch.delattr("os.pidfd_open", raising=False)
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
         socket.create_connection(listener.getsockname()) as dialer,

@@ -29,7 +29,7 @@ from spotmesh.store.member.messages import (
     LogPosition,
     Report,
 )
-from spotmesh.store.member.verification import find_disk_faults
+from spotmesh.store.member.verification import check_applied_index, find_disk_faults
 
 MIN_VOTER_COUNT = 2
 
@@ -86,7 +86,8 @@ def get_min_voter_count(member_count: int) -> int:
 
 
 def get_disks(reports: Reports) -> dict[str, DiskReport]:
-    return {name: report.disk for name, report in reports.items() if report.disk is not None}
+    disks = {name: report.disk for name, report in reports.items() if report.disk is not None}
+    return {name: check_applied_index(disk, disks.values()) for name, disk in disks.items()}
 
 
 def is_first_start(disks: Mapping[str, DiskReport]) -> bool:

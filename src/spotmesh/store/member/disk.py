@@ -109,7 +109,7 @@ class DataDirectory:
         if database and database.position.index > log.position.index:
             self._applied_index = database.position.index
             position = LogPosition(max(log.position.term, database.position.term), database.position.index)
-            report = replace(report, position=position, is_damaged=True)
+            report = replace(report, position=position, log_position=log.position, is_damaged=True)
         return replace(report, database=database)
 
     def is_log_deleted(self) -> bool:

@@ -54,6 +54,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """Why etcd's last start failed, unless the member has voted since."""
     failure_rank: int = 0
     """0, or highest for the member that failed last as a seed."""
+    log_position: LogPosition | None = None
+    """The log's own end, if position is that of a database which is ahead of it."""
 
 
 class ClusterMember(msgspec.Struct, frozen=True):

@@ -14,9 +14,16 @@ from pathlib import Path
 
 PEER_TIMEOUT_S = 6
 
-_PIDFD_GETFD = 438
-"""The system call's number, since Linux 5.6."""
+_PIDFD_OPEN, _PIDFD_GETFD = 434, 438
+"""The system calls' numbers, since Linux 5.6. Some builds of Python lack os.pidfd_open."""
 _LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def _call_system(number: int, *arguments: int) -> int:
+    if (result := int(_LIBC.syscall(number, *arguments))) < 0:
+        code = ctypes.get_errno()
+        raise OSError(code, f"pidfd system call {number}: {os.strerror(code)}")
+    return result
 
 
 class PeerSockets:
@@ -38,13 +45,15 @@ class PeerSockets:
         self._known_targets = set(descriptors)
 
     def _configure_socket(self, child_descriptor: int) -> None:
-        process_descriptor = os.pidfd_open(self._pid)
-        descriptor = _LIBC.syscall(_PIDFD_GETFD, process_descriptor, child_descriptor, 0)
-        os.close(process_descriptor)
-        if descriptor < 0:
-            if (code := ctypes.get_errno()) != errno.EBADF:
-                raise OSError(code, f"pidfd_getfd: {os.strerror(code)}")
+        process_descriptor = _call_system(_PIDFD_OPEN, self._pid, 0)
+        try:
+            descriptor = _call_system(_PIDFD_GETFD, process_descriptor, child_descriptor, 0)
+        except OSError as error:
+            if error.errno != errno.EBADF:
+                raise
             return
+        finally:
+            os.close(process_descriptor)
         try:
             connection = socket.socket(fileno=descriptor)
         except OSError:  # The child has reused the number for a file.

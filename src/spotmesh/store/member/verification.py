@@ -1,9 +1,32 @@
 """Decides which stopped members' databases must not be copied to the others."""
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+
+from msgspec.structs import replace
 
 from spotmesh.store.member.messages import DiskReport
+
+
+def check_applied_index(disk: DiskReport, disks: Iterable[DiskReport]) -> DiskReport:
+    """Return disk, marked as damaged if its database claims entries that neither a log nor its data shows.
+
+    An entry raises the revision by at most 1, which bounds the revision at the end of a sound log.
+    """
+    if not (disk.log_position and disk.position and disk.database):
+        return disk
+    max_revision = -1
+    for other in disks:
+        has_same_history = (other.cluster_id, other.recovery_ids) == (disk.cluster_id, disk.recovery_ids)
+        if has_same_history and other.position and other.database and not other.is_damaged:
+            if other.position >= disk.position:
+                return disk
+            unapplied_count = other.position.index - other.database.position.index
+            max_revision = max(max_revision, other.database.revision + unapplied_count)
+    if disk.database.revision > max_revision:
+        return disk
+    error = "its applied index is beyond every log"
+    return replace(disk, position=disk.log_position, database=None, database_error=error)
 
 
 def find_suspect_databases(disks: Mapping[str, DiskReport]) -> dict[str, str]:
