@@ -36,3 +36,8 @@ revocation without the token would complete IDs twice. In `tests/ledger/test_ser
 revocation gets 409, and a later one succeeds. If the worker dies between the commit and the marker, or the connection fails
 after the kernel took the marker, nobody knows whether it arrived. Freeing that ID could complete it twice, so no fix is
 possible without storing answers. `test_id_of_a_worker_that_died_before_its_marker_can_be_retried` is expected to fail.
+
+**With all ledgers killed**, requests were also admitted for 5 s, and failed 8 s after their last token. A worker now refuses
+IDs as soon as it has lost the links to all of a shard's servers. It still waits 5 s for a lone server, which may be
+restarting, and after its own pause, which closes every link. The cost is 503s while all servers restart at once, where
+requests used to wait. The test is `test_shard_is_unavailable_at_once_if_all_its_servers_have_gone`.

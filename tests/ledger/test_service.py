@@ -177,6 +177,22 @@ async def test_claim_survives_a_failover(deployment, client):
     assert (await claim_id(client, b"id"))[0] is Verdict.IN_PROGRESS
 
 
+@pytest.mark.parametrize("has_worker_paused", [False, True])
+async def test_shard_is_unavailable_at_once_if_all_its_servers_have_gone(
+    deployment, client, monkeypatch, has_worker_paused
+):
+    monkeypatch.setattr(client_module, "UNAVAILABLE_AFTER_TICKS", 10**6)
+    monkeypatch.setattr(client_module, "LINK_TIMEOUT_TICKS", 10**6 if has_worker_paused else -1)
+    monkeypatch.setattr(client_module, "PAUSE_S", 0.01 if has_worker_paused else 10**6)
+    await asyncio.sleep(0.3)
+    await deployment.stop("s0-0")
+    await wait_until(lambda: asyncio.sleep(0, not any(client._shards[0].links.values())))
+    assert client.is_available == has_worker_paused
+    deployment.start_servers("s0-1")
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    assert client.is_available
+
+
 async def test_restarted_server_stays_a_standby(deployment, client):
     deployment.start_servers("s0-1")
     await deployment.stop("s0-0")

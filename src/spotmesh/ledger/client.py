@@ -9,6 +9,7 @@ import asyncio
 import functools
 import itertools
 import logging
+import math
 import secrets
 import time
 
@@ -38,6 +39,8 @@ COMMIT_TIMEOUT_TICKS = round(8 / TICK_S)
 STALL_TOLERANCE_TICKS = 4
 """When etcd elects a leader, all servers stall and recover together, and a takeover would only add delay. So
 a worker leaves a stalled server only after a standby has been healthy for this long."""
+PAUSE_S = SUSPICION_TICKS * TICK_S
+"""A longer interval between two ticks is a pause of the worker."""
 RECONNECT_INTERVAL_S = 0.3
 CLOCK_REPORT_TICKS = round(1 / TICK_S)
 
@@ -102,7 +105,8 @@ class _ShardClient:
         self.is_in_use = False
         """A server has reported Status.is_in_use."""
         self.stalled_s = 0.0
-        self._last_tick_time = time.monotonic()
+        self._last_tick_time = self._checkpoint_time = time.monotonic()
+        self._last_pause_tick = -math.inf
         self._layout = (shard_index, len(config.shards))
         self._selected: _ServerLink | None = None
         self._tick_count = 0
@@ -211,7 +215,7 @@ class _ShardClient:
         elif standby_links and may_leave:
             selected = standby_links[0]
         else:
-            if links and all(link.is_blocked for link in links):
+            if (links and all(link.is_blocked for link in links)) or self._are_all_servers_lost():
                 self.is_available = False
             return
         if selected is self._selected:
@@ -223,11 +227,20 @@ class _ShardClient:
         self._unsent = Request(self.checkpoint, True, claims=self._claims, commits=commits)
         self._flush()
 
+    def _are_all_servers_lost(self) -> bool:
+        """A lone server may only be restarting, and every server closes the link of a worker that paused."""
+        is_after_pause = time.monotonic() - self._last_tick_time > PAUSE_S or (
+            self._tick_count - self._last_pause_tick <= LINK_TIMEOUT_TICKS
+        )
+        return len(self.links) > 1 and not any(self.links.values()) and not is_after_pause
+
     def advance_tick(self) -> None:
         self._tick_count += 1
         now = time.monotonic()
         if any(link and link.state is ServerState.STALLED for link in self.links.values()):
-            self.stalled_s += min(now - self._last_tick_time, SUSPICION_TICKS * TICK_S)
+            self.stalled_s += min(now - max(self._last_tick_time, self._checkpoint_time), PAUSE_S)
+        if now - self._last_tick_time > PAUSE_S:
+            self._last_pause_tick = self._tick_count
         self._last_tick_time = now
         self.select_server()
         if self._tick_count - self._last_active_tick >= UNAVAILABLE_AFTER_TICKS:
@@ -251,7 +264,7 @@ class _ShardClient:
     def _record_checkpoint(self, link: _ServerLink, checkpoint: Checkpoint) -> None:
         link.checkpoint = checkpoint
         if checkpoint > self.checkpoint:
-            self.checkpoint, self.stalled_s, self._last_tick_time = checkpoint, 0.0, time.monotonic()
+            self.checkpoint, self.stalled_s, self._checkpoint_time = checkpoint, 0.0, time.monotonic()
 
     def _flush(self) -> None:
         # Without a link the message is dropped: the next selection sends every open attempt.
@@ -274,7 +287,7 @@ class LedgerClient:
     def is_available(self) -> bool:
         """False until every shard has had an active server, and while one has had none for 5 s.
 
-        False at once if all servers of a shard are blocked, as by a full store.
+        False at once if all servers of a shard are blocked, as by a full store, or all of several are lost.
         """
         return all(shard.is_available for shard in self._shards)
 
