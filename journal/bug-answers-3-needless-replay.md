@@ -1,13 +1,19 @@
-# A penalty caused a needless replay on llama.cpp (answers-3, partly fixed)
+# A penalty or a thinking budget caused a needless replay (answers-3)
 
 **Found by.** An independent model tester, in the fix of known-13.
 
 **How it showed.** After a cut, a stream with a seed and a penalty paused for as long as it had run.
 
-**Cause.** It was replayed to keep its penalty, although llama.cpp's penalties count the prompt too.
+**Cause.** It was replayed to keep its penalty, although llama.cpp's penalties count the prompt too. So do both engines' thinking
+budgets.
 
-**Fix.** There, such a stream is continued. The pause in the original script is now 1.0 s.
+**Fix.** These streams are continued, and so are those with `frequency_penalty` on vLLM (known-13). The pause in the original
+script is now 1.0 s.
 
-**Test.** `tests/http_engine/test_resume.py`, `test_penalty_that_a_continuation_keeps_does_not_cost_a_replay`.
+**Test.** `tests/http_engine/test_resume.py`, `test_penalty_that_a_continuation_keeps_does_not_cost_a_replay`, and
+`tests/http_engine/test_sampler_state.py`, `test_continuation_keeps_the_samplers_state_without_a_replay`.
 
-**Cost.** None. Other replays still have that pause.
+**What remains.** A deterministic answer with a schema, or with `presence_penalty` on vLLM, is still replayed, because a
+continuation would change it. The latter has a test that is expected to fail.
+
+**Cost.** None.

@@ -231,3 +231,57 @@ def test_interval_between_events_of_many_tokens_is_not_a_hang():
         engine.decoding[0].event_token_count = 32
         assert engine.run(1) >= 1
     assert engine.run(1) == 0
+
+
+def read_prompt(engine, step_token_counts, step_s):
+    read_token_count = 0
+    for token_count in [0, *step_token_counts]:
+        assert not token_count or engine.run(step_s) == 1
+        read_token_count += token_count
+        engine.meter.record_activity("long", engine.now)
+        engine.meter.record_work(engine.now)
+        engine.meter.record_prefill_step("long", read_token_count, engine.now)
+
+
+@pytest.mark.parametrize("step_s", [0.25, 5])
+def test_hang_between_the_batches_of_a_long_prompt_is_noticed_after_a_few_of_their_durations(step_s):
+    engine = Engine(2)
+    engine.meter.has_work_reports = True
+    engine.add_prompt("long", 100_000)
+    engine.add_prompt("queued", 100_000)
+    read_prompt(engine, [512, 512, 512], step_s)
+    assert engine.run(2 * step_s) == 1
+    assert engine.run(4) == 0
+
+
+@pytest.mark.parametrize(("token_count", "excused_s"), [(20_000, 2), (200_000, 20)])
+def test_prompt_that_arrives_after_a_hang_hides_it_for_a_batch_at_its_context(token_count, excused_s):
+    engine = Engine()
+    engine.meter.has_work_reports = True
+    engine.add_prompt("long", 20_000)
+    read_prompt(engine, [2000] * 10, 1)
+    engine.meter.record_first_token("long", engine.now)
+    engine.decoding["long"] = engine.meter._progresses["long"]
+    engine.run(1, 32)
+    engine.add_prompt("next turn", token_count, 1)
+    assert engine.run(excused_s) == 1
+    assert engine.run(1) == 0
+
+
+def test_steps_that_are_not_full_batches_do_not_bound_the_next():
+    engine = Engine(2)
+    engine.meter.has_work_reports = True
+    engine.add_prompt("long", 100_000)
+    read_prompt(engine, [30, 40], 0.25)
+    assert engine.run(60) == 1
+
+
+@pytest.mark.xfail(reason="streams-2", strict=True)
+def test_hang_during_a_long_prompt_is_noticed_without_that_prompts_progress():
+    engine = Engine(2)
+    engine.meter.has_work_reports = True
+    engine.add_prompt("long", 100_000)
+    for _ in range(8):
+        engine.run(0.25)
+        engine.meter.record_work(engine.now)
+    assert engine.run(10) == 0

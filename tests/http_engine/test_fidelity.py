@@ -101,6 +101,12 @@ async def test_random_answers_equal_the_engines_own_after_up_to_three_cuts(name,
             {"stop": ["\nResult"]},
             id="reasoning and a stop string in one event",
         ),
+        pytest.param(
+            {"is_vllm": False, "group_sizes": [10]},
+            "So it is:\nand more",
+            {"limit": 4, "tools": TOOLS},
+            id="held end of the event that reaches the limit",
+        ),
         pytest.param({"is_vllm": False}, "cout << a << b;", {"tools": TOOLS}, id="start of markup"),
         pytest.param(
             {"is_vllm": True},
@@ -316,8 +322,12 @@ async def test_answer_whose_continuation_the_engine_would_alter_is_sealed(endpoi
         assert (await run_attempts(engine, endpoint, build_body(endpoint, **fields))).is_sealed
 
 
-async def test_whole_reply_that_ends_inside_a_call_is_the_engines_own():
-    async with open_server(is_vllm=True, script=f"So{CALL}{CALL}") as (server, engine):
+@pytest.mark.parametrize(("text", "group_size"), [("So", 1), ("So it is", 5)])
+async def test_whole_reply_that_ends_inside_a_call_is_the_engines_own(text, group_size):
+    async with open_server(is_vllm=True, script=text + CALL * 2, group_sizes=[group_size]) as (
+        server,
+        engine,
+    ):
         for limit in range(2, 26):
             body = build_body("chat", limit=limit, stream=False, tools=TOOLS)
             check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
@@ -428,3 +438,33 @@ async def test_automatic_truncation_prevents_a_resume_only_if_it_could_apply(max
             engine, "responses", build_body("responses", limit=20, truncation="auto")
         )
     assert generation.outcome.result() == expected_outcome
+
+
+@pytest.mark.parametrize("endpoint", PATHS)
+async def test_cut_after_the_token_that_fills_the_context_ends_the_answer(endpoint):
+    async with open_server(is_vllm=False, script=" a" * 50, max_model_len=30) as (_, engine):
+        body = build_body(endpoint)
+        uncut = await run_attempts(engine, endpoint, body)
+        resumed = await run_attempts(engine, endpoint, body, after=uncut)
+    assert assemble_answer(endpoint, decode_answer(resumed)) == assemble_answer(
+        endpoint, decode_answer(uncut)
+    )
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("limit", [None, 11])
+async def test_continuation_has_the_hidden_reasoning_in_its_prompt_and_its_counts(limit, stream):
+    body = build_body("chat", include_reasoning=False, limit=limit, stream=stream)
+    options = {"script": "<think>a b c\n</think>So it is and was at all", "group_sizes": [2]}
+    async with open_server(is_vllm=True, accepts_token_ids=False, **options) as (server, engine):
+        await check_every_cut(server, engine, "chat", body)
+
+
+@pytest.mark.parametrize("cut_counts", [[], [5]])
+async def test_each_item_of_a_response_opens_one_part_before_its_text(cut_counts):
+    async with open_server(is_vllm=False, script="<think>a b c d\n</think>So it is") as (server, engine):
+        server.cut_counts = list(cut_counts)
+        events = decode_answer(await run_attempts(engine, "responses", build_body("responses")))
+    for index in range(2):
+        types = [event["type"] for event in events if event.get("output_index") == index]
+        assert types.count("response.content_part.added") == 1 and types[1] == "response.content_part.added"

@@ -216,6 +216,29 @@ async def test_text_is_delivered_without_the_trailing_whitespace_that_a_template
     assert server.requests[-1]["messages"][-1]["content"][0]["text"] == "".join(texts).rstrip()
 
 
+@pytest.mark.parametrize("has_schema", [False, True])
+@pytest.mark.parametrize(
+    ("item_type", "delta_fields"),
+    [
+        ("reasoning", {"type": "response.reasoning_summary_text.delta", "summary_index": 0}),
+        ("message", {"type": "response.output_text.delta", "logprobs": [{"token": "a"}]}),
+    ],
+)
+async def test_summary_and_log_probabilities_stream_and_seal(item_type, delta_fields, has_schema):
+    added = {"type": "response.output_item.added", "item": {"id": "a", "type": item_type}}
+    body = build_body("responses", "text") | (
+        {"text": {"format": {"type": "json_object"}}} if has_schema else {}
+    )
+    async with open_engine() as (server, engine):
+        engine.shapes_by_endpoint["responses"] = ALL_SHAPES
+        server.scripted_reply = (
+            200,
+            format_events([added, *[delta_fields | {"item_id": "a", "delta": "a"}] * 3]),
+        )
+        cut = await run_generation(engine, "responses", body)
+    assert (len(cut.outputs), cut.is_sealed) == ((0, False) if has_schema else (3, True))
+
+
 async def record_server(name, upstream_url):
     async with attach_recording(name, upstream_url) as engine:
         print(engine.shapes_by_endpoint, flush=True)

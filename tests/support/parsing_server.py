@@ -225,7 +225,7 @@ class ParsingServer:
         prompt_ids, is_chat = self._encode_prompt(fields), "messages" in fields
         free_count = self.max_model_len - len(prompt_ids)
         limit = fields.get("max_tokens") or free_count
-        if limit > free_count and self.is_vllm:
+        if free_count < 1 or (limit > free_count and self.is_vllm):
             raise web.HTTPBadRequest(text="max_tokens exceeds the context")
         given_ids, token_ids = self._generate_ids(prompt_ids, fields)
         given_text = self.decode_ids(given_ids) if is_chat else ""

@@ -92,7 +92,7 @@ class RecordedGeneration:
     def record_activity(self):
         self.activity_count += 1
 
-    def record_work(self):
+    def record_work(self, read_token_count):
         pass
 
     def allow_silence(self):

@@ -32,8 +32,8 @@ class Generation(Protocol):
     def record_activity(self) -> None:
         """The engine sent something other than a token, such as a comment or its prefill progress."""
 
-    def record_work(self) -> None:
-        """The engine reported progress of a prefill. Unlike a comment, that shows that its model runs."""
+    def record_work(self, read_token_count: int) -> None:
+        """The engine has read this much of the prompt. Unlike a comment, that shows that its model runs."""
 
     def allow_silence(self) -> None:
         """The engine may keep part of the answer to itself for any time, as some do with a tool call."""

@@ -113,8 +113,10 @@ class ForwardedGeneration:
     def record_activity(self) -> None:
         self._meter.record_activity(self, time.monotonic())
 
-    def record_work(self) -> None:
-        self._meter.record_work(time.monotonic())
+    def record_work(self, read_token_count: int) -> None:
+        now = time.monotonic()
+        self._meter.record_work(now)
+        self._meter.record_prefill_step(self, read_token_count, now)
 
     def allow_silence(self) -> None:
         self._progress.may_be_silent = True

@@ -43,7 +43,7 @@ class _Probe:
     def record_activity(self) -> None:
         pass
 
-    def record_work(self) -> None:
+    def record_work(self, read_token_count: int) -> None:
         pass
 
     def expect_silence(self) -> None:

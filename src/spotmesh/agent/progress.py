@@ -37,6 +37,7 @@ class Progress:
     active_at: float
     silent_since: float
     """The last token, or the time by which the first was due. Signs of work do not advance it."""
+    prompt_token_count: int
     has_long_prompt: bool
     is_predicted_long: bool
     """The prompt is long even without the part that is probably cached."""
@@ -54,6 +55,12 @@ class Progress:
     has_activity: bool = False
     first_token_at: float | None = None
     sampled_token_count: int = 0
+    read_token_count: int = 0
+    """Of the prompt, if the engine reports that."""
+    step_token_count: int = 0
+    stepped_at: float = math.inf
+    max_step_s: float = math.inf
+    """How long a step of the engine may take, once this prompt has shown the size of its batches."""
     missed_token_count: int = 0
     """How far the fastest generation has advanced since this one's last token."""
 
@@ -69,7 +76,9 @@ class ProgressMeter:
         """The engine reports its work, so comments alone explain only a short silence."""
         self.needs_work_report = False
         """The last sample had no token, although a generation awaited its first or was silent by design."""
-        self._worked_at = -math.inf
+        self._worked_at = self._token_at = -math.inf
+        self._deepest_step = 1, math.inf
+        """read_token_count and max_step_s of the full batch with the longest context."""
         self._replica = replica
         self._prefill = prefill
         self._progresses: dict[Hashable, Progress] = {}
@@ -109,6 +118,7 @@ class ProgressMeter:
             active_at=now,
             worked_at=now,
             excused_until=self._worked_at + DURATION_TOLERANCE * MIN_ACTIVITY_INTERVAL_S,
+            prompt_token_count=prompt_token_count,
             has_long_prompt=cold_s > SPEED_WINDOW_S,
             is_predicted_long=min(cold_s, wait_s) > SPEED_WINDOW_S,
         )
@@ -146,6 +156,21 @@ class ProgressMeter:
             if self.speed < HUNG_SPEED:
                 self.reset_speed()
 
+    def record_prefill_step(self, key: Hashable, read_token_count: int, now: float) -> None:
+        """Two equal steps of one prompt are full batches, so no later step takes much longer."""
+        progress = self._progresses[key]
+        token_count = read_token_count - progress.read_token_count
+        if token_count > 0 and progress.stepped_at < now:
+            step_s = DURATION_TOLERANCE * max(now - progress.stepped_at, MIN_ACTIVITY_INTERVAL_S)
+            if progress.max_step_s < math.inf:
+                progress.max_step_s = max(progress.max_step_s, step_s)
+            elif token_count == progress.step_token_count:
+                progress.max_step_s = step_s
+            if token_count == progress.step_token_count:
+                self._deepest_step = max(self._deepest_step, (read_token_count, progress.max_step_s))
+            progress.step_token_count = token_count
+        progress.read_token_count, progress.stepped_at = read_token_count, now
+
     def is_silent(self, key: Hashable) -> bool:
         return self._progresses[key].is_silent
 
@@ -173,7 +198,11 @@ class ProgressMeter:
         self.needs_work_report = not token_count and any(
             each.first_token_at is None or each.may_be_silent for each in waiting
         )
-        is_prefilling = any(_is_long_prefill(progress, token_count, now) for progress in waiting)
+        if token_count:
+            self._token_at = now
+        is_prefilling = not self._is_step_overdue(waiting, now) and any(
+            _is_long_prefill(progress, token_count, now) for progress in waiting
+        )
         if token_count or is_prefilling or (not self.is_measuring and self.speed >= HUNG_SPEED):
             self._generated_at = now
         if self._has_recent_activity(waiting, now) or is_prefilling:
@@ -214,6 +243,16 @@ class ProgressMeter:
                 # A working engine may still be reading the prompt, and its first sign of work may come late.
                 stalls.append((key, 0.0 if progress.first_token_at is None else duration_s))
         return stalls
+
+    def _is_step_overdue(self, waiting: list[Progress], now: float) -> bool:
+        """The engine reports work between two batches. Their time grows at most linearly with the context."""
+        prompts = [each for each in waiting if each.first_token_at is None]
+        if not (prompts and self.has_work_reports):
+            return False
+        context_token_count, max_step_s = self._deepest_step
+        max_step_s *= max(1.0, max(each.prompt_token_count for each in prompts) / context_token_count)
+        started_at = max(self._worked_at, self._token_at, min(each.worked_at for each in prompts))
+        return now - started_at > min(max_step_s, *(each.max_step_s for each in prompts))
 
     def _has_recent_activity(self, waiting: list[Progress], now: float) -> bool:
         measured = [progress for progress in waiting if not progress.is_silent]

@@ -76,9 +76,11 @@ class Answer:
         "_generation",
         "_held",
         "_held_characters",
+        "_hidden_texts",
         "_is_replayed",
         "_labels",
         "_last_label",
+        "_max_model_len",
         "_open_call_index",
         "_open_label",
         "_output",
@@ -100,7 +102,9 @@ class Answer:
         traits: EngineTraits,
         withheld: Collection[WithheldOutput] = WITHHELD_OUTPUTS,
         max_tokens: int | None = None,
+        max_model_len: int | None = None,
     ) -> None:
+        self._max_model_len = max_model_len
         self.request = parse_answer_request(generation.request, traits, max_tokens)
         self._generation = generation
         self._traits = traits
@@ -129,6 +133,8 @@ class Answer:
             keeps_whitespace=self._traits.keeps_trailing_whitespace or not self.request.is_chat,
         )
         self._held_characters = self._held.characters
+        self._hidden_texts: dict[str, str] | None = None if prefix.texts else {}
+        """Reasoning that the client does not see. None once the transcript has it."""
         self._withheld_delta: JsonObject = {}
         self._open_call_index: int | None = None
         self._arguments = ""
@@ -144,9 +150,11 @@ class Answer:
 
     @property
     def is_at_limit(self) -> bool:
-        """Whether the cut came between the last token that max_tokens allows and the completion marker."""
-        limit = self.request.get_token_limit()
-        return limit is not None and self.prefix.token_count >= limit and not self.prefix.is_sealed
+        """Whether the cut followed the last token that max_tokens or the context allows."""
+        prefix, limit = self.prefix, self.request.get_token_limit()
+        # A server that shifts its context may have gone beyond it.
+        fills_context = prefix.prompt_tokens + prefix.token_count == self._max_model_len
+        return not prefix.is_sealed and (fills_context or (limit is not None and prefix.token_count >= limit))
 
     def correct_token_count(self, token_count: int) -> None:
         """Replace the count of the prefix, also for later resumes."""
@@ -168,7 +176,7 @@ class Answer:
         """After ReplayDivergedError, call discard_attempt() and plan again."""
         self._check_prefix()
         self._reset(self.prefix)
-        self._replay, self._is_replayed = Replay(self.prefix), True
+        self._replay, self._is_replayed = Replay(self.prefix, self.request.omits_reasoning), True
         return self.request.fields
 
     def discard_attempt(self) -> None:
@@ -307,7 +315,9 @@ class Answer:
             if self._verifier:
                 self._verifier.check_labels(delta)
             for label in REASONING_LABELS:
-                delta.pop(label, None)
+                text = delta.pop(label, None)
+                if text and self._hidden_texts is not None:
+                    self._hidden_texts[label] = self._hidden_texts.get(label, "") + text
 
     def _find_unresumable_kind(self, delta: JsonObject) -> WithheldOutput | str | None:
         request = self.request
@@ -315,11 +325,15 @@ class Answer:
             return kind
         if self._labels.issuperset(delta) or not request.is_streaming:
             return None
-        self._labels.update(delta)
+        self._labels.update(delta, self._hidden_texts or ())
         return find_obstacle(request, self._traits, self._labels)
 
     def _deliver_pieces(self, pieces: list[Piece]) -> None:
         output, self.has_new_output = self._output, True
+        if self._hidden_texts is not None and any(piece.delta for piece in pieces):
+            if self._hidden_texts and self._state is _State.DELIVERING:
+                output.add_delta({}, NO_EXTRAS, Entry(0, self._hidden_texts))
+            self._hidden_texts = None
         for delta, token_count, token_ids, extras, may_hide_tokens in pieces:
             if self._state is _State.SEALED:
                 output.add_delta(delta, extras, None)

@@ -124,6 +124,8 @@ class AnswerOutput:
         """Return the body of a non-streaming reply. delta is what was withheld."""
         self._close_run()
         texts = decode_transcript(b"".join(self._taken_entries + self._entries)).texts
+        if self._request.omits_reasoning:
+            texts = {label: text for label, text in texts.items() if label == CONTENT}
         message = delta | {label: text + delta.get(label, "") for label, text in texts.items()}
         choice = {"index": 0, "logprobs": None, **extras.choice, "finish_reason": finish_reason}
         reply = extras.event | usage_fields | self._head | {"choices": [choice]}

@@ -1,5 +1,6 @@
 """Resumes by generating the answer again from its start, where a prompt cannot restore the engine's state."""
 
+from spotmesh.agent.answer.deltas import CONTENT
 from spotmesh.agent.answer.errors import NotResumableError
 from spotmesh.agent.answer.held_text import Piece
 from spotmesh.agent.answer.transcript import Prefix
@@ -10,8 +11,8 @@ class ReplayDivergedError(NotResumableError):
 
 
 class Replay:
-    def __init__(self, prefix: Prefix) -> None:
-        self._texts = dict(prefix.texts)
+    def __init__(self, prefix: Prefix, omits_reasoning: bool) -> None:
+        self._texts = {CONTENT: prefix.content} if omits_reasoning else dict(prefix.texts)
         self._token_count = prefix.token_count
 
     @property

@@ -103,8 +103,8 @@ class HttpEngine:
             token_limit = fields.get(dialect.limit_field) or self._max_tokens
         else:
             parsed = parse_answer_request(request, self.traits, self._max_tokens)
-            shows_reasoning = parsed.is_chat and self.traits.reasons_by_default and not parsed.omits_reasoning
-            label_sets = (TEXT_LABELS - {CONTENT}, TEXT_LABELS) if shows_reasoning else ({CONTENT},)
+            has_reasoning = parsed.is_chat and self.traits.reasons_by_default
+            label_sets = (TEXT_LABELS - {CONTENT}, TEXT_LABELS) if has_reasoning else ({CONTENT},)
             is_resumable = not any(find_obstacle(parsed, self.traits, labels) for labels in label_sets)
             token_limit = parsed.get_token_limit()
         return 0 if is_resumable else token_limit or 0
@@ -239,7 +239,9 @@ class HttpEngine:
     async def _run_exchange(self, generation: Generation, max_tokens: int | None) -> None:
         shapes, withheld = self.shapes_by_endpoint.get(generation.request.endpoint), self._config.withhold
         if shapes is None:
-            await Exchange(self._client, generation, self.traits, withheld, max_tokens).run()
+            await Exchange(
+                self._client, generation, self.traits, withheld, max_tokens, self.max_model_len
+            ).run()
         else:
             exchange = TypedExchange(self._client, generation, self.traits, self.max_model_len, max_tokens)
             await exchange.run(shapes, withheld)

@@ -41,12 +41,13 @@ class Exchange:
         traits: EngineTraits,
         withheld: Collection[WithheldOutput],
         max_tokens: int | None,
+        max_model_len: int | None,
     ) -> None:
         self._client = client
         self._generation = generation
         self._traits = traits
         self._withheld = withheld
-        self._answer = Answer(generation, traits, withheld, max_tokens)
+        self._answer = Answer(generation, traits, withheld, max_tokens, max_model_len)
         self._request = self._answer.request
         self._path = CHAT_PATH if self._request.is_chat else COMPLETIONS_PATH
 
@@ -74,13 +75,13 @@ class Exchange:
         if prefers_replay and await self._try_replay():
             return
         try:
-            fields = None if answer.is_at_limit else await self._plan_continuation()
+            fields = await self._plan_continuation()
         except NotResumableError:
             if not prefers_replay and await self._try_replay():
                 return
             raise
         if fields is None:
-            prefix.token_count = request.get_token_limit() or prefix.token_count
+            prefix.token_count = min(prefix.token_count, request.get_token_limit() or prefix.token_count)
             prefix.prompt_tokens = prefix.prompt_tokens or await self._fetch_prompt_count(Prefix())
             answer.finish(Ending("length", 0))
             return
@@ -92,9 +93,12 @@ class Exchange:
                 raise
 
     async def _plan_continuation(self) -> JsonObject | None:
-        """Return None if the prefix turns out to have reached the token limit."""
+        """Return None if the prefix has reached the token limit. Planning may withdraw some of its tokens."""
+        answer = self._answer
+        if answer.is_at_limit and not answer.prefix.may_hide_tokens:
+            return None
         fields = await self._plan_from_token_ids() or await self._plan_from_text()
-        return fields and await self._restore_sampler_state(fields)
+        return None if fields is None or answer.is_at_limit else await self._restore_sampler_state(fields)
 
     async def _relay_continuation(self, fields: JsonObject) -> None:
         try:

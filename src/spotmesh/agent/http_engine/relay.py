@@ -39,7 +39,7 @@ class StreamRelay:
         answer: Answer,
         traits: EngineTraits,
         record_activity: Callable[[], None],
-        record_work: Callable[[], None] = lambda: None,
+        record_work: Callable[[int], None] = lambda _: None,
     ) -> None:
         self._record_work = record_work
         self._record_activity = record_activity
@@ -75,8 +75,8 @@ class StreamRelay:
 
     def handle_payload(self, payload: bytes) -> None:
         fields, reply = parse_reply(payload)
-        if "prompt_progress" in fields:
-            self._record_work()
+        if reply.prompt_progress:
+            self._record_work(reply.prompt_progress.processed)
         if counts := reply.get_prompt_counts():
             self._answer.record_prompt(*counts)
         choices = reply.choices or [Choice()]
@@ -156,7 +156,9 @@ class StreamRelay:
         for call_index, text in list_arguments(delta):
             self._arguments.add_text(call_index, text)
         if delta or token_count:
-            self._ends_in_text = bool(delta) and delta.keys() <= TEXT_LABELS
+            # The last of several tokens may have opened a call, of which the parser shows nothing yet.
+            may_hide_markup = token_count > 1 and choice.finish_reason != "stop"
+            self._ends_in_text = bool(delta) and delta.keys() <= TEXT_LABELS and not may_hide_markup
         token_ids = (request.uses_token_ids and choice.token_ids) or ()
         return Piece(delta, token_count, token_ids, may_hide_tokens=token_count > 1)
 

@@ -48,6 +48,10 @@ class Timings(msgspec.Struct):
     predicted_n: int | None = None
 
 
+class PromptProgress(msgspec.Struct):
+    processed: int = 0
+
+
 class Choice(msgspec.Struct):
     index: int = 0
     finish_reason: str | None = None
@@ -70,6 +74,7 @@ class Reply(msgspec.Struct):
     choices: list[Choice] | None = None
     usage: Usage | None = None
     timings: Timings | None = None
+    prompt_progress: PromptProgress | None = None
 
     def get_generated_token_count(self) -> int | None:
         """Return the server's running total, if this event carries one."""

@@ -31,6 +31,8 @@ class Prefix:
     event_count: int = 0
     is_at_limit: bool = False
     """The continuation has one token, which is discarded, only to obtain the server's final events."""
+    is_omitted: bool = False
+    """It fills the context, so that request has only the client's prompt."""
 
 
 _decode_lines = msgspec.json.Decoder(Entry | Literal["seal"]).decode_lines
@@ -73,6 +75,7 @@ class Splicer:
         self._dialect = dialect
         self._token_count = prefix.token_count
         self._is_at_limit = prefix.is_at_limit
+        self._given_count = 0 if prefix.is_omitted else prefix.token_count
         self._blocks: list[Block | None] = [replace(block) for block in prefix.blocks]
         self._indexes: dict[int, int] = {}
         """The client's index of each of the server's other blocks."""
@@ -87,9 +90,9 @@ class Splicer:
             closing_events = self._close_blocks()
             if self._is_at_limit:
                 dialect.counts = dialect.counts._replace(completion_tokens=0)
-            dialect.extend_final_event(event, self._blocks, self._token_count)
+            dialect.extend_final_event(event, self._blocks, self._token_count, self._given_count)
             return [*closing_events, (event, role)]
-        if role is not Role.OTHER:
+        if role not in (Role.OTHER, Role.DETAIL):
             return []
         if (index := event.get(dialect.index_field)) is None:
             return [(event, role)]

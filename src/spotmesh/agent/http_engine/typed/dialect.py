@@ -17,6 +17,8 @@ class Role(enum.Enum):
     """It opens or describes a block of text or reasoning, and adds no output."""
     CLOSING = enum.auto()
     """The last event of such a block."""
+    DETAIL = enum.auto()
+    """Output of such a block that cannot be continued, such as a summary or text with log probabilities."""
     OTHER = enum.auto()
     """Output that cannot be continued, such as a tool call, or an event of an unknown type."""
     FINAL = enum.auto()
@@ -79,6 +81,10 @@ class Dialect:
         """Classify the server's event, and give it the answer's identity. Raise if it reports a failure."""
         raise NotImplementedError
 
+    def list_omitted_events(self, text: Text) -> list[JsonObject]:
+        """Return the events that SDKs need before text, and that the server has not sent."""
+        return []
+
     def read_reply(self, reply: JsonObject) -> None:
         """The same for a non-streaming reply."""
         raise NotImplementedError
@@ -102,9 +108,12 @@ class Dialect:
     def format_closing(self, index: int, block: Block) -> list[JsonObject]:
         raise NotImplementedError
 
-    def extend_final_event(self, event: JsonObject, blocks: list[Block | None], token_count: int) -> None:
+    def extend_final_event(
+        self, event: JsonObject, blocks: list[Block | None], token_count: int, given_count: int
+    ) -> None:
         """Make a continuation's final event describe the whole answer.
 
-        blocks is the client's output, with None for each other block. token_count is that of the prefix.
+        blocks is the client's output, with None for each other block. token_count is that of the prefix,
+        of which given_count were in the prompt.
         """
         raise NotImplementedError

@@ -163,11 +163,14 @@ class TypedExchange:
             raise NotResumableError("the prefix spells a special token")
         # A template may add tokens to a continued message, so the baseline is a message of one token.
         baseline = Prefix([Block("text", "a", "msg_probe")], 1) if shape == ("text",) else Prefix()
-        prompt_count = None
+        baseline_count = prompt_count = None
         with contextlib.suppress(RequestRejectedError):
             baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
             prompt_count = await self._fetch_prompt_count(prefix)
             prefix.token_count = max(prefix.token_count, prompt_count - baseline_count)
+        if baseline_count and baseline_count + prefix.token_count == self._max_model_len:
+            prefix.is_at_limit = prefix.is_omitted = True
+            return self._fields | {self._dialect.limit_field: 1}
         max_prompt_count = (self._max_model_len or 0) - (self._fields.get(self._dialect.limit_field) or 1)
         if self._fields.get("truncation") == "auto" and (prompt_count or math.inf) >= max_prompt_count:
             raise NotResumableError("the engine may truncate the continued prompt")

@@ -42,7 +42,7 @@ class MessagesDialect(Dialect):
                 delta = event["delta"]
                 if (block_type := delta["type"].removesuffix("_delta")) in _KINDS:
                     return Text(event["index"], _KINDS[block_type], delta[block_type])
-                return Role.STRUCTURE if block_type == "signature" else Role.OTHER
+                return Role.STRUCTURE if block_type == "signature" else Role.DETAIL
             case "content_block_start":
                 block = event["content_block"]
                 if block["type"] in _KINDS and not block.get(block["type"]):
@@ -86,7 +86,9 @@ class MessagesDialect(Dialect):
     def format_closing(self, index: int, block: Block) -> list[JsonObject]:
         return [{"type": "content_block_stop", "index": index}]
 
-    def extend_final_event(self, event: JsonObject, blocks: list[Block | None], token_count: int) -> None:
+    def extend_final_event(
+        self, event: JsonObject, blocks: list[Block | None], token_count: int, given_count: int
+    ) -> None:
         # The client keeps the input counts of the first message_start.
         if event["type"] == "message_delta":
             event["usage"] = {"output_tokens": token_count + self.counts.completion_tokens}

@@ -104,6 +104,9 @@ class TypedRelay:
                 self._generation.record_activity()
                 return False
             role = self._dialect.read_event(event)
+            if isinstance(role, Text) and not self._splicer:
+                for omitted_event in self._dialect.list_omitted_events(role):
+                    self._queue_event(omitted_event, Role.STRUCTURE)
             for pair in self._splicer.splice_event(event, role) if self._splicer else [(event, role)]:
                 self._queue_event(*pair)
         return event["type"] in self._dialect.last_event_types
@@ -118,7 +121,7 @@ class TypedRelay:
         )
 
     def _queue_event(self, event: JsonObject, role: Text | Role) -> None:
-        if isinstance(role, Text) or role is Role.OTHER:
+        if isinstance(role, Text) or role in (Role.OTHER, Role.DETAIL):
             self._add_pending_events()
         if self._pending_events or (self._has_stop and isinstance(role, Text)):
             self._pending_events.append((event, role))
@@ -142,6 +145,11 @@ class TypedRelay:
             self._is_held_resumable, self._has_other_output = False, True
             # A client may run a tool on the event that closes its call, so only a delta releases events.
             self._record_tokens(arguments_text, is_released="delta" in event)
+        elif role is Role.DETAIL:
+            self._is_withholding |= "text" in self._withheld
+            self._is_held_resumable = False
+            delta = event.get("delta")
+            self._record_tokens(delta if isinstance(delta, str) else "", is_released=bool(delta))
         else:
             self._closed_count += role is Role.CLOSING
             self._is_withholding |= role is Role.FINAL

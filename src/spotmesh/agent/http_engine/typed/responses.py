@@ -56,6 +56,10 @@ class ResponsesDialect(Dialect):
         super().__init__(identity)
         self._indexes_by_id: dict[str, int] = {}
         self._item_count = 0
+        self._text_indexes: set[int] = set()
+        """Of the items that are messages or reasoning."""
+        self._part_indexes: set[int] = set()
+        """Of the items that have a part."""
 
     @staticmethod
     def format_prefix(blocks: list[Block]) -> list[JsonObject]:
@@ -78,10 +82,21 @@ class ResponsesDialect(Dialect):
                 event["output_index"], _KINDS_BY_DELTA_TYPE[event_type], event["delta"], event["item_id"]
             )
         if event_type in _PART_EVENT_TYPES and not event["content_index"]:
+            self._part_indexes.add(event["output_index"])
             return Role.STRUCTURE
         if (item := event.get("item")) and item["type"] in _TEXT_ITEM_TYPES:
+            self._text_indexes.add(event["output_index"])
+            if item.get("content"):
+                self._part_indexes.add(event["output_index"])
             return Role.CLOSING if event_type == "response.output_item.done" else Role.STRUCTURE
-        return Role.OTHER
+        return Role.DETAIL if event.get("output_index") in self._text_indexes else Role.OTHER
+
+    def list_omitted_events(self, text: Text) -> list[JsonObject]:
+        """llama.cpp opens no part in a reasoning item."""
+        if text.block_index in self._part_indexes:
+            return []
+        self._part_indexes.add(text.block_index)
+        return self.format_opening(text.block_index, Block(text.kind, id=text.block_id))[1:]
 
     def read_reply(self, reply: JsonObject) -> None:
         if (status := reply.get("status")) not in ("completed", "incomplete"):
@@ -140,7 +155,9 @@ class ResponsesDialect(Dialect):
             {"type": "response.output_item.done", "output_index": index, "item": _format_whole_item(block)},
         ]
 
-    def extend_final_event(self, event: JsonObject, blocks: list[Block | None], token_count: int) -> None:
+    def extend_final_event(
+        self, event: JsonObject, blocks: list[Block | None], token_count: int, given_count: int
+    ) -> None:
         response = event["response"]
         other_items = [item for item in response["output"] if item["type"] not in _TEXT_ITEM_TYPES]
         if len(other_items) != blocks.count(None):
@@ -149,7 +166,7 @@ class ResponsesDialect(Dialect):
         if response.get(self.limit_field):
             response[self.limit_field] += token_count
         if usage := response.get("usage"):
-            usage["input_tokens"] = input_tokens = max(0, usage["input_tokens"] - token_count)
+            usage["input_tokens"] = input_tokens = max(0, usage["input_tokens"] - given_count)
             usage["output_tokens"] = self.counts.completion_tokens + token_count
             usage["total_tokens"] = input_tokens + usage["output_tokens"]
             usage["input_tokens_details"] = {
