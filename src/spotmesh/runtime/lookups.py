@@ -33,9 +33,10 @@ async def resolve_host(host: str) -> list[str]:
         ipaddress.ip_address(host)
         return [host]
     if (lookup := _lookups.get(host)) is None or lookup.done():
-        _lookups[host] = lookup = Future()
+        lookup = Future()
         lookup.set_running_or_notify_cancel()
         threading.Thread(target=_run_lookup, args=(host, lookup), daemon=True).start()
+        _lookups[host] = lookup
     if host not in _last_addresses:
         return await asyncio.wrap_future(lookup)
     with contextlib.suppress(OSError):
