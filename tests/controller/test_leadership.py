@@ -201,3 +201,14 @@ def test_leader_that_reaches_neither_markets_nor_peers_offers_its_lease(start_wo
     world.run_for(200)
     assert count_terms(world) == 2
     assert (world.leader is not former_leader) == is_standby_running
+
+
+def test_last_controller_terminates_silent_machines_although_it_offers_its_lease(start_world):
+    controllers = {f"controller-{index}": ControllerConfig("", "") for index in range(2)}
+    world = start_world(
+        build_config(2, 1, controllers=controllers, silent_replica_timeout_s=400), controller_count=1
+    )
+    machine = world.list_machines()[0]
+    world.markets["r0"].capacity["on-demand"] = 0
+    machine.is_silent = True
+    world.run_until(lambda: not machine.is_running, 800)

@@ -24,9 +24,9 @@ SUPERSET_CHECK_COUNT = 5
 ABSTENTION_S = 15.0
 """A leader that stepped down does not campaign for this long."""
 OFFER_DURATION_S = 3.0
-OFFER_INTERVAL_S = 300.0
-"""A leader with poor connectivity whose peers do not answer cannot compare itself with them. This often, it
-leaves the election to them for OFFER_DURATION_S."""
+MIN_OFFER_INTERVAL_S = 300.0
+"""A leader with poor connectivity whose peers do not answer cannot compare itself with them, so it leaves the
+election to them for OFFER_DURATION_S. The interval doubles, because a new term restarts the timeouts."""
 UNKNOWN_PEER = ""
 
 logger = logging.getLogger(__name__)
@@ -48,7 +48,8 @@ class Candidate:
         self._rng = rng
         self._fetch_peer_statuses = fetch_peer_statuses
         self._term: Term | None = None
-        self._offered_at = -math.inf
+        self._next_offer_at = -math.inf
+        self._offer_interval_s = MIN_OFFER_INTERVAL_S
         self._peer_agent_counts: dict[str, int] = {}
         """As of the previous check."""
 
@@ -96,7 +97,9 @@ class Candidate:
                 if loss.done():
                     logger.warning("leadership lost: %s", loss.result().value)
                 elif better_peer.result() == UNKNOWN_PEER:
-                    abstention_s, self._offered_at = OFFER_DURATION_S, self._observer.get_time()
+                    abstention_s = OFFER_DURATION_S
+                    self._next_offer_at = self._observer.get_time() + self._offer_interval_s
+                    self._offer_interval_s *= 2
                     logger.warning("stepping down: markets or agents are unreachable, and no peer answers")
                 else:
                     abstention_s = ABSTENTION_S
@@ -129,12 +132,14 @@ class Candidate:
         # Ready replicas are no measure: a replica is not ready until the leader has heard its agent.
         agent_count = observer.count_reporting_agents()
         connectivity = self._compute_connectivity(len(regions), agent_count)
+        if connectivity > MIN_CONNECTIVITY:
+            self._next_offer_at, self._offer_interval_s = -math.inf, MIN_OFFER_INTERVAL_S
         previous_counts, self._peer_agent_counts = self._peer_agent_counts, {}
         machine_count = sum(record.machine_id is not None for record in observer.mirror.records.values())
         if connectivity >= 1 and len(routers) == len(router_statuses) and agent_count >= machine_count:
             return {}
         peers, statuses = {}, await self._fetch_peer_statuses()
-        is_offer_due = observer.get_time() - self._offered_at >= OFFER_INTERVAL_S
+        is_offer_due = observer.get_time() >= self._next_offer_at
         if not statuses and len(observer.config.controllers) > 1:
             return (
                 {UNKNOWN_PEER: SUPERSET_CHECK_COUNT}
