@@ -96,3 +96,10 @@ def test_full_fleet_only_probes_an_unreachable_region_that_its_floor_needs(start
         assert count_usable_machines(world) >= 5
     set_link_count(world, "r0", 1)
     world.run_until(lambda: count_usable_machines(world) == 6 and world.holds_floor(), 70)
+
+
+@pytest.mark.xfail(reason="records-3: a replica without links may be in no worker's subset", strict=True)
+def test_single_unreachable_replica_in_a_reachable_zone_gets_a_successor(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3))
+    world.list_machines()[0].router_link_count = 0
+    world.run_until(lambda: count_usable_machines(world) >= 3, 70)
