@@ -70,6 +70,21 @@ async def test_call_leaves_a_hung_leader_that_answers_probes_first(tmp_path, mon
         await store.close()
 
 
+async def test_idle_watch_leaves_a_member_that_answers_only_progress_requests(
+    etcd_cluster, prefix, monkeypatch
+):
+    store = etcd_cluster.open_store()
+    revision = await store.commit([], [Put(prefix, b"")])
+    watch = store.watch_range(prefix, prefix + "\0", revision - 1)
+    await anext(watch)
+    monkeypatch.setattr(etcd_module, "WATCH_TIMEOUT_S", 1)
+    for endpoint in store._endpoints:
+        endpoint.kv.Range = lambda *_, **__: asyncio.Event().wait()
+    with pytest.raises(WatchInterruptedError):
+        await asyncio.wait_for(anext(watch), 10)
+    await store.close()
+
+
 async def test_watch_from_a_compacted_revision_is_interrupted(etcd_cluster, prefix):
     store = etcd_cluster.open_store()
     revisions = [await store.commit([], [Put(prefix, b"")]) for _ in range(3)]

@@ -47,6 +47,7 @@ WATCH_PING_INTERVAL_S = 0.5
 WATCH_TIMEOUT_S = 4.0
 
 _NO_SPACE_MESSAGE = "database space exceeded"
+_CHECK_REQUEST = rpc.RangeRequest(key=b"\0", count_only=True)
 _REQUIRE_LEADER = (("hasleader", "true"),)
 """Makes a member without a leader reject calls and cancel watches, instead of holding them."""
 
@@ -301,13 +302,27 @@ class EtcdStore:
             self._route_expires_at = time.monotonic() + ROUTE_IDLE_TIMEOUT_S
 
     async def _read_watch(self, route: Route, stream: Any, request: Any = None) -> Any:
-        """Return the next response. An idle stream is pinged with a progress request."""
+        """Return the next response. An idle stream is pinged with a progress request.
+
+        A member whose disk hangs still answers those, so it must first serve a linearizable read.
+        """
+
+        async def check_member(read: asyncio.Task[Any]) -> None:
+            check = asyncio.ensure_future(route.endpoint.kv.Range(_CHECK_REQUEST, metadata=_REQUIRE_LEADER))
+            try:
+                await asyncio.wait([read, check], return_when=asyncio.FIRST_COMPLETED)
+                if check.done():
+                    check.result()
+            finally:
+                check.cancel()
 
         async def exchange_messages() -> Any:
             read = asyncio.create_task(stream.read())
             try:
                 if request is None:
                     await asyncio.wait([read], timeout=WATCH_PING_INTERVAL_S)
+                    if not read.done():
+                        await check_member(read)
                 if not read.done():
                     await stream.write(request or rpc.WatchRequest(progress_request={}))
                 return await read
@@ -318,7 +333,7 @@ class EtcdStore:
         try:
             async with asyncio.timeout(WATCH_TIMEOUT_S):
                 response = await self._await_response(
-                    route, exchange_messages(), WATCH_PING_INTERVAL_S + SLOW_CALL_S
+                    route, exchange_messages(), WATCH_PING_INTERVAL_S + 2 * SLOW_CALL_S
                 )
         except TimeoutError:
             self._route = None
