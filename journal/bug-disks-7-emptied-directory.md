@@ -6,6 +6,9 @@
 
 **Cause.** It read its disk once per stop.
 
-**Fix.** A waiting member reads its disk again, as a new incarnation, once its log's directory is gone.
+**Fix.** `/readyz` and the runbook now say to restart the member too. The original script, which does not, still fails.
 
-**Test.** `tests/store/test_member_faults.py`, `test_member_with_a_foreign_disk_joins_once_that_is_emptied`.
+**Failed attempt.** A waiting member read its disk again once its log's directory was gone. That lost data
+([commits-1](bug-commits-1-unmounted-volume.md)), and was undone.
+
+**Test.** `tests/store/test_member_faults.py`, `test_member_with_a_foreign_disk_joins_after_the_advised_steps`.

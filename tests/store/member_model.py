@@ -252,9 +252,6 @@ class FakeNode:
             source_name=self._disk.source_name,
         )
 
-    async def is_log_deleted(self):
-        return self._best_id is not None and self._best_id not in self._disk.logs
-
     async def find_write_error(self):
         return self._disk.write_error
 

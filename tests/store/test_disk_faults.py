@@ -163,6 +163,28 @@ async def test_rejoining_member_does_not_copy_a_running_leaders_damaged_database
         await assert_all_members_hold(cluster, "key", VALUE)
 
 
+async def test_disks_that_vanish_while_their_members_wait_do_not_count_as_empty(tmp_path):
+    async with SupervisedCluster(tmp_path) as cluster:
+        await commit_with_retries(cluster.store, Put("key", VALUE))
+        await assert_all_members_hold(cluster, "key", VALUE)
+        cluster.kill_members(*cluster.names)
+        *names, lost_name = cluster.names
+        cluster.start_members(*names)
+        for name in names:
+            await cluster.wait_for_unready_reason(name, "did not report")
+        directories = [Path(cluster.config.members[name].data_directory) for name in names]
+        for directory in directories:
+            directory.rename(f"{directory}.unmounted")
+            directory.mkdir()
+        await asyncio.sleep(1)
+        for directory in directories:
+            Path(f"{directory}.unmounted").rename(directory)
+        cluster.replace_disk(lost_name, "empty")
+        cluster.start_members(lost_name)
+        await cluster.wait_until_ready()
+        await assert_all_members_hold(cluster, "key", VALUE)
+
+
 async def recover_from_first_disk(cluster):
     for name in cluster.names[1:]:
         cluster.replace_disk(name, "empty")

@@ -109,16 +109,17 @@ def test_disks_that_return_to_a_store_that_formed_without_them_are_kept():
     run_world(0, operate)
 
 
-def test_member_with_a_foreign_disk_joins_once_that_is_emptied():
+def test_member_with_a_foreign_disk_joins_after_the_advised_steps():
     async def operate(world):
         name = world.names[0]
         await world.kill_member(name)
         for log in world.disks[name].logs.values():
             log.cluster_id += 1
         await world.start_and_settle([name])
-        assert "Empty its data_directory" in world.lifecycles[name].get_unready_reason()
-        world.disks[name].logs.clear()
-        await asyncio.sleep(SETTLE_DURATION_S)
+        assert "Empty its data_directory and restart it" in world.lifecycles[name].get_unready_reason()
+        await world.kill_member(name)
+        world.disks[name] = Disk()
+        await world.start_and_settle([name])
         assert world.is_serving(name)
 
     run_world(0, operate)

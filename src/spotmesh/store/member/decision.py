@@ -182,8 +182,8 @@ def find_join_obstacle(disk: DiskReport, view: ClusterView) -> str | None:
     is_abandoned = disk.source_name and get_position(disk).generation < disk.generation <= view.generation
     if disk.position and not (is_same_history or is_abandoned or merge_recovery_ids(disk, view)):
         return (
-            "its disk comes from another cluster or recovery. Empty its data_directory, or restart the "
-            "other members with their right disks"
+            "its disk comes from another cluster or recovery. Empty its data_directory and restart it, or "
+            "restart the other members with their right disks"
         )
     return None
 

@@ -112,11 +112,6 @@ class DataDirectory:
             report = replace(report, position=position, log_position=log.position, is_damaged=True)
         return replace(report, database=database)
 
-    def is_log_deleted(self) -> bool:
-        """Return whether the directory of the log that read_report() found is gone."""
-        log = self._best_log
-        return log is not None and not os.path.exists(self.get_etcd_directory(log.member_id))
-
     def find_write_error(self) -> str | None:
         try:
             with tempfile.TemporaryFile(buffering=0, dir=self._path) as file:

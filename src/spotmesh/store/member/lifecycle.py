@@ -213,7 +213,6 @@ class Lifecycle:
         while self._start_order is None:
             if self.report.disk and self.report.disk.write_error:
                 self._update_disk_report(write_error=await self._node.find_write_error())
-            await self._reread_emptied_disk()
             reports = await self._collect_reports()
             if await self._adopt_recovery_ids(reports):
                 continue
@@ -238,12 +237,6 @@ class Lifecycle:
                 await asyncio.sleep(interval_s)
         order, self._start_order = self._start_order, None
         return order
-
-    async def _reread_emptied_disk(self) -> None:
-        async with self._stopped_lock:
-            if self.report.disk and await self._node.is_log_deleted():
-                disk = await self._node.read_disk()
-                self.report = replace(self.report, incarnation=secrets.token_hex(8), disk=disk)
 
     async def _adopt_recovery_ids(self, reports: decision.Reports) -> bool:
         async with self._stopped_lock:

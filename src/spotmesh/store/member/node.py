@@ -89,9 +89,6 @@ class Node:
     async def read_entries(self, position: LogPosition) -> list[LogEntry]:
         return await self._access_disk(self._disk.read_entries, position)
 
-    async def is_log_deleted(self) -> bool:
-        return await self._access_disk(self._disk.is_log_deleted)
-
     async def find_write_error(self) -> str | None:
         return await self._access_disk(self._disk.find_write_error)
 
