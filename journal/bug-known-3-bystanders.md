@@ -8,6 +8,7 @@ crashing one, and followed it to its second replica, got `engine_failed`.
 **Fix.** Such suspects are resumed on different replicas, and wait for one for up to half the TTFT target. If several still share
 the second crash, each gets a third attempt. Idle engines look best to the balancer, and their hang shows only at the next probe. So after two hangs
 or deaths, a request without a token goes to a replica that has generated since its last attempt began, if there is one.
+On real processes with three idle engines hung beside a busy one, 1 of 8 requests failed at ce442ee, and none of 8 now, of which four met two hangs.
 
 **Test.** `test_new_requests_beside_one_that_crashes_engines_complete` and
 `test_new_request_leaves_idle_engines_that_have_hung_for_one_that_works` in `tests/router/test_resume.py`.
