@@ -159,3 +159,16 @@ def test_stream_near_its_token_limit_does_not_return_to_a_replica_that_has_hande
         stream.transcript.extend(bytes(1000))
         stream.is_resume = True
         assert worker.balancer.choose_for_resume(stream) is None
+
+
+@pytest.mark.parametrize("round_trip_s", [0.002, 0.08, 0.23])
+def test_stream_that_agents_under_notice_reject_goes_to_a_lasting_replica(tmp_path, round_trip_s):
+    with simulate_data_plane(tmp_path, 6, longest_round_trip_s=0.23, tokens_per_s=5) as plane:
+        for replica in plane.replicas[:4]:
+            replica.handover_at = plane.loop.time() + 120
+            replica.has_time_for = lambda request: request.workload.kind == "committed"
+        worker = plane.add_worker([round_trip_s])
+        attempts = plane.send_requests(20, 0.3, lambda: plane.send_request(worker, max_tokens=50))
+        plane.loop.run_for(15)
+    assert count_outcomes(attempts) == {"complete": 20}
+    assert sum(replica.start_counts["new"] for replica in plane.replicas[4:]) == 20

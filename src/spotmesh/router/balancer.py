@@ -131,6 +131,11 @@ class Balancer:
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
         request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
+        if any(link is stream.failed_link and link.load.remaining_s != NO_NOTICE for link in self.links):
+            # Only agents know all that prevents a handover, so the others under notice would reject it too.
+            links = [link for link in self.links if link.load.remaining_s == NO_NOTICE]
+            if link := self._search_links(links, request, self._estimate_duration_s(request, 0), elapsed_s):
+                return link
         can_refuse = elapsed_s <= REFUSAL_DEADLINE_S
         if request.affinity_key and not request.is_flex and elapsed_s > FAR_DELAY_S:
             # Without credit, another far replica could reject it too, and no time would be left to queue.
