@@ -298,12 +298,9 @@ async def test_held_text_before_a_call_does_not_wait_for_the_ledger(endpoint):
     assert rb'":\n"' in generation.last_events and b'"run"' not in generation.last_events
 
 
-async def test_continuation_that_the_engine_would_drop_as_hidden_reasoning_is_replayed():
-    options = {
-        "script": "<think>a\n</think>So it is",
-        "accepts_token_ids": False,
-        "starts_in_reasoning": True,
-    }
+@pytest.mark.parametrize("script", ["<think>a\n</think>So it is", "So it is"])
+async def test_continuation_that_the_engine_would_drop_as_hidden_reasoning_is_replayed(script):
+    options = {"script": script, "accepts_token_ids": False, "starts_in_reasoning": True}
     async with open_server(is_vllm=True, **options) as (server, engine):
         await check_every_cut(server, engine, "chat", build_body("chat", include_reasoning=False))
 
