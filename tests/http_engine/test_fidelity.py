@@ -9,6 +9,7 @@ from aiohttp import web
 from spotmesh.agent.answer.transcript import Entry, encode_entry
 from spotmesh.agent.http_engine.typed import exchange
 from tests.http_engine.fidelity import (
+    MESSAGES,
     PATHS,
     assemble_answer,
     build_body,
@@ -138,6 +139,12 @@ async def test_random_answers_equal_the_engines_own_after_up_to_three_cuts(name,
             "pad = (<|endoftext|>) and more",
             {},
             id="special token on vllm",
+        ),
+        pytest.param(
+            {"is_vllm": True, "accepts_token_ids": False},
+            "pad = [(<|endoftext|>)] and more",
+            {},
+            id="special token in brackets",
         ),
         pytest.param(
             {"is_vllm": True, "group_sizes": [1, 2]},
@@ -312,6 +319,8 @@ async def test_continuation_that_the_engine_would_drop_as_hidden_reasoning_is_re
         ("completions", {"truncate_prompt_tokens": 2}),
         ("completions", {"n_indent": 4}),
         ("chat", {"add_generation_prompt": False}),
+        ("completions", {"stop_regex": "a+"}),
+        ("chat", {"messages": [*MESSAGES, {"role": "assistant", "content": "So", "prefix": True}]}),
     ],
 )
 async def test_answer_whose_continuation_the_engine_would_alter_is_sealed(endpoint, fields):
@@ -465,3 +474,20 @@ async def test_each_item_of_a_response_opens_one_part_before_its_text(cut_counts
     for index in range(2):
         types = [event["type"] for event in events if event.get("output_index") == index]
         assert types.count("response.content_part.added") == 1 and types[1] == "response.content_part.added"
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_default_limit_of_the_server_does_not_truncate_a_completed_response(stream):
+    options = {"script": " a" * 20, "default_limit": 5, "engine_options": {"max_tokens": 32768}}
+    async with open_server(is_vllm=False, **options) as (_, engine):
+        generation = await run_attempts(engine, "responses", build_body("responses", stream=stream))
+    assert assemble_answer("responses", decode_answer(generation))[:2] == (
+        [("message", None, " a" * 20)],
+        "completed",
+    )
+
+
+async def test_response_is_never_requested_with_several_choices():
+    async with open_server(is_vllm=False, script="So it is") as (server, engine):
+        await run_attempts(engine, "responses", build_body("responses", n=2, n_cmpl=2))
+    assert server.requests[0].keys().isdisjoint({"n", "n_cmpl"})

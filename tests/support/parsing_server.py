@@ -50,6 +50,7 @@ class ParsingServer:
     """Like vLLM's qwen3 parser, do not if the request disables thinking."""
     paths: tuple[str, ...] = ("/v1/chat/completions", "/v1/completions", "/v1/messages", "/v1/responses")
     max_model_len: int = 4096
+    default_limit: int | None = None
     cut_counts: list[int] = field(default_factory=list)
     """Each of the next scripted streams ends after this many events."""
     sampled_scripts: list[str] = field(default_factory=list)
@@ -224,7 +225,7 @@ class ParsingServer:
     def _create_events(self, fields):
         prompt_ids, is_chat = self._encode_prompt(fields), "messages" in fields
         free_count = self.max_model_len - len(prompt_ids)
-        limit = fields.get("max_tokens") or free_count
+        limit = fields.get("max_tokens") or self.default_limit or free_count
         if free_count < 1 or (limit > free_count and self.is_vllm):
             raise web.HTTPBadRequest(text="max_tokens exceeds the context")
         given_ids, token_ids = self._generate_ids(prompt_ids, fields)

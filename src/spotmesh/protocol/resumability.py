@@ -22,12 +22,12 @@ OPAQUE_FIELDS = (
     *("echo", "use_beam_search", "return_token_ids", "return_hidden_states", "n_probs", "audio"),
     *("return_meta_info", "return_prompt_token_ids", *_POSITION_FIELDS),
 )
-_CHOICE_COUNT_FIELDS = ("n", "best_of", "n_cmpl")
+CHOICE_COUNT_FIELDS = ("n", "best_of", "n_cmpl")
 _LOGPROBS_FIELDS = ("logprobs", "prompt_logprobs")
 _MESSAGES_OBSTACLES = (*GRAMMAR_FIELDS, *_POSITION_FIELDS, "top_logprobs", "n_predict")
 _TYPED_OBSTACLES = {"messages": _MESSAGES_OBSTACLES, "responses": (*_MESSAGES_OBSTACLES, "max_tokens")}
 READ_FIELDS = frozenset(
-    {*OPAQUE_FIELDS, *_CHOICE_COUNT_FIELDS, *_LOGPROBS_FIELDS, *_TYPED_OBSTACLES["responses"]}
+    {*OPAQUE_FIELDS, *CHOICE_COUNT_FIELDS, *_LOGPROBS_FIELDS, *_TYPED_OBSTACLES["responses"]}
     | {"stop", "stop_sequences", "include_reasoning"}
     | {"response_format", "output_format", "output_config", "text"}
 )
@@ -64,7 +64,7 @@ def allows_continuation(endpoint: Endpoint, get_field: GetField) -> bool:
         )
     return not (
         any(map(get_field, OPAQUE_FIELDS))
-        or any(count not in (None, 1) for count in map(get_field, _CHOICE_COUNT_FIELDS))
+        or any(count not in (None, 1) for count in map(get_field, CHOICE_COUNT_FIELDS))
         # 0 asks for the sampled token's log probability.
         or any(value is not None and value is not False for value in map(get_field, _LOGPROBS_FIELDS))
     )

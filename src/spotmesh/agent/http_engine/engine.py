@@ -227,8 +227,10 @@ class HttpEngine:
     async def _run_generation(self, generation: Generation) -> None:
         """vLLM rejects a token limit that exceeds the rest of its context, which then bounds the answer."""
         is_bounded = self._max_tokens is None or (self.max_model_len or math.inf) <= self._max_tokens
+        # A default limit of the server would end such a response as `completed`.
+        needs_limit = self.traits.hides_truncation and generation.request.endpoint == "responses"
         try:
-            await self._run_exchange(generation, None if is_bounded else self._max_tokens)
+            await self._run_exchange(generation, None if is_bounded and not needs_limit else self._max_tokens)
         except (RequestRejectedError, ContinuationRejectedError):
             dialect = DIALECTS.get(generation.request.endpoint)
             limit_fields = (dialect.limit_field,) if dialect else TOKEN_LIMIT_FIELDS

@@ -12,7 +12,8 @@ from spotmesh.agent.answer.errors import (
 )
 from spotmesh.agent.http_engine.client import ServerClient
 
-_find_tags = re.compile(r"<[^<>\s]{1,60}>|\[[^\[\]\s]{1,60}\]").findall
+_find_tags = re.compile(r"(?=(<[^<>\s]{1,60}>|\[[^\[\]\s]{1,60}\]))").findall
+"""Also finds a tag inside another."""
 is_conventional_special_token = re.compile(r"<[|\uff5c].+[|\uff5c]>").fullmatch
 _CONTEXT_TOKEN_COUNT = 8
 

@@ -33,7 +33,12 @@ from spotmesh.agent.http_engine.typed.probe import generate_one_token
 from spotmesh.agent.http_engine.typed.relay import Shape, TypedRelay, convert_malformed_reply, decode_reply
 from spotmesh.agent.http_engine.typed.responses import ResponsesDialect
 from spotmesh.protocol.load import Endpoint
-from spotmesh.protocol.resumability import allows_continuation, get_stop_strings, has_output_schema
+from spotmesh.protocol.resumability import (
+    CHOICE_COUNT_FIELDS,
+    allows_continuation,
+    get_stop_strings,
+    has_output_schema,
+)
 
 DIALECTS: dict[str, type[Dialect]] = {"messages": MessagesDialect, "responses": ResponsesDialect}
 REJECTION_TIMEOUT_S = 0.5
@@ -70,6 +75,9 @@ class TypedExchange:
         identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
         self._dialect = dialect = DIALECTS[start.endpoint](identity)
         fields |= dialect.fixed_fields
+        for name in CHOICE_COUNT_FIELDS:
+            # These APIs have one answer, but llama.cpp would interleave the events of several.
+            fields.pop(name, None)
         if max_tokens and fields.get(dialect.limit_field) is None:
             fields[dialect.limit_field] = min(max_tokens, self._get_token_limit(fields))
 
@@ -172,7 +180,9 @@ class TypedExchange:
             prefix.is_at_limit = prefix.is_omitted = True
             return self._fields | {self._dialect.limit_field: 1}
         max_prompt_count = (self._max_model_len or 0) - (self._fields.get(self._dialect.limit_field) or 1)
-        if self._fields.get("truncation") == "auto" and (prompt_count or math.inf) >= max_prompt_count:
+        # llama.cpp never truncates a prompt.
+        may_truncate = self._fields.get("truncation") == "auto" and not self._traits.has_timings
+        if may_truncate and (prompt_count or math.inf) >= max_prompt_count:
             raise NotResumableError("the engine may truncate the continued prompt")
         if (limit := self._fields.get(self._dialect.limit_field)) and prefix.token_count >= limit:
             prefix.token_count, prefix.is_at_limit = limit, True
