@@ -98,6 +98,56 @@ def test_full_fleet_only_probes_an_unreachable_region_that_its_floor_needs(start
     world.run_until(lambda: count_usable_machines(world) == 6 and world.holds_floor(), 70)
 
 
+@pytest.mark.parametrize("max_replicas", [6, 24])
+@pytest.mark.parametrize("is_router_at_fault", [False, True])
+def test_router_that_reaches_no_replica_gets_replicas_in_an_untried_region(
+    start_world, max_replicas, is_router_at_fault
+):
+    world = start_world(
+        replace(build_floor_config(max_replicas=max_replicas), min_regions=1), is_converged=False
+    )
+    world.run_until(lambda: world.leader, 2)
+    world.change_settings(cordon_region="r2")
+    world.run_until(world.is_converged, 60)
+    world.change_settings(uncordon_region="r2")
+    machines = world.list_running_machines()
+    for region in world.markets if is_router_at_fault else ["r0", "r1"]:
+        set_link_count(world, region, 0)
+    for second in range(300):
+        reason = None if count_usable_machines(world) else "no ready replica is reachable"
+        world.routers["router"] = {"unready_reason": reason}
+        world.run_for(1)
+        assert second < 25 or count_usable_machines(world) == (
+            0 if is_router_at_fault or max_replicas == 6 else 6
+        )
+    assert set(machines) <= set(world.list_ready_machines())
+    assert len(world.list_machines()) <= 12
+
+
+def test_restart_of_the_only_router_retires_no_reachable_replica(start_world):
+    world = start_world(build_floor_config())
+    set_link_count(world, "r0", 0)
+    world.run_for(60)
+    machines = world.list_machines()
+    world.routers.clear()
+    for region in world.markets:
+        set_link_count(world, region, 0)
+    world.run_for(60)
+    assert world.list_ready_machines() == world.list_machines() == machines
+
+
+@pytest.mark.parametrize("max_replicas", [6, 24])
+def test_floor_returns_beside_a_region_whose_route_flaps(start_world, max_replicas):
+    world = start_world(build_floor_config(load_time_s=60, max_replicas=max_replicas))
+    for second in range(500):
+        set_link_count(world, "r0", int(second % 38 >= 28))
+        world.run_for(1)
+        assert second < 130 or count_usable_machines(world) >= 6
+    assert len(world.list_machines()) <= 10
+    set_link_count(world, "r0", 1)
+    world.run_until(world.is_converged, 330)
+
+
 @pytest.mark.xfail(reason="records-3: a replica without links may be in no worker's subset", strict=True)
 def test_single_unreachable_replica_in_a_reachable_zone_gets_a_successor(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3))

@@ -1,16 +1,16 @@
-"""Remembers the recent network outages of each replica, so that one that flaps is not counted. No I/O."""
+"""Remembers the recent network outages of each replica or zone, so that one that flaps is not counted. No I/O."""
 
 from dataclasses import dataclass, field
 
 RETENTION_S = 300.0
-"""A replica's outages are forgotten once it has had none for this long."""
+"""Outages are forgotten once there has been none for this long."""
 
 
 @dataclass(slots=True)
 class _Outages:
     observed_at: float
     durations_s: dict[float, float] = field(default_factory=dict)
-    """By the time of the last report before each outage."""
+    """By the start of each outage."""
 
 
 class OutageHistory:
@@ -19,20 +19,20 @@ class OutageHistory:
         """When a whole region was last seen in an outage that was not its first."""
         self._outages: dict[str, _Outages] = {}
 
-    def record_outage(self, slot_id: str, reported_at: float, duration_s: float, now: float) -> None:
-        outages = self._outages.setdefault(slot_id, _Outages(now))
-        outages.observed_at, outages.durations_s[reported_at] = now, duration_s
+    def record_outage(self, name: str, started_at: float, duration_s: float, now: float) -> None:
+        outages = self._outages.setdefault(name, _Outages(now))
+        outages.observed_at, outages.durations_s[started_at] = now, duration_s
 
     def remove_expired(self, now: float) -> None:
         self.flapping_regions = {
             name: time for name, time in self.flapping_regions.items() if now - time < RETENTION_S
         }
         self._outages = {
-            slot_id: item for slot_id, item in self._outages.items() if now - item.observed_at < RETENTION_S
+            name: item for name, item in self._outages.items() if now - item.observed_at < RETENTION_S
         }
 
-    def count_outages(self, slot_id: str) -> int:
-        return len(self._outages[slot_id].durations_s) if slot_id in self._outages else 0
+    def count_outages(self, name: str) -> int:
+        return len(self._outages[name].durations_s) if name in self._outages else 0
 
-    def get_total_duration(self, slot_id: str) -> float:
-        return sum(self._outages[slot_id].durations_s.values()) if slot_id in self._outages else 0.0
+    def get_total_duration(self, name: str) -> float:
+        return sum(self._outages[name].durations_s.values()) if name in self._outages else 0.0

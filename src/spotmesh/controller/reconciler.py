@@ -198,9 +198,9 @@ class Reconciler:
         suspects = {
             offering
             for offering in self._offerings
-            if zones.was_recently_unreachable(offering) or offering.region in assessment.flapping_regions
+            if zones.is_suspect(offering) or offering.region in assessment.flapping_regions
         }
-        restrictions.closed_offerings.update(filter(zones.is_unreachable, suspects))
+        restrictions.closed_offerings.update(filter(zones.is_unusable, suspects))
         other_counts = Counter(offering.region for offering in selling_offerings - suspects)
         for offering in suspects if other_counts else ():
             if offering.region in other_counts or not self._get_region_deficit(other_counts):
@@ -264,7 +264,7 @@ class Reconciler:
             offering, state = record.offering, record.state
             if state == "draining" or state == "terminating" or record.slot_id in uncounted_ids:
                 continue
-            if state == "ready" and self._observer.unreachable_zones.is_unreachable(offering):
+            if state == "ready" and self._observer.unreachable_zones.is_unusable(offering):
                 continue
             if is_rollout_suspended and record.revision == revision and record.slot_id not in proven_ids:
                 continue
@@ -350,8 +350,9 @@ class Reconciler:
         slot_count -= sum(record.state in ("draining", "terminating") for record in records)
         retirements = []
         for record in records:
-            if record.state == "ready" and zones.is_unreachable(
-                record.offering, FULL_FLEET_SILENCE_TIMEOUT_S
+            if (
+                record.state == "ready"
+                and zones.get_outage_duration(record.offering) >= FULL_FLEET_SILENCE_TIMEOUT_S
             ):
                 is_cordoned = record.offering.region in snapshot.cordoned_regions
                 if slot_count > 0 or is_cordoned or record.revision != self._launch_revision:

@@ -6,47 +6,76 @@ dials one replica in every region, and each replica is dialed by a home worker, 
 
 from collections.abc import Collection, Iterable, Sequence
 
-from spotmesh.protocol.control import AgentReport, DemandReport
+from spotmesh.controller.outages import RETENTION_S, OutageHistory
+from spotmesh.protocol.control import NO_REPLICA_REASON, AgentReport, DemandReport
 from spotmesh.protocol.slots import Offering
 
 LINK_TIMEOUT_S = 10.0
-RETENTION_S = 300.0
-"""A zone stays suspect for this long after its last unreachable replica ended, unless a link opens."""
 
 
-def _get_zone(offering: Offering) -> tuple[str, str]:
-    return offering.region, offering.zone
+def _get_zone(offering: Offering) -> str:
+    return f"{offering.region}/{offering.zone}"
+
+
+def _is_dialing(report: DemandReport) -> bool:
+    reason = report.unready_reason
+    return not reason or (reason == NO_REPLICA_REASON and report.is_directory_current)
 
 
 class UnreachableZones:
     def __init__(self, router_names: Collection[str]) -> None:
         self._router_names = set(router_names)
-        self._unlinked_durations_s: dict[tuple[str, str], float] = {}
-        self._unreachable_at: dict[tuple[str, str], float] = {}
-        self._unlinked_since: dict[tuple[str, str], float] = {}
+        self._linked_at: dict[str, float] = {}
+        self._unlinked_since: dict[str, float] = {}
+        self._durations_s: dict[str, float] = {}
+        """For the unreachable zones."""
+        self._outages = OutageHistory()
+        """Those that routers had while they reached other zones."""
+        self._suspected_at: dict[str, float] = {}
+        """By zone or region, when it was last unreachable. A link clears it."""
 
     def update_zones(
         self, agent_reports: Sequence[AgentReport], router_reports: Iterable[DemandReport], now: float
     ) -> None:
         """`agent_reports` are those of the ready replicas whose addresses are stored."""
-        serving_names = {report.router_name for report in router_reports if not report.unready_reason}
+        dialing_names = {report.router_name for report in router_reports if _is_dialing(report)}
+        regions = {_get_zone(item.identity.offering): item.identity.offering.region for item in agent_reports}
         linked = {_get_zone(item.identity.offering) for item in agent_reports if item.router_link_count != 0}
-        unlinked = {_get_zone(item.identity.offering) for item in agent_reports} - linked
-        if not serving_names:
-            unlinked.clear()
-        elif self._router_names - serving_names:
-            linked_regions = {region for region, _ in linked}
-            unlinked = {zone for zone in unlinked if zone[0] not in linked_regions}
-        self._unlinked_since = {zone: self._unlinked_since.get(zone, now) for zone in unlinked}
-        self._unlinked_durations_s = {zone: now - time for zone, time in self._unlinked_since.items()}
-        self._unreachable_at = {
-            zone: time
-            for zone, time in self._unreachable_at.items()
-            if zone not in linked and now - time < RETENTION_S
-        } | {zone: now for zone, item in self._unlinked_durations_s.items() if item >= LINK_TIMEOUT_S}
+        linked_regions, unlinked = {regions[zone] for zone in linked}, regions.keys() - linked
+        dialed = {
+            zone
+            for zone in unlinked
+            if dialing_names and (self._router_names <= dialing_names or regions[zone] not in linked_regions)
+        }
+        self._linked_at |= dict.fromkeys(linked, now)
+        self._unlinked_since = {zone: self._unlinked_since.get(zone, now) for zone in dialed}
+        # A router's absence shows neither that a zone has become unreachable, nor that it has recovered.
+        self._durations_s = {zone: item for zone, item in self._durations_s.items() if zone in unlinked}
+        self._outages.remove_expired(now)
+        self._suspected_at = {
+            name: time
+            for name, time in self._suspected_at.items()
+            if name not in linked and name not in linked_regions and now - time < RETENTION_S
+        }
+        for zone, time in self._unlinked_since.items():
+            if now - time >= LINK_TIMEOUT_S:
+                self._durations_s[zone] = now - time
+                self._suspected_at[zone if regions[zone] in linked_regions else regions[zone]] = now
+                if linked:
+                    self._outages.record_outage(zone, self._linked_at.get(zone, 0.0), now - time, now)
 
-    def is_unreachable(self, offering: Offering, min_duration_s: float = LINK_TIMEOUT_S) -> bool:
-        return self._unlinked_durations_s.get(_get_zone(offering), 0.0) >= min_duration_s
+    def is_unreachable(self, offering: Offering) -> bool:
+        return _get_zone(offering) in self._durations_s
 
-    def was_recently_unreachable(self, offering: Offering) -> bool:
-        return _get_zone(offering) in self._unreachable_at
+    def is_unusable(self, offering: Offering) -> bool:
+        """Whether the zone is unreachable, or has been twice within RETENTION_S."""
+        return self.is_unreachable(offering) or self._outages.count_outages(_get_zone(offering)) > 1
+
+    def is_suspect(self, offering: Offering) -> bool:
+        """Whether the zone is unusable, or it or its whole region was unreachable when last tried."""
+        names = (_get_zone(offering), offering.region)
+        return self.is_unusable(offering) or any(name in self._suspected_at for name in names)
+
+    def get_outage_duration(self, offering: Offering) -> float:
+        """Return for how long an unreachable zone was so, recently, while routers reached other zones."""
+        return self._outages.get_total_duration(_get_zone(offering)) if self.is_unreachable(offering) else 0.0
