@@ -148,6 +148,16 @@ def test_floor_returns_beside_a_region_whose_route_flaps(start_world, max_replic
     world.run_until(world.is_converged, 330)
 
 
+def test_successors_avoid_the_empty_zones_of_an_unreachable_region(start_world):
+    config = build_floor_config(policy="spothedge", load_time_s=100)
+    regions = {name: replace(item, zones=list("abcdef")) for name, item in config.regions.items()}
+    world = start_world(replace(config, regions=regions))
+    machine_count = len(world.markets["r0"].machines)
+    set_link_count(world, "r0", 0)
+    world.run_until(lambda: count_usable_machines(world) >= 6, 160)
+    assert len(world.markets["r0"].machines) == machine_count
+
+
 @pytest.mark.xfail(reason="records-3: a replica without links may be in no worker's subset", strict=True)
 def test_single_unreachable_replica_in_a_reachable_zone_gets_a_successor(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3))

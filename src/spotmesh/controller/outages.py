@@ -1,4 +1,4 @@
-"""Remembers the recent network outages of each replica or zone, so that one that flaps is not counted. No I/O."""
+"""Remembers the recent network outages of replicas or zones, so that one that flaps is not counted."""
 
 from dataclasses import dataclass, field
 
