@@ -18,3 +18,7 @@ before the first failure may only be full, so the agent waits for that answer's 
 replica under load, which gets none.
 
 **Cost.** Up to two requests for one token per second while requests fail.
+
+**Regression (resumes-4).** An independent model tester filled a server with a bounded queue, so that the agent's request got 503
+for 4 s while short answers kept finishing. The engine was failed seven times in 50 s. A finished answer now resets the count. See
+`test_full_server_that_finishes_answers_does_not_fail`.

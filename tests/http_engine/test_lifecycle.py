@@ -82,6 +82,19 @@ async def test_requests_that_fail_by_their_own_fault_do_not_fail_the_engine(monk
         assert failure.cancel()
 
 
+async def test_full_server_that_finishes_answers_does_not_fail(monkeypatch):
+    async with open_engine() as (server, engine):
+        monkeypatch.setattr("spotmesh.agent.http_engine.engine.POLL_INTERVAL_S", 0.01)
+        failure, generate_reply = asyncio.create_task(engine.wait_until_failed()), server._generate_reply
+        server._generate_reply = lambda request: (
+            generate_reply(request) if "user" in request else (503, [b"x"])
+        )
+        await run_generation(engine, CHAT_BODY)
+        while sum("user" not in request for request in server.requests) < 20 and not failure.done():
+            assert (await run_generation(engine, CHAT_BODY | {"user": "a"}))[1] == "finished"
+        assert failure.cancel()
+
+
 async def test_refused_connection_fails_the_engine_without_a_poll_and_tells_the_client_no_address(
     monkeypatch,
 ):

@@ -1,5 +1,7 @@
 """After a cut, the engine samples as it would have without one, or the stream ends with an error."""
 
+from dataclasses import replace
+
 import pytest
 
 from spotmesh.agent.answer import sampling
@@ -136,3 +138,20 @@ async def test_replayed_prefix_is_progress_but_no_output():
         server.cut_counts = [18]
         generation = await run_attempts(engine, "chat", body)
     assert (len(generation.token_times), len(generation.output_times)) == (21, 2)
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "default_seed", "fields"),
+    [
+        ("chat", RANDOM_SEED, {}),
+        ("chat", 42, {}),
+        ("completions", None, {"seed": 7}),
+        ("responses", None, {"seed": 7}),
+    ],
+)
+async def test_each_continuation_draws_other_random_numbers(endpoint, default_seed, fields):
+    async with open_server(is_vllm=False, script=" a" * 20, default_seed=default_seed) as (server, engine):
+        engine.traits, server.cut_counts = replace(engine.traits, has_timings=bool(default_seed)), [6, 6]
+        body = build_body(endpoint, **fields)
+        check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))
+    assert len({request.get("seed", default_seed) for request in server.requests}) == 3

@@ -4,6 +4,7 @@ A continuation's prefix is part of its prompt. Thinking budgets and repetition_p
 as do all of llama.cpp's penalties, so they need nothing.
 """
 
+import zlib
 from collections import Counter
 
 from spotmesh.agent.answer.deltas import JsonObject
@@ -48,3 +49,15 @@ def add_frequency_bias(fields: JsonObject, penalty: float, token_ids: list[int])
     if len(biases) > MAX_BIASED_TOKENS:
         raise NotResumableError("logit_bias cannot hold the frequency_penalty of the prefix")
     return fields | {"logit_bias": biases}
+
+
+def replace_seed(fields: JsonObject, traits: EngineTraits, token_count: int) -> JsonObject:
+    """Return fields for a continuation after token_count tokens.
+
+    With the same seed, it would repeat the random draws of the answer's start. llama.cpp may have a default.
+    """
+    seed = fields.get("seed")
+    has_seed = seed not in (None, -1) or (traits.has_timings and not traits.has_random_seed)
+    if fields.get("temperature") == 0 or not has_seed:
+        return fields
+    return fields | {"seed": zlib.crc32(f"{seed}/{token_count}".encode()) >> 1}

@@ -76,7 +76,7 @@ class HttpEngine:
         self.prefill_tokens_per_s = math.inf
         self.last_error: str | None = None
         self._connection_failed = asyncio.Event()
-        self._has_failed_generation = False
+        self._has_failed_generation = self._has_finished_generation = False
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = ServerClient(self._url, model, api_key)
@@ -173,10 +173,11 @@ class HttpEngine:
             except TimeoutError:
                 error_count = 0
             except (EngineError, ReplyTooLargeError, RequestRejectedError) as error:
-                if not error_count:
-                    earlier_generations = set(self._tasks)
+                if self._has_finished_generation or not error_count:
+                    error_count, earlier_generations = 0, set(self._tasks)
+                self._has_finished_generation = False
                 error_count += 1
-                # A server that is still running earlier answers may only be full.
+                # A server that is still running earlier answers, or has finished one, may only be full.
                 is_idle = earlier_generations.isdisjoint(self._tasks)
                 if is_idle and error_count >= MAX_CONSECUTIVE_GENERATION_ERRORS:
                     return f"a request for one token failed {error_count} times in a row: {error}"
@@ -250,6 +251,7 @@ class HttpEngine:
 
     def _handle_task_end(self, generation: Generation, task: asyncio.Task[None]) -> None:
         error = None if task.cancelled() else task.exception()
+        self._has_finished_generation |= not (task.cancelled() or error)
         if self._tasks.pop(generation, None) is None or not isinstance(error, Exception):
             return
         self._has_failed_generation |= isinstance(error, EngineError)

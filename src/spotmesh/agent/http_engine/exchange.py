@@ -16,7 +16,7 @@ from spotmesh.agent.answer.errors import (
 )
 from spotmesh.agent.answer.replay import ReplayDivergedError
 from spotmesh.agent.answer.request import get_single_prompt
-from spotmesh.agent.answer.sampling import add_frequency_bias, get_output_penalty
+from spotmesh.agent.answer.sampling import add_frequency_bias, get_output_penalty, replace_seed
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
 from spotmesh.agent.answer.verifier import MislabelledContinuationError
@@ -120,6 +120,7 @@ class Exchange:
             return fields
         if self._request.needs_replay:
             raise NotResumableError("a continuation would reset the state of the sampler")
+        fields = replace_seed(fields, self._traits, prefix.token_count)
         penalty = get_output_penalty(fields, self._traits, "frequency_penalty")
         if not (penalty and isinstance(penalty, int | float)):
             return fields

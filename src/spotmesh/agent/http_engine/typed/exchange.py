@@ -19,7 +19,7 @@ from spotmesh.agent.answer.held_text import HeldText
 from spotmesh.agent.answer.request import (
     decode_fields,
 )
-from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_state
+from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_state, replace_seed
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
@@ -186,7 +186,8 @@ class TypedExchange:
             raise NotResumableError("the engine may truncate the continued prompt")
         if (limit := self._fields.get(self._dialect.limit_field)) and prefix.token_count >= limit:
             prefix.token_count, prefix.is_at_limit = limit, True
-        return build_continuation(type(self._dialect), self._fields, prefix)
+        fields = replace_seed(self._fields, self._traits, prefix.token_count)
+        return build_continuation(type(self._dialect), fields, prefix)
 
     async def _fetch_prompt_count(self, prefix: Prefix) -> int:
         dialect_type = type(self._dialect)
