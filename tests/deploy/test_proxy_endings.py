@@ -45,11 +45,12 @@ def prepare_haproxy(text, directory, address, router_address):
     return ["haproxy", "-n", "100", "-f", str(directory / "haproxy.cfg")]
 
 
-def prepare_nginx(directory, address, router_address):
+def prepare_nginx(directory, address, router_address, second_address=None):
     guide = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
     text = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1]
     text = text.replace("listen 443", f"listen {address}")
-    text = re.sub(r"( *server router-.*\n)+", f"server {router_address};", text)
+    text = text.replace("router-1.example.com:8400", router_address)
+    text = text.replace("router-2.example.com:8400", second_address or router_address)
     (directory / "nginx.conf").write_text(
         f"load_module {NGINX_STREAM_MODULE}; daemon off; pid nginx.pid; events {{}} {text}"
     )
@@ -232,6 +233,28 @@ async def test_stream_of_a_frozen_router_ends(proxy, prompt_size):
         async with session.post("/v1/completions", json=body, raise_for_status=True) as response:
             time.sleep(3)
             await asyncio.wait_for(response.read(), 5)
+
+
+@pytest.mark.external
+@pytest.mark.skipif(not NGINX_STREAM_MODULE.exists(), reason="requires nginx with its stream module")
+async def test_nginx_uses_a_restarted_router_when_the_other_stops(tmp_path):
+    def greet_client(_, writer):
+        writer.write(b"hello")
+        writer.close()
+
+    async def read_greeting():
+        reader, writer = await asyncio.open_connection(*split_address(address))
+        with contextlib.closing(writer):
+            return await reader.read()
+
+    address, *router_addresses = (reserve_address() for _ in range(3))
+    command = bind_command_to_parent(prepare_nginx(tmp_path, address, *router_addresses))
+    with subprocess.Popen(command) as process, contextlib.ExitStack() as stack:
+        stack.callback(process.terminate)
+        await wait_until((tmp_path / "nginx.pid").exists)
+        for router_address in router_addresses:
+            async with await asyncio.start_server(greet_client, *split_address(router_address)):
+                assert [await read_greeting() for _ in range(4)] == [b"hello"] * 4
 
 
 def test_haproxy_waits_for_four_attempts_at_the_longest_answer():

@@ -9,7 +9,7 @@ from urllib.parse import unquote
 import msgspec
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.control import ID_SAMPLE_PERIOD
+from spotmesh.protocol.control import ID_SAMPLE_PERIOD, NO_REPLICA_REASON
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.ledger import RequestKey, make_request_key
 from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, CompletionRequest, parse_request
@@ -69,7 +69,7 @@ class Api:
             return DRAINING_REASON
         if not self._keys:
             return "the API keys file grants no key"
-        return None if self._dispatcher.balancer.links else "no ready replica is reachable"
+        return None if self._dispatcher.balancer.links else NO_REPLICA_REASON
 
     def add_connection(self, connection: HttpConnection) -> None:
         self.connections.add(connection)
