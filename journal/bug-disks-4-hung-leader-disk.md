@@ -16,4 +16,4 @@ earlier term than another member reports it as neither ready nor the leader. The
 `test_leader_that_hangs_without_stepping_down_is_not_ready` in `tests/store/test_member_faults.py`.
 
 **Costs and limits.** The first call, and the first after an election, wait for the nearest majority's replies, or 1.5 s
-without one. A follower with a hung disk stays ready, but gets no calls while the leader answers.
+without one. Watches and followers needed more: commits-2 and commits-3.

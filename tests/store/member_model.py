@@ -344,6 +344,9 @@ class FakeNode:
         await self._world.delay()
         return status
 
+    async def is_progressing(self):
+        return True
+
     async def add_learner(self, name):
         member = ClusterMember(self._world.random.getrandbits(63), name, is_learner=True)
         await self._propose_entry("add", member)

@@ -85,7 +85,7 @@ def test_applied_index_beyond_every_log_counts_only_if_the_data_is_newer_too(rev
 def test_member_names_a_leader_that_has_left_the_configuration():
     status = EtcdStatus(ClusterView(1, 1, 1, ()), True, is_leader=False, is_learner=False, is_gated=False)
     reports = {"a": Report("a", EMPTY)} | {name: Report(name, member_id=1, status=status) for name in "bc"}
-    assert "if it has left `members`, stop it" in plan_start("a", NAMES, reports).reason
+    assert "has left `members`, stop it" in plan_start("a", NAMES, reports).reason
 
 
 def test_disk_without_recovery_ids_adopts_none_from_another_generation_or_from_two_recoveries():

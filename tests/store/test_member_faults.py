@@ -125,6 +125,21 @@ def test_member_with_a_foreign_disk_joins_after_the_advised_steps():
     run_world(0, operate)
 
 
+def test_follower_that_serves_no_read_is_not_ready(monkeypatch):
+    async def operate(world):
+        name = next(name for name, process in world.processes.items() if process.leader is not process)
+        with monkeypatch.context() as patch:
+            patch.setattr(FakeNode, "is_progressing", lambda node: asyncio.sleep(2, node._name != name))
+            await asyncio.sleep(15)
+            reasons = {key: lifecycle.get_unready_reason() for key, lifecycle in world.lifecycles.items()}
+        assert "check this member's disk" in reasons.pop(name)
+        assert not any(reasons.values())
+        await asyncio.sleep(5)
+        assert world.lifecycles[name].get_unready_reason() is None
+
+    run_world(0, operate)
+
+
 def test_leader_that_hangs_without_stepping_down_is_not_ready(monkeypatch):
     get_status = FakeNode.get_status
 

@@ -47,7 +47,6 @@ WATCH_PING_INTERVAL_S = 0.5
 WATCH_TIMEOUT_S = 4.0
 
 _NO_SPACE_MESSAGE = "database space exceeded"
-_CHECK_REQUEST = rpc.RangeRequest(key=b"\0", count_only=True)
 _REQUIRE_LEADER = (("hasleader", "true"),)
 """Makes a member without a leader reject calls and cancel watches, instead of holding them."""
 
@@ -308,7 +307,7 @@ class EtcdStore:
         """
 
         async def check_member(read: asyncio.Task[Any]) -> None:
-            check = asyncio.ensure_future(route.endpoint.kv.Range(_CHECK_REQUEST, metadata=_REQUIRE_LEADER))
+            check = asyncio.create_task(route.endpoint.check_progress())
             try:
                 await asyncio.wait([read, check], return_when=asyncio.FIRST_COMPLETED)
                 if check.done():

@@ -69,6 +69,10 @@ class Endpoint:
     def is_connected(self) -> bool:
         return self.channel.get_state() == grpc.ChannelConnectivity.READY
 
+    async def check_progress(self, timeout_s: float | None = None) -> None:
+        """Make a linearizable read. A member whose disk hangs answers Status, but not this."""
+        await self.kv.Range(rpc.RangeRequest(key=b"\0", count_only=True), timeout=timeout_s)
+
     async def keep_window_open(self, burst_bytes: int) -> None:
         """Send two large reads on each new connection, until cancelled.
 

@@ -209,7 +209,10 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
     disks = get_disks(reports)
     if running := [key for key in names if key not in disks]:
         if any((status := report.status) and status.has_leader for report in reports.values()):
-            return Wait("the leader does not report; if it has left `members`, stop it")
+            return Wait(
+                f"no leader reports; read the /readyz of {', '.join(running)}, and if their leader has "
+                "left `members`, stop it"
+            )
         return Wait(f"waiting for {', '.join(running)} to elect a leader or stop")
     if conflict := find_history_conflict(disks):
         return Wait(conflict, True)

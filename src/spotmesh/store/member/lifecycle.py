@@ -33,6 +33,8 @@ logger = logging.getLogger(__name__)
 
 FAST_INTERVAL_S = 0.05
 POLL_INTERVAL_S = 0.25
+READ_CHECK_INTERVAL_S = 1.0
+MAX_FAILED_READS = 2
 RESTART_DELAY_S = 1.0
 SHUTDOWN_GRACE_PERIOD_S = 3.0
 # Limits count passes instead of seconds, so that a paused supervisor does not blame its peers.
@@ -82,6 +84,7 @@ class Lifecycle:
         self._failure_rank = 0
         self._max_failure_rank = 0
         self._running_ids: set[int | None] = set()
+        self._failed_read_count = 0
         self._leader_term = 0
         """The term of the latest leader in the last reports."""
         self._is_stop_requested = False
@@ -145,6 +148,8 @@ class Lifecycle:
             return "etcd has no leader; " + RECOVERY_ADVICE.format(name=self._name)
         if status.is_gated:
             return "the store refuses clients until more members have joined"
+        if self._failed_read_count > MAX_FAILED_READS:
+            return "etcd does not keep up with the leader; check this member's disk and network"
         if status.has_space_alarm:
             return "the store refuses writes because its database reached quota_bytes"
         return None
@@ -270,7 +275,7 @@ class Lifecycle:
 
     async def _start_etcd(self, order: _SeedOrder | Invitation) -> ClusterView:
         self._is_stop_requested = self._has_joined = False
-        self._leader_term = 0
+        self._leader_term = self._failed_read_count = 0
         if isinstance(order, Invitation):
             self._set_wait_reason(f"joining as learner {order.member_id:x}")
             self.start_counts["learner"] += 1
@@ -290,6 +295,7 @@ class Lifecycle:
         assert member_id is not None
         async with asyncio.TaskGroup() as group:
             maintenance = group.create_task(self._maintain_etcd(member_id, view.applied_index))
+            read_checks = group.create_task(self._check_reads())
             try:
                 result = (
                     await self._coordinate_members(member_id, view),
@@ -298,7 +304,16 @@ class Lifecycle:
             except UnfitLeaderError as error:
                 result = str(error), True
             maintenance.cancel()
+            read_checks.cancel()
         return result
+
+    async def _check_reads(self) -> None:
+        while True:
+            await asyncio.sleep(READ_CHECK_INTERVAL_S)
+            status = self.report.status
+            is_serving = status and status.has_leader and not (status.is_learner or status.is_gated)
+            has_failed = is_serving and not await self._node.is_progressing()
+            self._failed_read_count = self._failed_read_count + 1 if has_failed else 0
 
     async def _refresh_status(self) -> EtcdStatus | None:
         try:

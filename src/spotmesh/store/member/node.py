@@ -154,6 +154,13 @@ class Node:
             used_database_bytes=status.dbSizeInUse,
         )
 
+    async def is_progressing(self) -> bool:
+        try:
+            await self._endpoint.check_progress(CALL_TIMEOUT_S)
+        except grpc.aio.AioRpcError:
+            return False
+        return True
+
     async def add_learner(self, name: str) -> int:
         await self._update_own_url()
         request = rpc.MemberAddRequest(peerURLs=[self._peer_urls[name]], isLearner=True)
