@@ -103,6 +103,25 @@ def test_slow_server_and_routers_keep_the_operators_watermark(shard, skew_s):
     assert_protects_and_resumes(shard, lost_id)
 
 
+@pytest.mark.parametrize(("skew_s", "expected"), [(-300, Verdict.GRANTED), (-8 * 3600, Verdict.UNAVAILABLE)])
+def test_slow_host_of_operator_server_and_one_of_two_routers_does_not_outvote_the_other(
+    shard, skew_s, expected
+):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, skew_s)
+    slow_log = start_log(shard, skew_s, [skew_s, 0])
+    assert shard.commit(slow_log, b"new", 5) is expected
+    assert_protects_and_resumes(shard, lost_id)
+    assert shard.commit(slow_log, format_uuid7(shard.time.get_wall_s(), 1), 6) is Verdict.DISPUTED
+
+
+def test_recovered_log_waits_for_one_of_two_routers_that_is_hours_ahead(shard):
+    lost_id = lose_commit(shard)
+    recover_shard(shard)
+    assert shard.commit(start_log(shard, 0, [0, 8 * 3600]), b"new", 5) is Verdict.UNAVAILABLE
+    assert_protects_and_resumes(shard, lost_id)
+
+
 def test_first_batch_stores_no_clock_reading(shard):
     shard.commit(start_log(shard, 8 * 3600), b"first", 1)
     assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 2) is Verdict.GRANTED

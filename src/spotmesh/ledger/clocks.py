@@ -1,4 +1,8 @@
-"""The two wall clocks by which a server judges a UUIDv7: its own, and the median of the routers'."""
+"""The two wall clocks by which a server judges a UUIDv7: its own, and the median of the routers'.
+
+With an even number of workers both medians count. This server's clock must not break their tie, because it
+may share a host with half of them.
+"""
 
 import statistics
 import time
@@ -21,26 +25,28 @@ class WallClocks:
 
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._router_offset_s: float | None = None
+        self._router_offsets_s: list[float] = []
         self._agreed_offset_s: float | None = None
-        """From the last time that both clocks agreed. It shows which of them has stepped since."""
+        """From the last time that all clocks agreed. It shows which of them has stepped since."""
 
     def set_router_offsets(self, offsets_s: list[float]) -> None:
         own_offset_s = self._clock.get_wall_s() - self._clock.get_monotonic_s()
-        tie_breaker = [] if len(offsets_s) % 2 else [own_offset_s]
-        self._router_offset_s = statistics.median(offsets_s + tie_breaker) if offsets_s else None
-        if offsets_s and abs(statistics.median_low(offsets_s) - own_offset_s) <= MAX_ID_LEAD_MS / 1000:
+        medians = (statistics.median_low, statistics.median_high) if offsets_s else ()
+        self._router_offsets_s = [get_median(offsets_s) for get_median in medians]
+        if (
+            medians
+            and max(abs(item - own_offset_s) for item in self._router_offsets_s) <= MAX_ID_LEAD_MS / 1000
+        ):
             self._agreed_offset_s = own_offset_s
 
     def get_readings_ms(self) -> list[int]:
-        """Return this server's time, then the routers' if it is known."""
-        times_s = [self._clock.get_wall_s()]
-        if self._router_offset_s is not None:
-            times_s.append(self._clock.get_monotonic_s() + self._router_offset_s)
+        """Return this server's time, then the routers' low and high median if they are known."""
+        monotonic_s = self._clock.get_monotonic_s()
+        times_s = [self._clock.get_wall_s(), *(monotonic_s + item for item in self._router_offsets_s)]
         return [int(time_s * 1000) for time_s in times_s]
 
     def get_times_ms(self) -> list[int]:
-        """Like get_readings_ms(), but if only one of two clocks has stepped back, undo that step."""
+        """Like get_readings_ms(), but undo a step back that not all clocks have made."""
         times_ms = self.get_readings_ms()
         if len(times_ms) > 1 and self._agreed_offset_s is not None:
             agreed_ms = int((self._clock.get_monotonic_s() + self._agreed_offset_s) * 1000)

@@ -52,6 +52,8 @@ from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoin
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID, has_wrong_checksum
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, StoreUnavailableError, read_value
 
+MAX_WATERMARK_LEAD_MS = 15 * 60_000
+"""For how long a doubt about the clocks may keep current UUIDv7 IDs refused after a recovery."""
 MAX_BATCH_RECORDS = 65_536
 TAIL_BATCH_COUNT = 32
 PAGE_BYTES = 4 << 20
@@ -134,7 +136,13 @@ class RequestLog:
 
     def is_awaiting_clocks(self) -> bool:
         """Return whether the clocks differ too much to replace a provisional watermark."""
-        return self.is_watermark_provisional and abs(self.wall_clocks.get_lag_ms()) > MAX_ID_LEAD_MS
+        if not self.is_watermark_provisional:
+            return False
+        own_ms, *router_times_ms = self.wall_clocks.get_times_ms()
+        agreements = [abs(time_ms - own_ms) <= MAX_ID_LEAD_MS for time_ms in router_times_ms] or [True]
+        # Half of the routers may be far ahead. The watermark follows them only as far as is harmless.
+        is_harmless = self.get_watermark_ms() <= self.head.watermark_ms + MAX_WATERMARK_LEAD_MS
+        return not (agreements[-1] or (agreements[0] and is_harmless))
 
     def get_clock_state(self) -> ClockState:
         if self.wall_clocks.get_lag_ms() <= MAX_ID_LEAD_MS:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from spotmesh.ledger.format import HEAD_KEY, Header, decode_header, encode_header, get_batch_key
 from spotmesh.ledger.log import (
+    MAX_WATERMARK_LEAD_MS,
     check_layout,
     compute_loss_watermark_ms,
     delete_batches,
@@ -14,11 +15,9 @@ from spotmesh.ledger.log import (
 )
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
 
-MAX_WATERMARK_LEAD_MS = 15 * 60_000
-"""A recovery keeps a watermark that is less far ahead, in case its own clock and the servers' are slow."""
-
 
 def can_reset_watermark(head: Header, wall_time_ms: int) -> bool:
+    """A smaller lead is kept, in case the operator's clock and the servers' are all slow."""
     return head.watermark_ms > compute_loss_watermark_ms(head, wall_time_ms) + MAX_WATERMARK_LEAD_MS
 
 

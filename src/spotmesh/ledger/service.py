@@ -115,7 +115,7 @@ class LedgerService:
             )
         if not self._reason and self._clock_state is ClockState.DISPUTED:
             return (
-                f"most routers and a client's UUIDv7 are {self.log.wall_clocks.get_lag_ms() // 1000} s ahead "
+                f"routers and a client's UUIDv7 are {self.log.wall_clocks.get_lag_ms() // 1000} s ahead "
                 "of this server, which refuses such IDs; correct the server's clock or the routers'"
             )
         return self._reason or None
@@ -205,7 +205,7 @@ class LedgerService:
             )
         if self.log.is_awaiting_clocks():
             return (
-                f"the server's clock and that of most routers differ by over {MAX_ID_LEAD_MS // 1000} s; "
+                f"the server's clock and that of the routers differ by over {MAX_ID_LEAD_MS // 1000} s; "
                 "a recovered shard resumes once they agree"
             )
         return None

@@ -52,7 +52,7 @@ class Verdict(enum.IntEnum):
 class ClockState(enum.IntEnum):
     CURRENT = 0
     BEHIND = 1
-    """The server's clock is over MAX_ID_LEAD_MS behind that of most routers."""
+    """The server's clock is over MAX_ID_LEAD_MS behind that of half of the workers."""
     DISPUTED = 2
     """And behind a client's UUIDv7, so workers prefer a CURRENT server."""
 
