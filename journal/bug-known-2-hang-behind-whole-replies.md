@@ -12,6 +12,7 @@
 is expected to fail.
 
 **Other options.** A server with neither `/slots` nor the metrics of vLLM, whose HTTP layer outlives its model, sends the same
-bytes whether it is full or hung. Counting its queued probe as a hang is apis-2.
+bytes whether it is full or hung. Counting its queued probe as a hang is apis-2. Not built: a deadline from the answers' token
+limits, which would help only where those are far below the default of 32,768.
 
 **Cost.** None beyond that of apis-2.

@@ -3,18 +3,23 @@
 **Found by.** The project's own journal and documents.
 
 **How it showed.** Streams with `n` above 1, `logprobs`, `echo` or several prompts, and /v1/messages on vLLM, end with
-`replica_failed`. So do streams whose revision has no replica left.
+`replica_failed`. So do streams whose revision has no replica left, and on vLLM sampled ones with `presence_penalty` (known-13).
 
 **Cause.** The transcript describes one message of text. vLLM's /v1/messages opens a new turn after a trailing assistant message.
 Other weights would not continue the same answer.
 
-**Fix.** None. These streams end with an explicit error, and no longer deliver a tool call first (engines-5). A single prompt in
-an array now resumes (engines-13).
+**Fix.** These streams end with an explicit error, and no longer deliver a tool call first (engines-5). A single prompt in an array
+resumes (engines-13). A replica under notice takes such a stream only if it can finish it (connectors-7).
 
-**Test.** `tests/http_engine/test_fidelity.py`, `test_stream_with_several_choices_or_log_probabilities_resumes`, which is expected
-to fail.
+**Test.** `tests/http_engine/test_fidelity.py`, `test_stream_with_several_choices_or_log_probabilities_resumes`, and
+`tests/http_engine/test_sampler_state.py`, `test_sampled_stream_with_a_presence_penalty_resumes`. Both are expected to fail.
 
-**Other options.** Not attempted: a transcript and a request per choice, with corrected offsets of log probabilities. It is
-possible, but a new feature.
+**Failed attempt.** Chats with `logprobs` were sent through the ordinary resume on real llama.cpp. All 4 cuts gave the right text,
+but 2 answers lacked the log probability of their last token, which the agent had held as whitespace. Held, split, withheld and
+replayed events would each have to carry their entries, with or without a cut. The attempt turned an explicit error into a wrong
+answer, and was undone.
+
+**Other options.** Not built: a transcript and a request per choice. It is possible, but a new feature. Replaying these streams
+would fail most of them on vLLM (known-13).
 
 **Cost.** The client must retry.

@@ -12,7 +12,9 @@ grant. Streams also pause for another request's long prefill.
 **Test.** `tests/http_engine/test_fidelity.py`, `test_held_text_before_a_call_does_not_wait_for_the_ledger`. The pause has a test
 in `tests/agent/test_progress.py` that is expected to fail.
 
-**Other options.** Not built: moving the paused streams would turn one long prompt into a cold prefill for every stream of its
-replica.
+**Failed attempt.** The agent reported paused streams as stalled, which made that test pass. But each such move uses one of a
+stream's three resumes. With a router and five agents, a stream that three reported pauses had moved ended with `replica_failed` at its first
+real failure, while the unmoved one completed. Each move also costs a cold prefill, which pauses the streams of the next replica. The
+attempt traded a pause for a failure, and was undone.
 
 **Cost.** None.

@@ -76,6 +76,7 @@ async def test_answer_is_the_engines_own_after_a_handover(tmp_path, endpoint):
         ("chat", {"presence_penalty": 1}, {"is_vllm": True}, 429),
         ("chat", {"presence_penalty": 1, "limit": 100}, {"is_vllm": True}, 200),
         ("chat", {"presence_penalty": 1, "stream": False}, {"is_vllm": True}, 200),
+        ("chat", {"presence_penalty": 1, "seed": 1}, {"is_vllm": True}, 429),
         ("messages", {"stop": ["b"]}, {"is_vllm": True}, 429),
         ("chat", {}, {"is_vllm": True, "filler": REASONING}, 200),
         ("chat", {}, {"is_vllm": True, "filler": REASONING, "accepts_token_ids": False}, 429),

@@ -53,7 +53,7 @@ async def test_attached_server_fails_by_repeated_errors_or_a_closed_port():
         assert "cannot connect" in await asyncio.wait_for(engine.wait_until_failed(), 30)
 
 
-@pytest.mark.parametrize("status", [500, 503])
+@pytest.mark.parametrize("status", [404, 500, 503])
 async def test_healthy_server_that_fails_every_generation_fails_once_earlier_answers_have_ended(
     monkeypatch, status
 ):

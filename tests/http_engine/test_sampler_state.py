@@ -155,3 +155,10 @@ async def test_each_continuation_draws_other_random_numbers(endpoint, default_se
         body = build_body(endpoint, **fields)
         check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))
     assert len({request.get("seed", default_seed) for request in server.requests}) == 3
+
+
+@pytest.mark.parametrize("fields", [{}, {"presence_penalty": 1, "seed": 1}, {"frequency_penalty": 1}])
+async def test_stream_whose_resume_may_fail_is_pinned(fields):
+    async with open_server(is_vllm=True, script="So it is") as (_, engine):
+        generation = await run_attempts(engine, "chat", build_body("chat", **fields))
+    assert (generation.is_pinned, generation.is_sealed) == (bool(fields), False)

@@ -62,6 +62,23 @@ async def test_stream_stays_on_a_slow_replica_if_a_new_prefill_would_take_longer
         assert not any(handle.replica.start_counts["resumed"] for handle in plane.replicas)
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_pinned_stream_leaves_a_lost_replica_but_not_a_slow_one(tmp_path, is_killed):
+    async with start_data_plane(tmp_path, 2) as plane:
+        stream = await plane.open_stream(max_tokens=70)
+        busy = plane.get_busy_replica()
+        for generation in busy.replica.sessions[-1].generations.values():
+            generation.seal(may_resume=True)
+        await wait_until(
+            lambda: any(
+                each.is_pinned for link in plane.worker.dispatcher.links for each in link.streams.values()
+            )
+        )
+        busy.kill() if is_killed else busy.replica.engine.set_speed(0.3)
+        assert await read_text(stream) == get_expected_text("hello", 70)
+        assert sum(handle.replica.start_counts["resumed"] for handle in plane.replicas) == is_killed
+
+
 async def test_non_streaming_answer_survives_a_killed_replica(tmp_path):
     async with start_data_plane(tmp_path, 2) as plane:
         call = asyncio.create_task(plane.client.completions.create(model=MODEL, prompt="p", max_tokens=100))

@@ -52,7 +52,7 @@ class RecordedGeneration:
         self.token_times = []
         self.output_times = []
         self.activity_count = 0
-        self.is_sealed = False
+        self.is_sealed = self.is_pinned = False
         self.is_silent = False
         self.end = self.last_events = b""
         self.counts = None
@@ -101,8 +101,9 @@ class RecordedGeneration:
     def expect_silence(self):
         self.is_silent = True
 
-    def seal(self):
-        self.is_sealed = True
+    def seal(self, *, may_resume=False):
+        self.is_sealed |= not may_resume
+        self.is_pinned |= may_resume
 
     def finish(self, end, counts, last_events=b""):
         self.end, self.counts, self.last_events = last_events + end, counts, last_events

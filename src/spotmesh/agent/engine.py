@@ -41,8 +41,8 @@ class Generation(Protocol):
     def expect_silence(self) -> None:
         """The engine will send nothing before its whole reply."""
 
-    def seal(self) -> None:
-        """No engine can continue the output that follows."""
+    def seal(self, *, may_resume: bool = False) -> None:
+        """No engine can continue the output that follows. With may_resume, one perhaps can."""
 
     def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
         """end is a stream's completion marker, or the body of a non-streaming reply.

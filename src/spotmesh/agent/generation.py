@@ -127,8 +127,8 @@ class ForwardedGeneration:
     def report_stall(self, duration_s: float) -> None:
         self._add_message(Stall(self._stream_id, duration_s), is_urgent=True)
 
-    def seal(self) -> None:
-        self._add_message(Seal(self._stream_id), is_urgent=True)
+    def seal(self, *, may_resume: bool = False) -> None:
+        self._add_message(Seal(self._stream_id, may_resume), is_urgent=True)
 
     def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
         self.counts = counts

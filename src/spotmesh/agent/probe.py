@@ -52,7 +52,7 @@ class _Probe:
     def allow_silence(self) -> None:
         pass
 
-    def seal(self) -> None:
+    def seal(self, *, may_resume: bool = False) -> None:
         pass
 
     def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:

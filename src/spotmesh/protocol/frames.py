@@ -51,6 +51,8 @@ class Seal(Message, tag=3):
     """No replica can continue the stream's output, from this frame on."""
 
     stream_id: int
+    may_resume: bool = False
+    """A resume may succeed, or fail. So it is tried after a failure, but never to save time."""
 
 
 class Stall(Message, tag=4):

@@ -202,7 +202,10 @@ class ReplicaLink(Link[AgentFrame]):
             self._detach_stream(stream, needs_transcript=False)
             stream.reject(message)
         elif isinstance(message, Seal):
-            stream.seal()
+            if message.may_resume:
+                stream.is_pinned = True
+            else:
+                stream.seal()
         elif isinstance(message, Fragment):
             self._fragments.setdefault(message.stream_id, bytearray()).extend(message.data)
             if message.is_last:

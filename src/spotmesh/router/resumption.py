@@ -58,7 +58,7 @@ class Resumer:
         )
         self._retry_queued_resumes(interval_s)
         for stream in self._balancer.list_early_handovers(interval_s):
-            if isinstance(link := stream.link, ReplicaLink):
+            if isinstance(link := stream.link, ReplicaLink) and not stream.is_pinned:
                 with stream.isolate_errors():
                     link.cancel_stream(stream)
                     self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
@@ -132,7 +132,8 @@ class Resumer:
         # A move that only saves time leaves an attempt for a real failure.
         max_weight = MAX_FAILURES - (cause == "slow")
         has_attempts = stream.failures is None or stream.failures.weight < max_weight
-        if self._budget < 1 or not has_attempts or not stream.is_resumable:
+        is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
+        if self._budget < 1 or not has_attempts or not is_movable:
             return False
         link.update_transcripts()
         failures = stream.record_cut(link, was_accepted=True)

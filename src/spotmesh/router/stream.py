@@ -90,6 +90,7 @@ class Stream:
         "entry_count",
         "failed_link",
         "failures",
+        "is_pinned",
         "is_resume",
         "link",
         "lost_region",
@@ -137,6 +138,8 @@ class Stream:
         self._owner = owner
         self._connection = connection
         self._has_head = self._has_output = self._is_sealed = self._is_claim_pending = False
+        self.is_pinned = False
+        """A resume may fail, so the stream leaves only a replica that has stopped serving it."""
         self._held_output = b""
         self._ttft_s: float | None = None
         self._finish: Finish | None = None

@@ -33,6 +33,7 @@ from spotmesh.agent.answer.held_text import MARKUP_OPENERS, HeldText, Piece
 from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
 from spotmesh.agent.answer.replay import Replay, ReplayDivergedError
 from spotmesh.agent.answer.request import parse_answer_request
+from spotmesh.agent.answer.sampling import get_output_penalty
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import (
     RESTART_ENTRY,
@@ -111,6 +112,10 @@ class Answer:
         self._withheld = withheld if self.request.is_streaming else WITHHELD_OUTPUTS
         if self.request.may_be_silent:
             generation.allow_silence()
+        # A replay may differ, and an engine may reject the logit_bias that carries a penalty.
+        has_penalty = get_output_penalty(self.request.fields, traits, "frequency_penalty")
+        if self.request.is_streaming and (self.request.needs_replay or has_penalty):
+            generation.seal(may_resume=True)
         transcript = generation.request.transcript
         self._reset(decode_transcript(transcript) if transcript else Prefix())
         self._output = AnswerOutput(generation.request, self.request, self.prefix.has_output)

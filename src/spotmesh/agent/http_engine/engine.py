@@ -105,7 +105,10 @@ class HttpEngine:
             parsed = parse_answer_request(request, self.traits, self._max_tokens)
             has_reasoning = parsed.is_chat and self.traits.reasons_by_default
             label_sets = (TEXT_LABELS - {CONTENT}, TEXT_LABELS) if has_reasoning else ({CONTENT},)
-            is_resumable = not any(find_obstacle(parsed, self.traits, labels) for labels in label_sets)
+            is_resumable = not (
+                parsed.needs_replay
+                or any(find_obstacle(parsed, self.traits, labels) for labels in label_sets)
+            )
             token_limit = parsed.get_token_limit()
         return 0 if is_resumable else token_limit or 0
 
@@ -254,7 +257,7 @@ class HttpEngine:
         self._has_finished_generation |= not (task.cancelled() or error)
         if self._tasks.pop(generation, None) is None or not isinstance(error, Exception):
             return
-        self._has_failed_generation |= isinstance(error, EngineError)
+        self._has_failed_generation |= isinstance(error, EngineError | RequestRejectedError)
         if isinstance(error, EngineUnreachableError):
             self._connection_failed.set()
         if not isinstance(error, RequestRejectedError | ReplyTooLargeError):

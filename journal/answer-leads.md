@@ -1,0 +1,34 @@
+# Leads that suggested a wrong answer
+
+Independent model testers ended their reports on engines, APIs and clients with leads that they had no time for. This is what each
+gave. Tests are in `tests/http_engine`, in `test_fidelity.py` unless stated.
+
+| Lead | Result | Evidence |
+|---|---|---|
+| Token IDs that already include the closing tag | Fixed | The case `closing tag in a reasoning event` |
+| A cut between a stop string's match and the finish event | Fixed (engines-7) | `test_answer_that_a_stop_string_has_ended_inside_a_token_is_not_continued_from_there` |
+| `n_indent`, `add_generation_prompt: false`, SGLang's `stop_regex` and `prefix` | Sealed | `test_answer_whose_continuation_the_engine_would_alter_is_sealed` |
+| A prefill of two text parts | Replayed, or an explicit error | By reading |
+| A reasoning prefill under `reasoning_format: none`; SGLang's `return_meta_info` | Passed through unread | By reading |
+| SGLang's `no_stop_trim` | The agent holds the start of any stop string (engines-8) | By reading |
+| A special token in text without a grammar | Fixed (engines-4) | `test_text_that_spells_a_special_token_never_returns_in_a_prompt` |
+| A special token inside brackets | **A bug, fixed:** the outer brackets hid it | The case `special token in brackets` |
+| `max_tokens: null` grows with each resume | Fixed (engines-14) | `test_completion_with_a_null_limit_gets_the_default` |
+| llama.cpp's `--n-predict` under a small context | **A bug, fixed:** a response that it truncated was `completed`. Responses now always get a limit | Real llama.cpp; `test_default_limit_of_the_server_does_not_truncate_a_completed_response` |
+| A server's own limit starts again after a cut | So it does on chats. The answer is a true continuation within the client's limit | By reading |
+| `n` on /v1/responses | **A bug, fixed:** llama.cpp interleaves two responses, so the agent now removes the field | Real llama.cpp; `test_response_is_never_requested_with_several_choices` |
+| A prefix that tokenizes longer and overflows the context | Replayed, or an explicit error | By reading |
+| A full context in mid-answer | Fixed (apis-6, streams-3) | Their tests |
+| Cuts near the token limit | **A bug, fixed** (answers-7) | The property test |
+| `function_call` and `refusal` deltas | 48 of 48 identical | An independent model tester's run |
+| `engine.withhold: []` | 350 answers, each identical or an explicit error | An independent model tester's run |
+| vLLM aborts a request that arrives during its shutdown | Fixed (apis-1) | `test_answer_that_a_shutdown_aborts_is_never_complete` |
+| The last item of an incomplete response is `completed` | Fixed (apis-6) | `test_call_that_the_limit_or_the_context_truncates_is_incomplete` |
+| Handover on a notice | Right on all four APIs | `test_handover.py`. On real llama.cpp and separate processes, 7 of 22 streams were handed over, at least one per API, and all 22 had the engine's own text and count |
+
+Not tried, for lack of a server or a model: Harmony models, and SGLang reporting an operator's abort as `end_turn` on /v1/messages.
+
+## The tests of the fixes
+
+The property test fails on ce442ee in all 24 combinations of server and API. Each fix of connectors-1 to connectors-10 was removed in
+turn, and its test then failed. That of connectors-1 first needed another case.
