@@ -436,3 +436,29 @@ def test_old_revision_restores_the_fleet_while_the_new_one_boots_in_one_small_re
         market.on_launch = lambda machine: None
     world.run_until(lambda: list_revisions(world) == {"2"} or len(world.list_serving_machines()) < 9, 900)
     assert list_revisions(world) == {"2"}
+
+
+def test_floor_returns_beside_a_region_that_flaps_together_with_its_router(start_world):
+    routers = {"local": RouterConfig(region="r0", address="", admin_address="")}
+    world = start_world(build_single_cloud_config(6, 3, min_ready_replicas=6, routers=routers))
+    machines = list(world.markets["r0"].machines)
+    samples = [item for _ in range(8) for item in interrupt_region(world, 28, 10)]
+    assert all(samples[70:])
+    assert set(machines) <= set(world.list_serving_machines())
+    world.change_settings(cordon_region="r0")
+    world.run_until(lambda: not any(machine.is_running for machine in machines), 20)
+
+
+@pytest.mark.parametrize("policy", ["risk", "spothedge", "on-demand"])
+def test_revision_that_boots_in_one_cloud_keeps_the_reserve_for_its_loss(start_world, policy):
+    def has_reserve():
+        return sum(item.identity.offering.region != "r0" for item in world.list_serving_machines()) >= 4
+
+    world = start_world(build_config(1, policy=policy, min_ready_replicas=4, max_replicas=40))
+    break_revision(world, ["r1", "r2"], ready_at=math.inf, engine_error="exit code 1")
+    for _ in range(200):
+        world.run_for(1)
+        assert has_reserve()
+    world.markets["r1"].reclaim_machine(world.markets["r1"].machines[0], 0)
+    world.run_for(1)
+    world.run_until(has_reserve, 70)

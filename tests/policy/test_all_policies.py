@@ -37,7 +37,9 @@ def mark_first_fleet(from_s, regions=None):
             )
         cordoned = {offering for offering in OFFERINGS if offering.region in (regions or ())}
         return msgspec.structs.replace(
-            snapshot, unavailable_offerings=snapshot.unavailable_offerings | cordoned
+            snapshot,
+            unavailable_offerings=snapshot.unavailable_offerings | cordoned,
+            cordoned_regions=sorted(regions or ()),
         )
 
     return alter_snapshot

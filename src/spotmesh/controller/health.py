@@ -124,7 +124,7 @@ class HealthMonitor:
             reporting_counts[record.offering.region] += 1
             if self._outages.count_outages(record.slot_id) > 1:
                 assessment.missing.add(record.slot_id)
-                if self._outages.get_total_duration(record.slot_id) >= FULL_FLEET_SILENCE_TIMEOUT_S:
+                if self._should_retire_flapping_replica(record):
                     assessment.failing[record.slot_id] = "its network keeps failing"
             if (
                 record.state != "ready"
@@ -177,18 +177,27 @@ class HealthMonitor:
             if index < floor_deficit or (index < target_deficit and self._take_token())
         ]
 
+    def _do_routers_confirm_silence(self, now: float) -> bool:
+        """Whether routers report, and reach no more replicas than this controller hears."""
+        routers, agents = self._observer.routers, self._observer.registry.agents.values()
+        heard_count = sum(agent.is_ready(now) for agent in agents)
+        return bool(routers.list_latest_reports(now)) and routers.count_reached_replicas(now) <= heard_count
+
     def _can_silent_replicas_serve(self, now: float) -> bool:
         """A machine that this controller cannot hear may serve a router, or one that is cut off with it."""
-        observer = self._observer
-        names = {report.router_name for report in observer.routers.list_latest_reports(now)}
-        heard_count = sum(agent.is_ready(now) for agent in observer.registry.agents.values())
-        return (
-            not names
-            or any(
-                name not in names and router.region not in self._reporting_since
-                for name, router in observer.config.routers.items()
-            )
-            or observer.routers.count_reached_replicas(now) > heard_count
+        names = {report.router_name for report in self._observer.routers.list_latest_reports(now)}
+        return not self._do_routers_confirm_silence(now) or any(
+            name not in names and router.region not in self._reporting_since
+            for name, router in self._observer.config.routers.items()
+        )
+
+    def _should_retire_flapping_replica(self, record: SlotRecord) -> bool:
+        """One that shares its region with a router may be all that serves its clients during an outage."""
+        observer, region = self._observer, record.offering.region
+        return self._outages.get_total_duration(record.slot_id) >= FULL_FLEET_SILENCE_TIMEOUT_S and (
+            all(router.region != region for router in observer.config.routers.values())
+            or record.revision != observer.revision
+            or region in observer.mirror.settings.cordoned_regions
         )
 
     def _assess_silent_replicas(
@@ -209,7 +218,7 @@ class HealthMonitor:
         is_cut_off = is_minority and observer.routers.count_reached_replicas(now) >= min_count
         # After a start or a stall of this controller, agents open their links over several seconds.
         is_settled = now - max(observer.registry.reconnected_at, observed_since) >= REPORT_TIMEOUT_S
-        is_outage = bool(silent) and not self._can_silent_replicas_serve(now)
+        is_outage = bool(silent) and self._do_routers_confirm_silence(now)
         unlisted_since, self._unlisted_since = self._unlisted_since, {}
         self._lost_at = {
             slot_id: time for slot_id, time in self._lost_at.items() if now - time < UNSTABLE_LINK_RETENTION_S

@@ -387,13 +387,20 @@ class Reconciler:
                 self._launcher.launch_replicas(Launch(offering, 1, reason), revision)
 
     def _has_shortage(self, assessment: Assessment) -> bool:
-        """Whether the floor or the demand lacks more ready replicas than a rollout itself gives up."""
-        ready_count = sum(
-            record.state == "ready" and record.notice_deadline is None and slot_id not in assessment.missing
+        """Whether the floor, its reserve or the demand lacks more replicas than a rollout itself gives up."""
+        config, max_count = self._config, get_rollout_size(self._config)
+        counts = Counter(
+            config.regions[record.offering.region].cloud
             for slot_id, record in self._get_configured_records().items()
+            if record.state == "ready"
+            and record.notice_deadline is None
+            and slot_id not in assessment.missing
         )
-        needed_count = min(self.plan.needed_replicas if self.plan else 0, get_rollout_size(self._config))
-        return ready_count < max(needed_count, self._config.min_ready_replicas)
+        needed_count = self.plan.needed_replicas if self.plan else 0
+        cordoned_regions = self._observer.mirror.settings.cordoned_regions
+        if len({item.cloud for name, item in config.regions.items() if name not in cordoned_regions}) > 1:
+            needed_count = max(needed_count, config.min_ready_replicas + max(counts.values(), default=0))
+        return counts.total() < max(min(needed_count, max_count), config.min_ready_replicas)
 
     def _holds_floor(self, ready_counts: Counter[str]) -> bool:
         return ready_counts.total() >= self._config.min_ready_replicas and not self._get_region_deficit(

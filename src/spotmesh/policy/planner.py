@@ -4,7 +4,7 @@ import abc
 import heapq
 import logging
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -107,7 +107,7 @@ class Planner(abc.ABC):
         self._meet_floor(draft, forecast)
         size = self._scale_out(draft, forecast)
         if is_replacing:
-            self._retire_outdated(draft, size)
+            self._retire_outdated(draft, size, snapshot.cordoned_regions)
         # An inherited fleet was sized for a demand that this policy has not seen yet.
         is_demand_known = self._forecaster.has_measurement or not self._has_inherited_fleet
         if not snapshot.is_paused:
@@ -266,11 +266,8 @@ class Planner(abc.ABC):
                     self._reserves_region_slots = True
                     return
 
-    def _retire_outdated(self, draft: FleetDraft, size: FleetSize) -> None:
+    def _retire_outdated(self, draft: FleetDraft, size: FleetSize, cordoned_regions: Sequence[str]) -> None:
         """Retire replicas that need replacement, as far as their successors are ready."""
-        open_regions = {
-            region for pool, region in enumerate(self._topology.region_by_pool) if draft.is_available(pool)
-        }
         # A cordon may leave no way to survive the loss of a cloud. The floor itself still holds.
         cordon_shortfalls = [Shortfall(), *get_shortfalls(self._requirements[1:], draft.held.by_region)]
         replaced_replicas = sorted(draft.outdated_replicas[: draft.surge], key=lambda item: item[1].capacity)
@@ -279,7 +276,7 @@ class Planner(abc.ABC):
             if surplus < replica.capacity - 1e-9:
                 return
             region = self._topology.region_by_pool[pool]
-            allowed_shortfalls = cordon_shortfalls if open_regions and region not in open_regions else None
+            allowed_shortfalls = cordon_shortfalls if replica.offering.region in cordoned_regions else None
             if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_shortfalls):
                 reason = f"replaced: the other ready replicas meet the target of {size.target}"
                 draft.retirements.append(Retire(replica.slot_id, reason))
