@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import datetime
 import json
 import logging
 import os
@@ -21,6 +22,7 @@ from spotmesh.router.summary import DRAINING_REASON, STARTING_REASON
 from spotmesh.router.supervisor import REPORT_INTERVAL_S, Supervisor, serve_router
 from spotmesh.router.worker_pool import _WorkerLink
 from spotmesh.runtime.admin import AdminError, call_admin
+from spotmesh.runtime.certificates import create_authority
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
 from tests.support.data_plane import API_KEY, MODEL, OTHER_API_KEY, create_config, format_request, wait_until
@@ -71,6 +73,31 @@ async def test_paused_worker_causes_a_gap_in_the_demand_reports(tmp_path):
             router.cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await router
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+async def test_expired_client_port_certificate_reaches_status_and_controllers(
+    tmp_path, monkeypatch, is_expired
+):
+    authority, address, reports = create_authority(tmp_path / "tls"), reserve_address(), []
+    if is_expired:
+        monkeypatch.setattr(
+            "spotmesh.runtime.certificates.CERTIFICATE_LIFETIME", datetime.timedelta(seconds=-1)
+        )
+    config = create_config(
+        tmp_path,
+        router={"tls": msgspec.to_builtins(authority.issue_server_certificate("router", ["127.0.0.1"]))},
+        controllers={"controller": {"address": address, "admin_address": reserve_address()}},
+    )
+    async with await accept_links(address, load_credentials(config.security), lambda: ControllerEnd(reports)):
+        router = asyncio.create_task(serve_router(config, "router"))
+        try:
+            await wait_until(lambda: reports)
+            assert ("expired" in reports[0].unready_reason) == is_expired
+            assert ("has expired" in await fetch_admin_text(config, "/status")) == is_expired
+        finally:
+            router.cancel()
+            await asyncio.wait([router])
 
 
 async def test_unavailable_worker_cpu_is_a_configuration_error(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hmac
 import logging
+import math
 import os
 import secrets
 import time
@@ -28,7 +29,7 @@ from spotmesh.router.request_log import RequestLog
 from spotmesh.router.siblings import claim_address
 from spotmesh.router.summary import DRAINING_REASON, RouterSummary
 from spotmesh.router.worker_pool import WorkerPool
-from spotmesh.runtime.admin import serve_admin
+from spotmesh.runtime.admin import read_expiry_times, serve_admin
 from spotmesh.runtime.credentials import create_tls_context, load_credentials
 from spotmesh.runtime.link import Link, TrackedLink, maintain_link
 from spotmesh.runtime.process import LoopFactory
@@ -37,6 +38,7 @@ from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
 SUCCESSOR_POLL_INTERVAL_S = 0.2
+EXPIRED_REASON = "the client port's certificate has expired; renew it and restart the router"
 
 logger = logging.getLogger(__name__)
 
@@ -73,6 +75,7 @@ class Supervisor:
         self._instance_id = secrets.token_hex(8)
         self._traffic = TrafficWindow()
         self._request_log = RequestLog(name)
+        self._certificate_expires_at = math.inf
 
     async def run(self) -> None:
         """Serve until cancelled, then wait for the workers to finish their streams."""
@@ -176,6 +179,7 @@ class Supervisor:
         """Fail here, with the cause, instead of in every worker."""
         if self._router.tls:
             create_tls_context(self._router.tls, is_server=True)
+            self._certificate_expires_at = read_expiry_times(self._router.tls.certificate_file)[0]
         service_id = hmac.digest(self._credentials.cluster_token, self._config.name.encode(), "sha256")[
             :4
         ].hex()
@@ -238,6 +242,8 @@ class Supervisor:
             report = self._summarize().build_demand_report(
                 counters, time.monotonic() - started_at, self._instance_id, self._directory.has_recent_entries
             )
+            if self._is_certificate_expired():
+                report = msgspec.structs.replace(report, unready_reason=EXPIRED_REASON)
             self._traffic.add_report(report, time.monotonic())
             for link in self._controller_links:
                 link.send(report)
@@ -247,6 +253,10 @@ class Supervisor:
         summary.open_stream_count += self._pool.count_retired_streams()
         return summary
 
+    def _is_certificate_expired(self) -> bool:
+        """This does not fail /readyz: a balancer that verifies no certificate would drop every router."""
+        return time.time() > self._certificate_expires_at
+
     def _get_unready_reason(self) -> str | None:
         return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
 
@@ -254,8 +264,9 @@ class Supervisor:
         return build_router_status(self._router.region, [self._traffic])
 
     def _get_degraded_reasons(self) -> list[str]:
-        key_errors = [f"router {self._name}: {error}" for error in self._keys_file.errors[:1]]
-        return self._summarize().get_degraded_reasons(self._build_router_status().traffic) + key_errors
+        errors = [*self._keys_file.errors[:1], *[EXPIRED_REASON] * self._is_certificate_expired()]
+        reasons = self._summarize().get_degraded_reasons(self._build_router_status().traffic)
+        return reasons + [f"router {self._name}: {error}" for error in errors]
 
     async def _get_status(self, _: web.Request) -> web.Response:
         summary, reasons = self._summarize(), self._get_degraded_reasons()

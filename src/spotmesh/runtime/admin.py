@@ -69,16 +69,21 @@ def _extract_token(request: web.Request) -> bytes:
     return b""
 
 
-def _register_certificate_expiry(registry: CollectorRegistry, certificate_files: Iterable[str]) -> None:
-    """Read the files once, as the TLS contexts do, so that a renewal counts only after the restart."""
+def read_expiry_times(certificate_file: str) -> list[float]:
+    """Return a timestamp for each certificate in the file."""
     # cryptography adds about 10 MB, which a process without TLS does not need.
     from cryptography import x509
 
+    certificates = x509.load_pem_x509_certificates(Path(certificate_file).read_bytes())
+    return [item.not_valid_after_utc.timestamp() for item in certificates]
+
+
+def _register_certificate_expiry(registry: CollectorRegistry, certificate_files: Iterable[str]) -> None:
+    """Read the files once, as the TLS contexts do, so that a renewal counts only after the restart."""
     name = "spotmesh_certificate_expiry_timestamp_seconds"
     gauge = Gauge(name, "When a certificate that this process loaded expires.", ["file"], registry=registry)
     for file in certificate_files:
-        certificates = x509.load_pem_x509_certificates(Path(file).read_bytes())
-        gauge.labels(file).set(min(item.not_valid_after_utc for item in certificates).timestamp())
+        gauge.labels(file).set(min(read_expiry_times(file)))
 
 
 @contextlib.asynccontextmanager
