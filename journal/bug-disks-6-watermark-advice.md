@@ -13,6 +13,7 @@ the watermark.
 **Test.** `tests/ledger/test_service.py`,
 `test_watermark_of_a_fast_recovery_gives_a_retryable_error_and_advice_that_helps`.
 
-**Costs and limits.** The IDs are still refused for up to 16 minutes, so the original script still fails. Resetting any
+**Costs and limits.** The IDs are still refused for up to 16 minutes, so the original script still fails. That is the safe side of
+two cases that look the same. Resetting any
 watermark was rejected: one host that is a few minutes slow, and runs the command, the ledger and a router, would then
 lower a correct one (disks-3).

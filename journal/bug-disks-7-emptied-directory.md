@@ -6,7 +6,8 @@
 
 **Cause.** It read its disk once per stop.
 
-**Fix.** `/readyz` and the runbook now say to restart the member too. The original script, which does not, still fails.
+**Fix.** `/readyz` and the runbook now say to restart the member too. The original script, which does not, still fails. That is
+intended: a running member cannot tell an emptied directory from an unmounted one.
 
 **Failed attempt.** A waiting member read its disk again once its log's directory was gone. That lost data
 ([commits-1](bug-commits-1-unmounted-volume.md)), and was undone.

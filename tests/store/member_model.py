@@ -252,6 +252,9 @@ class FakeNode:
             source_name=self._disk.source_name,
         )
 
+    async def has_unread_files(self):
+        return False
+
     async def find_write_error(self):
         return self._disk.write_error
 

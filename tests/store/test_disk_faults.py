@@ -163,19 +163,27 @@ async def test_rejoining_member_does_not_copy_a_running_leaders_damaged_database
         await assert_all_members_hold(cluster, "key", VALUE)
 
 
-async def test_disks_that_vanish_while_their_members_wait_do_not_count_as_empty(tmp_path):
+@pytest.mark.parametrize("is_mounted_late", [False, True])
+async def test_disks_that_vanish_while_their_members_wait_do_not_count_as_empty(tmp_path, is_mounted_late):
     async with SupervisedCluster(tmp_path) as cluster:
         await commit_with_retries(cluster.store, Put("key", VALUE))
         await assert_all_members_hold(cluster, "key", VALUE)
         cluster.kill_members(*cluster.names)
         *names, lost_name = cluster.names
+        directories = [Path(cluster.config.members[name].data_directory) for name in names]
+
+        def unmount_directories():
+            for directory in directories:
+                directory.rename(f"{directory}.unmounted")
+                directory.mkdir()
+
+        if is_mounted_late:
+            unmount_directories()
         cluster.start_members(*names)
         for name in names:
             await cluster.wait_for_unready_reason(name, "did not report")
-        directories = [Path(cluster.config.members[name].data_directory) for name in names]
-        for directory in directories:
-            directory.rename(f"{directory}.unmounted")
-            directory.mkdir()
+        if not is_mounted_late:
+            unmount_directories()
         await asyncio.sleep(1)
         for directory in directories:
             Path(f"{directory}.unmounted").rename(directory)

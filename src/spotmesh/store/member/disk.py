@@ -10,6 +10,7 @@ The directory of the previous ID stays until the new ID is a voter, so a rejoin 
 of disks that hold an entry.
 """
 
+import contextlib
 import fcntl
 import logging
 import os
@@ -56,6 +57,7 @@ class DataDirectory:
         self._original_path = path / "original"
         self._best_log: wal.Log | None = None
         self._applied_index = 0
+        self._read_files: set[tuple[Path, int]] = set()
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         _sync_directory(path.parent)
         self.lock_descriptor = os.open(path, os.O_RDONLY)
@@ -76,6 +78,7 @@ class DataDirectory:
 
     def read_report(self) -> DiskReport:
         """Read the logs, while etcd is stopped. The prepare_* methods use the result."""
+        self._read_files = self._list_etcd_files()
         logs = []
         is_damaged = False
         for directory in self._path.glob(_ETCD_DIRECTORY_PATTERN):
@@ -111,6 +114,21 @@ class DataDirectory:
             position = LogPosition(max(log.position.term, database.position.term), database.position.index)
             report = replace(report, position=position, log_position=log.position, is_damaged=True)
         return replace(report, database=database)
+
+    def has_unread_files(self) -> bool:
+        """Return whether data has appeared since read_report(), as after a late mount.
+
+        Files that have vanished do not count: their volume may return.
+        """
+        return not self._list_etcd_files() <= self._read_files
+
+    def _list_etcd_files(self) -> set[tuple[Path, int]]:
+        files = set()
+        with contextlib.suppress(OSError):
+            for path in self._path.glob(f"{_ETCD_DIRECTORY_PATTERN}/member/*/*"):
+                with contextlib.suppress(OSError):
+                    files.add((path, path.stat().st_size))
+        return files
 
     def find_write_error(self) -> str | None:
         try:

@@ -163,7 +163,7 @@ class Lifecycle:
             disk = self.report.disk
             if not disk or proposal.incarnation != self.report.incarnation:
                 return False
-            if proposal.generation <= disk.generation:
+            if proposal.generation <= disk.generation or await self._node.has_unread_files():
                 return False
             try:
                 if proposal.is_first_start:
@@ -218,6 +218,7 @@ class Lifecycle:
         while self._start_order is None:
             if self.report.disk and self.report.disk.write_error:
                 self._update_disk_report(write_error=await self._node.find_write_error())
+            await self._read_new_files()
             reports = await self._collect_reports()
             if await self._adopt_recovery_ids(reports):
                 continue
@@ -242,6 +243,12 @@ class Lifecycle:
                 await asyncio.sleep(interval_s)
         order, self._start_order = self._start_order, None
         return order
+
+    async def _read_new_files(self) -> None:
+        async with self._stopped_lock:
+            if self.report.disk and await self._node.has_unread_files():
+                disk = await self._node.read_disk()
+                self.report = replace(self.report, incarnation=secrets.token_hex(8), disk=disk)
 
     async def _adopt_recovery_ids(self, reports: decision.Reports) -> bool:
         async with self._stopped_lock:

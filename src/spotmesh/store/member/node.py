@@ -89,6 +89,9 @@ class Node:
     async def read_entries(self, position: LogPosition) -> list[LogEntry]:
         return await self._access_disk(self._disk.read_entries, position)
 
+    async def has_unread_files(self) -> bool:
+        return await self._access_disk(self._disk.has_unread_files)
+
     async def find_write_error(self) -> str | None:
         return await self._access_disk(self._disk.find_write_error)
 
