@@ -14,9 +14,11 @@ of 3.7 MB, outside CPython's heap. Allocated KB of one log, without glibc's thre
 | All of size 600 | 5,148 | 5,148 | 5,148 | 5,148 | 5,148 |
 | Random, with the cache filled first | 8,911 | 8,944 | 8,929 | 8,927 | 8,922 |
 
-**Fix.** A server fills the cache when it starts. That saves no memory, but makes it flat, so that a real leak would show.
-NumPy has no Python interface to empty or disable the cache.
+**Result.** It is not a leak, and the product is unchanged. NumPy has no Python interface to empty or disable the cache.
 
-**Test.** `tests/ledger/test_memory.py`. The log gains 2.6 MB without the fix and 0.2 MB with it.
+**Tried and not kept.** Filling the cache at a server's start. Over 200 faults of `benchmarks.soak.ledger`, without thread
+caches, the three servers then gained 0.3, 0.2 and 0.9 MB; the last had one untraced step of 0.6 MB. But that only hides the
+slope, and costs every server 3.7 MB at once.
 
-**Cost.** 3.7 MB from the start.
+**Test.** `tests/ledger/test_memory.py` fills the cache, checks its size, and then finds memory flat over batches of 600 sizes.
+With an empty cache, those add 2.6 MB.

@@ -33,13 +33,18 @@ def measure_after_batches(shard, log, sizes):
 
 
 @pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="needs glibc 2.33")
-def test_memory_is_flat_over_batches_of_600_sizes():
+def test_memory_grows_only_by_numpys_bounded_cache():
     command = [sys.executable, "-m", "tests.ledger.test_memory"]
-    assert int(subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY)) < 600 * 1000
+    filling_bytes, later_bytes = map(int, subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY).split())
+    assert filling_bytes < 4_500_000
+    assert later_bytes < 600 * 1000
 
 
 if __name__ == "__main__":
     shard = LogFixture(retention_s=10)
     log = shard.start_log()
     start_bytes = measure_after_batches(shard, log, [1000] * 20)
-    print(measure_after_batches(shard, log, range(400, 1000)) - start_bytes)
+    for size in range(1024):  # NumPy keeps 7 freed buffers of each of these sizes.
+        buffers = [np.ones(size, np.uint8) for _ in range(100)]
+    filled_bytes = measure_after_batches(shard, log, [1000] * 20)
+    print(filled_bytes - start_bytes, measure_after_batches(shard, log, range(400, 1000)) - filled_bytes)

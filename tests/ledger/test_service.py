@@ -252,6 +252,14 @@ def create_skewed_log(skew_s):
     return partial(RequestLog, clock=Clock(lambda: time.time() + skew_s))
 
 
+async def test_status_names_routers_that_delay_trimming(deployment, monkeypatch):
+    monkeypatch.setattr(server_module, "RequestLog", create_skewed_log(3600))
+    deployment.start_servers("s0-0")
+    await deployment.wait_for_text("s0-0", "/status", '"warning": null')
+    await deployment.start_client()
+    await deployment.wait_for_text("s0-0", "/status", "s behind this server")
+
+
 @pytest.mark.parametrize("skew_s", [-120, -8 * 3600])
 async def test_server_that_starts_with_a_slow_clock_gives_way_to_a_standby(deployment, monkeypatch, skew_s):
     with monkeypatch.context() as patch:

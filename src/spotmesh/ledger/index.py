@@ -7,8 +7,6 @@ A slot stores one half of the digest, and the other half selects the bucket. A n
 with probability below 1e-17. That would refuse the ID, never grant it.
 """
 
-import functools
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,16 +23,6 @@ MAX_GROWTH_FACTOR = 8
 PREFAULT_START, PREFAULT_END = 0.8, 0.98
 """The shares of a generation's life between which the pages of its successor are touched."""
 MAX_PREFAULT_BUCKETS_PER_INSERT = 32_768
-CACHED_ARRAY_BYTES, CACHED_ARRAY_COUNT = 1024, 7
-"""NumPy keeps up to this many freed buffers of each smaller size, 3.7 MB in all, and never releases them."""
-
-
-@functools.cache
-def fill_array_cache() -> None:
-    """Allocate NumPy's cache at once. It would otherwise grow with each batch of a new size, like a leak."""
-    for size in range(CACHED_ARRAY_BYTES):
-        buffers = [np.ones(size, np.uint8) for _ in range(CACHED_ARRAY_COUNT)]
-        buffers.clear()
 
 
 class _Generation:

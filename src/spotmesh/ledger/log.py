@@ -46,7 +46,7 @@ from spotmesh.ledger.format import (
     get_batch_key,
     list_revocations,
 )
-from spotmesh.ledger.index import Index, fill_array_cache
+from spotmesh.ledger.index import Index
 from spotmesh.ledger.retention import MAX_TRIMMED_BATCHES, RetainedBatches
 from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoint, ClockState, Verdict
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID, has_wrong_checksum
@@ -84,7 +84,6 @@ class RequestLog:
         clock: Clock = SYSTEM_CLOCK,
         rng: random.Random | None = None,
     ) -> None:
-        fill_array_cache()
         self._store = store
         self._empty_head = Header(shard_index, shard_count)
         self._retention_ms = round(retention_s * 1000)

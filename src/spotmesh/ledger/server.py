@@ -53,6 +53,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
                 "state": service.state.value,
                 "is_leader": service.state is ServerState.ACTIVE,
                 "reason": service.get_unready_reason(),
+                "warning": service.get_warning(),
                 "shard_index": shard_index,
                 "epoch": log.head.epoch,
                 "position": log.head.position,

@@ -120,6 +120,16 @@ class LedgerService:
             )
         return self._reason or None
 
+    def get_warning(self) -> str | None:
+        clocks = self.log.wall_clocks
+        lag_ms = clocks.get_times_ms()[0] - clocks.get_earliest_ms()
+        if lag_ms <= MAX_ID_LEAD_MS:
+            return None
+        return (
+            f"half or more of the router workers are {lag_ms // 1000} s behind this server, so it keeps "
+            "UUIDv7 IDs that much longer; correct the routers' clocks or the server's"
+        )
+
     async def run(self) -> None:
         """Serve until cancelled."""
         monitor = asyncio.create_task(self._monitor_state())
