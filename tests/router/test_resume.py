@@ -333,6 +333,15 @@ async def test_request_that_engines_refuse_gets_few_attempts_and_their_reason(tm
     assert sum(len(engine.requests) for engine in engines) == 4
 
 
+async def test_new_request_without_resume_budget_gets_a_status_at_its_ttft_target(tmp_path, monkeypatch):
+    """SDKs retry a status, but not the error event that would follow the head."""
+    monkeypatch.setattr("spotmesh.router.resumption.MIN_RESUME_BUDGET_LIMIT", -1)
+    engines = [ScriptedEngine(lambda generation: generation.cut("unavailable"))]
+    async with start_data_plane(tmp_path, engines=engines, ttft_target_s=0.3) as plane:
+        reply = await plane.exchange(format_request({"prompt": "a", "stream": True}))
+    assert reply.startswith(b"HTTP/1.1 503")
+
+
 async def test_stream_does_not_return_to_a_replica_that_it_has_left(tmp_path):
     engines = [ScriptedEngine(lambda generation: generation.cut("unavailable")) for _ in range(3)]
     async with start_data_plane(tmp_path, engines=[*engines, None]) as plane:

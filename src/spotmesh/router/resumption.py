@@ -299,6 +299,6 @@ class Resumer:
                 stream.evict()
             elif not stream.is_resume and stream.admitted_at < expired_before + 2 * interval_s:
                 self._refuse_stream(stream)
-            elif is_late and not has_room:
+            elif is_late and (not has_room or (is_charged and self._budget < 1)):
                 # A prefill queue, in contrast, drains by itself, and a client's retry would wait for it too.
                 stream.fail(errors.REPLICA_FAILED)
