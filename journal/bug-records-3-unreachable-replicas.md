@@ -12,6 +12,6 @@ but after 45 s give way to a rollout, a cordon or a successor that needs the slo
 **Rejected.** Judging each replica. Workers link to subsets, so a healthy replica may have no link, and an image that blocks the routers would
 be replaced until `max_replicas`. One unreachable replica in a reachable zone therefore still counts, and status warns of it.
 
-**Tests.** tests/controller/test_unreachable_zones.py. The last one shows that open case, and is expected to fail.
+**Tests.** tests/controller/test_unreachable_zones.py. An expected failure there shows that open case.
 
 **Cost.** The replicas and their successors are both paid for during the partition. `degraded` follows 10 s after the links close.

@@ -11,4 +11,4 @@ as a whole, so that no load time is spent on its other zones.
 **Test.** `test_router_that_reaches_no_replica_gets_replicas_in_an_untried_region` in tests/controller/test_unreachable_zones.py.
 
 **Cost.** If the router itself is at fault, untried zones get machines, within `max_replicas`. For the same reason nothing is retired until some zone
-has a link, so a fleet at `max_replicas` waits for the partition to end.
+has a link, so a fleet at `max_replicas` waits for the partition to end. The last test in that file shows this, and is expected to fail.

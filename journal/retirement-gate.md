@@ -29,3 +29,5 @@ delay of up to 10 s per retirement.
 | tight | 0.4116 | 0.4117 | 90.4 | 91.7 |
 
 No run missed the floor.
+
+With the later fixes for unreachable zones, flapping regions and rollouts at `max_replicas`, all four figures are unchanged.

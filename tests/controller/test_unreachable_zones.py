@@ -163,3 +163,12 @@ def test_single_unreachable_replica_in_a_reachable_zone_gets_a_successor(start_w
     world = start_world(build_config(3, 1, min_ready_replicas=3))
     world.list_machines()[0].router_link_count = 0
     world.run_until(lambda: count_usable_machines(world) >= 3, 70)
+
+
+@pytest.mark.xfail(reason="zones-1: the router itself may be at fault, so no slot is freed", strict=True)
+def test_full_fleet_that_no_router_reaches_moves_to_an_untried_region(start_world):
+    world = start_world(build_config(2, 3, max_replicas=2))
+    for machine in world.list_machines():
+        set_link_count(world, machine.identity.offering.region, 0)
+    world.routers["router"] = {"unready_reason": "no ready replica is reachable"}
+    world.run_until(lambda: count_usable_machines(world), 200)
