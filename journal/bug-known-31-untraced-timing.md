@@ -4,6 +4,30 @@ It came from the project's own journal and documents. Some runs that lacked CPU 
 few refusals took up to 254 ms in valid runs (known-32). The soak divides the prefix index's bound by 20 and writes filler to
 etcd, so that both reach their plateau during its warm-up (known-50).
 
-## Status
+## Attempt to reproduce known-31 and known-32
 
-None has been reproduced or attempted, so none has a test. They need long runs on an idle machine.
+Most of those runs recorded steal, shared cores or a burst of simulated launches. So a script emulated steal on real processes:
+stream-faults without its events, with etcd, 19 replicas and 7,319 requests. It stopped every process but the generators for 0.25 s,
+later for 1.3 s, and then eight random groups of them for 0.2 to 1.5 s at a time, for 12 s. It ran once, on four shared cores, and
+was invalid because a generator lagged.
+
+| Symptom | Result |
+| --- | --- |
+| Late refusals | 2 of 25, after 0.43 and 0.51 s. They were sent to one router during the last phase, and answered in the same millisecond. |
+| Admitted requests that waited past the target | 94. The five printed ones were sent during the stop of 1.3 s, like those of the stream-faults run from 12.5 to 13.7 s. |
+| Error events | None, although 591 streams moved off silent or slow replicas |
+| Client timeouts | None |
+
+## What that establishes
+
+- A stall gives known-32's signature: a few refusals that end together. A router refuses without waiting for a store, a ledger or
+  a controller, so the killed store and the launches can have delayed it only through the host. The four refusals of 254 ms were at
+  three routers, which share nothing else. That these runs had such stalls is inferred, since their records are gone.
+- Stalls of up to 1.5 s do not explain known-31. A timeout needs 10 s of silence, and its runs had generators that were seconds behind.
+  The 12 error events remain untraced.
+
+Nothing reproduced without an injected stall, so there is no test.
+
+## known-50
+
+It has not been attempted.
