@@ -92,9 +92,10 @@ async def test_long_answer_leaves_before_the_end_of_a_notice_and_stays_whole(tmp
         assert text + await read_text(stream) == get_expected_text("hello", 600)
 
 
+@pytest.mark.parametrize("tenant_count", [1, 9])
 @pytest.mark.parametrize("is_streaming", [False, True])
 async def test_flex_without_output_is_never_evicted_and_leaves_room_for_standard_requests(
-    tmp_path, is_streaming
+    tmp_path, is_streaming, tenant_count
 ):
     def write_answer(generation):
         if generation.request.workload.is_flex and is_streaming:
@@ -116,17 +117,20 @@ async def test_flex_without_output_is_never_evicted_and_leaves_room_for_standard
         await wait_until(lambda: len(engine.generations) == 2)
         with pytest.raises(openai.RateLimitError):
             await asyncio.wait_for(send_flex_request(), 10)
-        standard_streams = [await plane.open_stream() for _ in range(9)]
+        standard_streams = [await plane.open_stream(user=f"{index % tenant_count}") for index in range(9)]
         for generation in list(engine.generations):
             generation.finish()
         assert await asyncio.gather(*flex_tasks) == ["stop"] * 2
         assert [await read_text(stream) for stream in standard_streams] == ["some"] * 9
 
 
-async def test_flex_without_output_is_resumed_on_a_replica_without_flex_room(tmp_path):
+@pytest.mark.parametrize("tenant_count", [1, 8])
+async def test_flex_without_output_is_resumed_on_a_replica_without_flex_room(tmp_path, tenant_count):
     engine = ScriptedEngine(lambda generation: None)
     async with start_data_plane(tmp_path, replica={"rated_streams": 10}) as plane:
-        standard_streams = [await plane.open_stream("standard", 4000) for _ in range(8)]
+        standard_streams = [
+            await plane.open_stream("standard", 4000, user=f"{index % tenant_count}") for index in range(8)
+        ]
         await plane.add_replica(engine)
         reply = asyncio.create_task(
             plane.client.completions.create(
