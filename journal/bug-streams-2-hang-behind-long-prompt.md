@@ -9,7 +9,9 @@
 
 **Fix.** Two equal steps in a prompt's progress events are full batches. After that, the prompt explains silence only for twice its
 longest step since the engine's last token or work report. Other prompts get the time of the full batch with the longest context so
-far, multiplied by how much longer their context is. In the two original scripts, the streams now leave after 6.2 and 8.7 s.
+far, multiplied by how much longer their context is. The longest of these times applies, since any waiting prompt may
+get the next batch. In the first original script, the streams now leave after about 6 s. In the second they left after 8.7, 10.2 and
+11.3 s, so it often still misses its bound of 10 s.
 
 **Test.** `tests/agent/test_progress.py`, `test_hang_between_the_batches_of_a_long_prompt_is_noticed_after_a_few_of_their_durations`
 and `test_prompt_that_arrives_after_a_hang_hides_it_for_a_batch_at_its_context`.
@@ -20,4 +22,5 @@ steps report work while a prompt is queued, and its first batch then takes far l
 **What remains.** Only llama.cpp reports a prompt's progress, and only on chats and completions. On vLLM, or before a prompt has
 filled two batches, the predicted time still applies. That has a test that is expected to fail.
 
-**Cost.** A step that takes over twice as long as those batches, and over 1.2 s, counts as a hang until it ends.
+**Cost.** A step that takes over twice as long as those batches, and over 1.2 s, counts as a hang until it ends. An image or a swap of
+the prompt cache could take that long on a CPU, which was not tried.

@@ -248,7 +248,7 @@ def test_hang_between_the_batches_of_a_long_prompt_is_noticed_after_a_few_of_the
     engine = Engine(2)
     engine.meter.has_work_reports = True
     engine.add_prompt("long", 100_000)
-    engine.add_prompt("queued", 100_000)
+    engine.add_prompt("queued", 1000)
     read_prompt(engine, [512, 512, 512], step_s)
     assert engine.run(2 * step_s) == 1
     assert engine.run(4) == 0
@@ -266,6 +266,15 @@ def test_prompt_that_arrives_after_a_hang_hides_it_for_a_batch_at_its_context(to
     engine.add_prompt("next turn", token_count, 1)
     assert engine.run(excused_s) == 1
     assert engine.run(1) == 0
+
+
+def test_batches_of_one_prompt_do_not_bound_those_of_another_with_a_longer_context():
+    engine = Engine(2)
+    engine.meter.has_work_reports = True
+    engine.add_prompt("long", 5000)
+    engine.add_prompt("mostly cached", 100_000, 5000)
+    read_prompt(engine, [512, 512, 512], 0.25)
+    assert engine.run(10) == 1
 
 
 def test_steps_that_are_not_full_batches_do_not_bound_the_next():

@@ -1,5 +1,6 @@
 """The client's answer equals the engine's own, however tokens are grouped and wherever it is cut."""
 
+import json
 import random
 from dataclasses import replace
 
@@ -464,6 +465,15 @@ async def test_continuation_has_the_hidden_reasoning_in_its_prompt_and_its_count
     options = {"script": "<think>a b c\n</think>So it is and was at all", "group_sizes": [2]}
     async with open_server(is_vllm=True, accepts_token_ids=False, **options) as (server, engine):
         await check_every_cut(server, engine, "chat", body)
+
+
+async def test_hidden_reasoning_is_not_in_the_texts_that_an_older_agent_would_return():
+    async with open_server(is_vllm=True, script="<think>Secret\n</think>So it is") as (_, engine):
+        generation = await run_attempts(
+            engine, "chat", build_body("chat", include_reasoning=False, stream=False)
+        )
+    entries = [json.loads(line) for _, lines in generation.outputs for line in lines.splitlines()]
+    assert "Secret" in str(entries) and "Secret" not in str([entry[1] for entry in entries])
 
 
 @pytest.mark.parametrize("cut_counts", [[], [5]])

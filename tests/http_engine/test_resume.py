@@ -165,8 +165,10 @@ async def test_non_streaming_answer_continues_or_starts_again_through_two_cuts(c
     assert (len(third.token_times) < len(TOKENS)) == is_continued
 
 
-async def test_penalty_that_a_continuation_keeps_does_not_cost_a_replay():
-    body = CHAT_BODY | {"presence_penalty": 0.1, "seed": 1}
+@pytest.mark.parametrize("seed", [None, 1])
+@pytest.mark.parametrize("name", ["frequency_penalty", "presence_penalty"])
+async def test_penalty_that_a_continuation_keeps_does_not_cost_a_replay(name, seed):
+    body = CHAT_BODY | {name: 0.1, "seed": seed}
     async with open_engine(has_timings=True) as (_, engine):
         uncut, _ = await run_generation(engine, body)
         resumed, _ = await run_generation(engine, body, uncut, 2)

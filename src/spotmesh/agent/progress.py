@@ -249,10 +249,13 @@ class ProgressMeter:
         prompts = [each for each in waiting if each.first_token_at is None]
         if not (prompts and self.has_work_reports):
             return False
-        context_token_count, max_step_s = self._deepest_step
-        max_step_s *= max(1.0, max(each.prompt_token_count for each in prompts) / context_token_count)
+        context_token_count, deepest_step_s = self._deepest_step
+        max_step_s = max(
+            min(each.max_step_s, deepest_step_s * max(1.0, each.prompt_token_count / context_token_count))
+            for each in prompts
+        )
         started_at = max(self._worked_at, self._token_at, min(each.worked_at for each in prompts))
-        return now - started_at > min(max_step_s, *(each.max_step_s for each in prompts))
+        return now - started_at > max_step_s
 
     def _has_recent_activity(self, waiting: list[Progress], now: float) -> bool:
         measured = [progress for progress in waiting if not progress.is_silent]

@@ -337,7 +337,7 @@ class Answer:
         output, self.has_new_output = self._output, True
         if self._hidden_texts is not None and any(piece.delta for piece in pieces):
             if self._hidden_texts and self._state is _State.DELIVERING:
-                output.add_delta({}, NO_EXTRAS, Entry(0, self._hidden_texts))
+                output.add_delta({}, NO_EXTRAS, Entry(0, {}, hidden_texts=self._hidden_texts))
             self._hidden_texts = None
         for delta, token_count, token_ids, extras, may_hide_tokens in pieces:
             if self._state is _State.SEALED:

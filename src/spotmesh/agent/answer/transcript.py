@@ -24,6 +24,8 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     prompt_tokens: int = 0
     """The engine's count for the client's prompt, in the first entry."""
     may_hide_tokens: bool = False
+    hidden_texts: dict[str, str] = {}
+    """Reasoning that the client must not see. Agents of 0.2.0 ignore this field, and would return texts."""
 
 
 @dataclass
@@ -75,6 +77,7 @@ def decode_transcript(transcript: bytes) -> Prefix:
             prefix.is_sealed = True
         else:
             texts = {CONTENT: entry.texts} if isinstance(entry.texts, str) else entry.texts
+            texts = entry.hidden_texts | texts
             if CONTENT in parts and texts.keys() - {CONTENT}:
                 prefix.has_reasoning_after_content = True
             for label, text in texts.items():
