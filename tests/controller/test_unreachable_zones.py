@@ -172,3 +172,19 @@ def test_full_fleet_that_no_router_reaches_moves_to_an_untried_region(start_worl
         set_link_count(world, machine.identity.offering.region, 0)
     world.routers["router"] = {"unready_reason": "no ready replica is reachable"}
     world.run_until(lambda: count_usable_machines(world), 200)
+
+
+@pytest.mark.parametrize("change", [{"revision": "2"}, {"cordon_region": "r0"}])
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_two_short_outages_delay_no_rollout_or_cordon(start_world, is_silent, change):
+    world = start_world(build_floor_config())
+    machines = list(world.markets["r0"].machines)
+    world.change_settings(mode="paused")
+    world.routers["router"] = {"ready_replica_count": 4}
+    for is_down in [True, False] * 2:
+        for machine in machines:
+            machine.is_silent, machine.router_link_count = is_down and is_silent, int(not is_down)
+        world.run_for(13)
+    world.change_settings(mode="running", **change)
+    world.run_until(lambda: not any(item.is_running for item in machines) or not world.holds_floor(), 70)
+    assert world.holds_floor()

@@ -194,10 +194,10 @@ class HealthMonitor:
     def _should_retire_flapping_replica(self, record: SlotRecord) -> bool:
         """One that shares its region with a router may be all that serves its clients during an outage."""
         observer, region = self._observer, record.offering.region
-        return self._outages.get_total_duration(record.slot_id) >= FULL_FLEET_SILENCE_TIMEOUT_S and (
-            all(router.region != region for router in observer.config.routers.values())
-            or record.revision != observer.revision
-            or region in observer.mirror.settings.cordoned_regions
+        if record.revision != observer.revision or region in observer.mirror.settings.cordoned_regions:
+            return True
+        return self._outages.get_total_duration(record.slot_id) >= FULL_FLEET_SILENCE_TIMEOUT_S and all(
+            router.region != region for router in observer.config.routers.values()
         )
 
     def _assess_silent_replicas(

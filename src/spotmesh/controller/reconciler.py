@@ -350,14 +350,18 @@ class Reconciler:
         slot_count -= sum(record.state in ("draining", "terminating") for record in records)
         retirements = []
         for record in records:
-            if (
-                record.state == "ready"
-                and zones.get_outage_duration(record.offering) >= FULL_FLEET_SILENCE_TIMEOUT_S
-            ):
-                is_cordoned = record.offering.region in snapshot.cordoned_regions
-                if slot_count > 0 or is_cordoned or record.revision != self._launch_revision:
+            offering = record.offering
+            if record.state != "ready" or not zones.is_unusable(offering):
+                continue
+            is_outdated = (
+                offering.region in snapshot.cordoned_regions or record.revision != self._launch_revision
+            )
+            if zones.get_outage_duration(offering) >= FULL_FLEET_SILENCE_TIMEOUT_S:
+                if slot_count > 0 or is_outdated:
                     retirements.append(Retire(record.slot_id, "no router reaches its zone"))
                     slot_count -= 1
+            elif is_outdated and not zones.is_unreachable(offering):
+                retirements.append(Retire(record.slot_id, "needs replacement, and its zone's network flaps"))
         return retirements
 
     def _count_missing_slots(self, snapshot: Snapshot, plan: Plan) -> tuple[int, int]:
