@@ -19,3 +19,7 @@ with 50 new connections per second, saw no refusal over 0.1 s after a pause in t
 
 **Not kept.** Deferring in order of arrival: requests sent in the first 20 ms joined the end of the backlog, and 50 of 3,463 took
 up to 0.32 s.
+
+**Later runs.** On a busy host the tester's case failed three times, with 3 to 24 of about 3,500 refusals late by up to 0.59 s. Its
+own client stalled for 0.34 to 0.51 s in those runs. With only that client's garbage collector disabled, two runs had no late refusal,
+and stalls of up to 0.15 s. So the client probably measured its own collections.

@@ -16,7 +16,8 @@ The agent keeps the evidence instead: the youngest misses, and the four oldest h
 single hit raises the retention at most to the youngest miss. Four hits refute all younger misses.
 
 Once a predicted hit is overdue, the agent computes the waits that a miss would cause. It reports each overdue prompt behind it
-that would wait past the target, unless giving up its own cache costs more. The worker moves it, at most once.
+that would wait past the target, unless giving up its own cache costs more. The worker moves it, at most once. On real processes,
+five short requests behind a miss of 3 s started after 0.8 s instead of 3.0 s (one run each).
 
 ## Still open
 

@@ -34,6 +34,8 @@ applies. Over 4 seeds:
 | 1 | 4 to 9% | 0 to 0.9% | 21, unchanged |
 | 4 | 11 to 15% | 0 to 3.4% | 22, unchanged |
 
+On real processes with four workers, 0 of 82 light requests were refused, against 14 of 75 before (one run each).
+
 ## Test
 
 `test_light_key_of_a_small_fleet_is_served_from_the_start` in tests/router/test_fair_share.py. Both variants fail without the
