@@ -255,6 +255,9 @@ class FakeNode:
     async def has_unread_files(self):
         return False
 
+    async def is_disk_replaced(self):
+        return False
+
     async def find_write_error(self):
         return self._disk.write_error
 

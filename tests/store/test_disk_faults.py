@@ -193,6 +193,19 @@ async def test_disks_that_vanish_while_their_members_wait_do_not_count_as_empty(
         await assert_all_members_hold(cluster, "key", VALUE)
 
 
+async def test_running_member_whose_directory_is_replaced_joins_again_on_the_new_one(tmp_path):
+    async with SupervisedCluster(tmp_path) as cluster:
+        name = cluster.names[0]
+        directory = Path(cluster.config.members[name].data_directory)
+        directory.rename(tmp_path / "hidden")
+        directory.mkdir()
+        await wait_until(
+            lambda: asyncio.sleep(0, "data_directory was replaced" in (tmp_path / f"{name}.log").read_text())
+        )
+        await wait_until(lambda: asyncio.sleep(0, list(directory.glob("etcd-*"))))
+        await cluster.wait_until_ready()
+
+
 async def recover_from_first_disk(cluster):
     for name in cluster.names[1:]:
         cluster.replace_disk(name, "empty")

@@ -122,6 +122,15 @@ def test_member_that_crashes_after_preparing_to_learn_can_join_again(disk, is_ab
     assert (disk.read_report().position is None) == is_abandoned
 
 
+def test_logs_of_a_directory_that_was_never_read_are_not_deleted(tmp_path):
+    with contextlib.closing(DataDirectory(tmp_path / "data")) as disk:
+        disk.read_report()
+        (tmp_path / "data").rename(tmp_path / "hidden")
+        disk.get_etcd_directory(7).mkdir(parents=True)
+        disk.delete_other_members(8)
+        assert disk.get_etcd_directory(7).exists()
+
+
 def test_second_supervisor_cannot_lock_the_directory(disk, tmp_path):
     assert disk.try_lock()
     with contextlib.closing(DataDirectory(tmp_path)) as second_disk:

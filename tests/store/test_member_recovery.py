@@ -5,7 +5,7 @@ import copy
 
 import pytest
 
-from spotmesh.store.member.recovery import RecoveryError, recover_store, wait_for_seed
+from spotmesh.store.member.recovery import RecoveryError, describe_reports, recover_store, wait_for_seed
 from tests.store.member_model import SETTLE_DURATION_S, Disk, FakeNode, FakePeers, run_world
 
 
@@ -232,6 +232,26 @@ def test_store_that_was_recovered_during_the_upgrade_restarts_unattended(seed, d
         assert all(world.is_serving(name) and world.processes[name].log.recovery_ids for name in world.names)
 
     run_world(seed, operate)
+
+
+@pytest.mark.xfail(reason="mounts-7", raises=RecoveryError, strict=True)
+def test_recovery_passes_over_a_member_whose_disk_hangs(monkeypatch):
+    read_disk = FakeNode.read_disk
+
+    async def operate(world):
+        await world.kill_all_members()
+        hung_name = world.names[2]
+        monkeypatch.setattr(
+            FakeNode,
+            "read_disk",
+            lambda node: asyncio.sleep(3600) if node._name == hung_name else read_disk(node),
+        )
+        await world.start_and_settle(world.names)
+        peers = FakePeers(world, "operator")
+        assert "stop it" in describe_reports(world.names, await peers.collect_reports(world.names))[2]
+        await recover_store(peers, world.names, None)
+
+    run_world(0, operate)
 
 
 @pytest.mark.xfail(reason="known-23", strict=True)

@@ -60,6 +60,7 @@ class DataDirectory:
         self._read_files: set[tuple[Path, int]] = set()
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         _sync_directory(path.parent)
+        self._read_stat = path.stat()
         self.lock_descriptor = os.open(path, os.O_RDONLY)
         """etcd inherits it, so the lock is free only once both processes have exited."""
 
@@ -78,6 +79,8 @@ class DataDirectory:
 
     def read_report(self) -> DiskReport:
         """Read the logs, while etcd is stopped. The prepare_* methods use the result."""
+        with contextlib.suppress(OSError):
+            self._read_stat = self._path.stat()
         self._read_files = self._list_etcd_files()
         logs = []
         is_damaged = False
@@ -121,6 +124,13 @@ class DataDirectory:
         Files that have vanished do not count: their volume may return.
         """
         return not self._list_etcd_files() <= self._read_files
+
+    def is_replaced(self) -> bool:
+        """May run beside etcd. Return whether the path no longer names the directory of read_report()."""
+        try:
+            return not os.path.samestat(self._path.stat(), self._read_stat)
+        except OSError:
+            return True
 
     def _list_etcd_files(self) -> set[tuple[Path, int]]:
         files = set()
@@ -241,6 +251,8 @@ class DataDirectory:
         return log
 
     def delete_other_members(self, member_id: int) -> None:
+        if self.is_replaced():
+            return
         for directory in list(self._path.glob(_ETCD_DIRECTORY_PATTERN)):
             if directory != self.get_etcd_directory(member_id):
                 # The rename is atomic, so a crash leaves no partly deleted log.

@@ -302,17 +302,25 @@ class Lifecycle:
         assert member_id is not None
         async with asyncio.TaskGroup() as group:
             maintenance = group.create_task(self._maintain_etcd(member_id, view.applied_index))
+            replacement = group.create_task(self._wait_for_replaced_disk())
             read_checks = group.create_task(self._check_reads())
             try:
                 result = (
-                    await self._coordinate_members(member_id, view),
+                    await self._coordinate_members(member_id, view, replacement),
                     self._node.get_exit_code() is not None,
                 )
             except UnfitLeaderError as error:
                 result = str(error), True
             maintenance.cancel()
             read_checks.cancel()
+            replacement.cancel()
         return result
+
+    async def _wait_for_replaced_disk(self) -> None:
+        while True:
+            if await self._node.is_disk_replaced():
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _check_reads(self) -> None:
         while True:
@@ -359,7 +367,9 @@ class Lifecycle:
                         await self._node.reclaim_space(status, other_ids)
             await asyncio.sleep(POLL_INTERVAL_S if self._has_joined else FAST_INTERVAL_S)
 
-    async def _coordinate_members(self, member_id: int, view: ClusterView) -> str:
+    async def _coordinate_members(
+        self, member_id: int, view: ClusterView, replacement: asyncio.Task[None]
+    ) -> str:
         unreachable_passes: collections.Counter[str] = collections.Counter()
         leaderless_passes = 0
         has_voted = False
@@ -367,6 +377,8 @@ class Lifecycle:
         while (exit_code := self._node.get_exit_code()) is None:
             if self._is_stop_requested:
                 return "an operator is recovering the store"
+            if replacement.done():
+                return "data_directory was replaced, so no restart would find what etcd writes"
             status = self.report.status
             if status and status.is_leader:
                 status = await self._refresh_status()

@@ -92,6 +92,9 @@ class Node:
     async def has_unread_files(self) -> bool:
         return await self._access_disk(self._disk.has_unread_files)
 
+    async def is_disk_replaced(self) -> bool:
+        return await self._access_disk(self._disk.is_replaced)
+
     async def find_write_error(self) -> str | None:
         return await self._access_disk(self._disk.find_write_error)
 

@@ -27,6 +27,8 @@ def _describe_member(name: str, reports: decision.Reports) -> str:
     if name not in reports:
         return "unreachable"
     disk = reports[name].disk
+    if disk is None and reports[name].member_id is None:
+        return "starting or reading its disk; if that hangs, stop it"
     if disk is None:
         return "running as the leader" if reports[name].is_leader else "running"
     if disk.position is None:

@@ -1,0 +1,15 @@
+# mounts-1, mounts-2: a volume that was mounted under a running member
+
+**Found by.** An independent model tester.
+
+**Symptom.** Mounted while etcd started, the volume had its log deleted unread. Mounted later, it hid the directory in which
+the member went on acknowledging writes, and a rolling restart lost them.
+
+**Cause.** The fix of commits-5 looked at the disk only while etcd was stopped.
+
+**Fix.** The supervisor stops etcd once `data_directory` no longer names the directory that it read, and deletes no log there.
+
+**Test.** `test_logs_of_a_directory_that_was_never_read_are_not_deleted` in `tests/store/test_member_disk.py`, and
+`test_running_member_whose_directory_is_replaced_joins_again_on_the_new_one` in `tests/store/test_disk_faults.py`.
+
+**Limit.** Until it has rejoined, such a member has a stale disk. The lock stays on the first directory.
