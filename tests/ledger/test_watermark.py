@@ -122,6 +122,30 @@ def test_recovered_log_waits_for_one_of_two_routers_that_is_hours_ahead(shard):
     assert_protects_and_resumes(shard, lost_id)
 
 
+def test_one_correct_worker_protects_a_recovery_on_a_slow_host_with_more_workers(shard):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, -300)
+    assert shard.commit(start_log(shard, -300, [-300, -300, 0]), b"new", 5) is Verdict.GRANTED
+    assert_protects_and_resumes(shard, lost_id)
+
+
+@pytest.mark.xfail(reason="mounts-4: the slow host is over 15 minutes behind", strict=True)
+def test_one_correct_worker_protects_a_recovery_on_a_host_that_is_hours_behind(shard):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, -3 * 3600)
+    shard.commit(start_log(shard, -3 * 3600, [-3 * 3600, -3 * 3600, 0]), b"new", 5)
+    assert shard.commit(shard.start_log(), lost_id, 2) is not Verdict.GRANTED
+
+
+def test_one_fast_router_of_two_gives_no_final_refusal_after_a_recovery(shard):
+    recover_shard(shard)
+    assert shard.commit(start_log(shard, 8 * 3600, [0, 8 * 3600]), b"new", 1) is Verdict.UNAVAILABLE
+    log = start_log(shard, 0, [0, 600])
+    assert shard.commit(log, b"new", 1) is Verdict.GRANTED
+    shard.time.elapsed_s += 80
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 2) is Verdict.DISPUTED
+
+
 def test_first_batch_stores_no_clock_reading(shard):
     shard.commit(start_log(shard, 8 * 3600), b"first", 1)
     assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 2) is Verdict.GRANTED

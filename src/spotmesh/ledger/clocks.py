@@ -26,11 +26,13 @@ class WallClocks:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._router_offsets_s: list[float] = []
+        self._worker_offsets_s: list[float] = []
         self._agreed_offset_s: float | None = None
         """From the last time that all clocks agreed. It shows which of them has stepped since."""
 
     def set_router_offsets(self, offsets_s: list[float]) -> None:
         own_offset_s = self._clock.get_wall_s() - self._clock.get_monotonic_s()
+        self._worker_offsets_s = offsets_s
         medians = (statistics.median_low, statistics.median_high) if offsets_s else ()
         self._router_offsets_s = [get_median(offsets_s) for get_median in medians]
         if (
@@ -59,6 +61,15 @@ class WallClocks:
 
     def get_latest_ms(self) -> int:
         return max(self.get_times_ms())
+
+    def get_latest_worker_ms(self, limit_ms: int) -> int:
+        """Return the latest time of any one worker that does not exceed limit_ms, or 0."""
+        monotonic_s = self._clock.get_monotonic_s()
+        times_ms = (int((monotonic_s + offset_s) * 1000) for offset_s in self._worker_offsets_s)
+        return max((time_ms for time_ms in times_ms if time_ms <= limit_ms), default=0)
+
+    def get_median_ms(self) -> int:
+        return statistics.median_low(self.get_times_ms())
 
     def get_lag_ms(self) -> int:
         """Return how far this server is behind the routers."""

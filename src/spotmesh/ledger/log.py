@@ -141,7 +141,7 @@ class RequestLog:
         agreements = [abs(time_ms - own_ms) <= MAX_ID_LEAD_MS for time_ms in router_times_ms] or [True]
         # Half of the routers may be far ahead. The watermark follows them only as far as is harmless.
         is_harmless = self.get_watermark_ms() <= self.head.watermark_ms + MAX_WATERMARK_LEAD_MS
-        return not (agreements[-1] or (agreements[0] and is_harmless))
+        return not (all(agreements) or (any(agreements) and is_harmless))
 
     def get_clock_state(self) -> ClockState:
         if self.wall_clocks.get_lag_ms() <= MAX_ID_LEAD_MS:
@@ -152,11 +152,14 @@ class RequestLog:
     def get_watermark_ms(self) -> int:
         if not self.is_watermark_provisional:
             return self.head.watermark_ms
-        return halt_head(self.head, self.wall_clocks.get_latest_ms()).watermark_ms
+        # A majority of the workers may share one slow host, so a single worker counts too.
+        clocks = self.wall_clocks
+        worker_ms = clocks.get_latest_worker_ms(clocks.get_latest_ms() + MAX_WATERMARK_LEAD_MS)
+        return halt_head(self.head, max(clocks.get_latest_ms(), worker_ms)).watermark_ms
 
     def is_watermark_ahead(self) -> bool:
         """Return whether it is further ahead than a recovery with a correct clock leaves it."""
-        return self.get_watermark_ms() > self.wall_clocks.get_latest_ms() + 2 * MAX_ID_LEAD_MS
+        return self.get_watermark_ms() > self.wall_clocks.get_median_ms() + 2 * MAX_ID_LEAD_MS
 
     def get_idle_s(self) -> float:
         return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
@@ -191,7 +194,7 @@ class RequestLog:
         is_disputed = is_current & (times_ms > wall_times_ms[0] + MAX_ID_LEAD_MS)
         self._has_seen_disputed_id |= bool(is_disputed.any())
         if self.is_watermark_ahead():
-            is_disputed = is_current
+            is_disputed |= is_current & (times_ms < watermark_ms)
         verdicts[is_disputed] = Verdict.DISPUTED
         if len(rows := np.flatnonzero(tokens)):
             is_revoked = self._find_revoked(records[rows], tokens[rows], pending_commits)

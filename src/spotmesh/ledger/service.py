@@ -103,7 +103,7 @@ class LedgerService:
 
     def get_unready_reason(self) -> str | None:
         if not self._reason and self.log.is_watermark_ahead():
-            now_ms = self.log.wall_clocks.get_latest_ms()
+            now_ms = self.log.wall_clocks.get_median_ms()
             advice = (
                 f"run `{RECOVERY_COMMAND}`"
                 if can_reset_watermark(self.log.head, now_ms)
