@@ -10,7 +10,8 @@
 exact.
 
 **Test.** `tests/http_engine/test_recorded_engines.py`, `test_sweep_flags_a_corrupted_word_and_not_other_wording`. On llama.cpp,
-54 of 54 cuts passed.
+the full sweep passed: of 229 cuts, 162 were identical and 67 had other wording. It ran just before the fixes of resumes-2 to
+resumes-6.
 
 **Other options.** Three sweeps of 120 cuts were stopped, as too slow on a shared machine. The first two each had one
 `replica_failed`, traced by reading to a router's new wait for a replica, which could outlast `stall_timeout_s`. It did not recur
