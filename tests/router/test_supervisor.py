@@ -17,6 +17,7 @@ import pytest
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.protocol.control import ControllerInput
+from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.counters import Counters
 from spotmesh.router.summary import DRAINING_REASON, STARTING_REASON
 from spotmesh.router.supervisor import REPORT_INTERVAL_S, Supervisor, serve_router
@@ -75,25 +76,32 @@ async def test_paused_worker_causes_a_gap_in_the_demand_reports(tmp_path):
                 await router
 
 
-@pytest.mark.parametrize("is_expired", [False, True])
+@pytest.mark.parametrize("expired_name", [None, "router", "chain"])
 async def test_expired_client_port_certificate_reaches_status_and_controllers(
-    tmp_path, monkeypatch, is_expired
+    tmp_path, monkeypatch, expired_name
 ):
     authority, address, reports = create_authority(tmp_path / "tls"), reserve_address(), []
-    if is_expired:
-        monkeypatch.setattr(
-            "spotmesh.runtime.certificates.CERTIFICATE_LIFETIME", datetime.timedelta(seconds=-1)
-        )
+    for name in ("chain", "router"):
+        lifetime = datetime.timedelta(seconds=-1 if name == expired_name else 3600)
+        monkeypatch.setattr("spotmesh.runtime.certificates.CERTIFICATE_LIFETIME", lifetime)
+        certificate = authority.issue_server_certificate(name, ["127.0.0.1"])
+    with open(certificate.certificate_file, "a") as file:
+        file.write((tmp_path / "tls/chain.crt").read_text())
+    is_expired = expired_name is not None
     config = create_config(
         tmp_path,
-        router={"tls": msgspec.to_builtins(authority.issue_server_certificate("router", ["127.0.0.1"]))},
+        router={"tls": msgspec.to_builtins(certificate)},
         controllers={"controller": {"address": address, "admin_address": reserve_address()}},
     )
     async with await accept_links(address, load_credentials(config.security), lambda: ControllerEnd(reports)):
         router = asyncio.create_task(serve_router(config, "router"))
         try:
             await wait_until(lambda: reports)
-            assert ("expired" in reports[0].unready_reason) == is_expired
+            assert "expired" not in reports[0].unready_reason
+            assert bool(reports[0].certificate_error) == is_expired
+            window = TrafficWindow()
+            window.add_report(msgspec.structs.replace(reports[0], unready_reason=None), 0)
+            assert build_router_status("r", [window]).state == ("unready" if is_expired else "ready")
             assert ("has expired" in await fetch_admin_text(config, "/status")) == is_expired
         finally:
             router.cancel()

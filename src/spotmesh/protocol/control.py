@@ -99,6 +99,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """Differs between the processes that share router_name while one replaces the other."""
     is_directory_current: bool = True
     """False while the router gets the slot records from neither the store nor a controller."""
+    certificate_error: str | None = None
+    """Why clients that verify the router cannot connect. Others still may, so only status reads it."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

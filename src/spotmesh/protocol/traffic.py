@@ -48,10 +48,11 @@ def build_router_status(region: str, windows: Sequence[TrafficWindow]) -> Router
     if not windows:
         return RouterStatus(region=region, state="silent")
     report = min((window.reports[-1] for window in windows), key=lambda item: bool(item.unready_reason))
+    reason = report.unready_reason or report.certificate_error
     return RouterStatus(
         region=report.region,
-        state="unready" if report.unready_reason else "ready",
-        unready_reason=report.unready_reason,
+        state="unready" if reason else "ready",
+        unready_reason=reason,
         ledger_error=report.ledger_error,
         traffic=summarize_traffic(windows),
     )

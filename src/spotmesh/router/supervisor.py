@@ -38,7 +38,7 @@ from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
 SUCCESSOR_POLL_INTERVAL_S = 0.2
-EXPIRED_REASON = "the client port's certificate has expired; renew it and restart the router"
+EXPIRED_REASON = "a certificate of the client port has expired; replace it and restart the router"
 
 logger = logging.getLogger(__name__)
 
@@ -179,7 +179,7 @@ class Supervisor:
         """Fail here, with the cause, instead of in every worker."""
         if self._router.tls:
             create_tls_context(self._router.tls, is_server=True)
-            self._certificate_expires_at = read_expiry_times(self._router.tls.certificate_file)[0]
+            self._certificate_expires_at = min(read_expiry_times(self._router.tls.certificate_file))
         service_id = hmac.digest(self._credentials.cluster_token, self._config.name.encode(), "sha256")[
             :4
         ].hex()
@@ -243,7 +243,7 @@ class Supervisor:
                 counters, time.monotonic() - started_at, self._instance_id, self._directory.has_recent_entries
             )
             if self._is_certificate_expired():
-                report = msgspec.structs.replace(report, unready_reason=EXPIRED_REASON)
+                report = msgspec.structs.replace(report, certificate_error=EXPIRED_REASON)
             self._traffic.add_report(report, time.monotonic())
             for link in self._controller_links:
                 link.send(report)
