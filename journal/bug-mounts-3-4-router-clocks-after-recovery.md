@@ -8,7 +8,9 @@ workers than the correct one still let IDs complete twice.
 **Cause.** The watermark was compared with the clock that had raised it. Votes are per worker.
 
 **Fix.** The watermark is compared with the middle of the three clocks, so such IDs get 504 and `/readyz` says why. The limit
-of 15 minutes applies whenever the medians disagree. Within it, any one worker raises a recovery's watermark.
+of 15 minutes applies whenever the medians disagree. Within it, any one worker raises a recovery's watermark. With that
+alone, 1 of 7 runs on overloaded cores still completed the IDs twice, probably because the correct worker linked late. A server
+that starts after a recovery now waits up to 10 s for all workers, instead of 2.
 
 **Test.** In `tests/ledger/test_watermark.py`, `test_one_fast_router_of_two_gives_no_final_refusal_after_a_recovery` and
 `test_one_correct_worker_protects_a_recovery_on_a_slow_host_with_more_workers`.

@@ -323,6 +323,21 @@ async def test_watermark_of_a_fast_recovery_gives_a_retryable_error_and_advice_t
     assert await complete_id(client, b"opaque") is Verdict.GRANTED
 
 
+async def test_server_that_starts_after_a_recovery_waits_longer_for_every_workers_clock(
+    deployment, monkeypatch
+):
+    monkeypatch.setattr(service_module, "CHECKPOINT_TIMEOUT_S", 0)
+    monkeypatch.setattr(service_module, "RECOVERY_DELAY_S", 60, raising=False)
+    router = RouterConfig(region="east", address="127.0.0.1:1", admin_address="127.0.0.1:2", worker_count=2)
+    deployment.config = replace(deployment.config, routers={"router": router})
+    await recover_log(deployment.stores[0], 0, 1, wall_time_ms=1)
+    deployment.start_servers("s0-0")
+    first_client = asyncio.create_task(deployment.start_client())
+    assert not (await asyncio.wait([first_client], timeout=1))[0]
+    await deployment.start_client()
+    await first_client
+
+
 async def test_new_server_answers_only_after_it_has_read_the_log(deployment, client):
     await complete_id(client, b"id")
     await deployment.stop("s0-0")

@@ -51,6 +51,8 @@ BURST_RECORD_COUNT = 2048
 MAX_LATENCY_SAMPLE_S = 1.0
 CHECKPOINT_TIMEOUT_S = 2.0
 """A new server waits this long for the checkpoints of the workers and the witness."""
+RECOVERY_DELAY_S = 8.0
+"""And this much longer after a recovery, because only one worker may have a correct clock."""
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
 _WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED]), bytes([Verdict.UNAVAILABLE]))
@@ -235,7 +237,8 @@ class LedgerService:
         # A worker's first request precedes its check of the layout, and so has no checkpoint.
         checkpoint_count = sum(session.request_count > 1 for session in self.sessions)
         is_incomplete = checkpoint_count < self._worker_count or self._witness.is_pending
-        return is_incomplete and time.monotonic() < self._checkpoint_deadline
+        delay_s = RECOVERY_DELAY_S if self.log.is_watermark_provisional else 0
+        return is_incomplete and time.monotonic() < self._checkpoint_deadline + delay_s
 
     def _is_selected_by_majority(self) -> bool:
         votes = [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
