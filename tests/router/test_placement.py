@@ -85,7 +85,11 @@ async def test_idle_conversation_finds_its_cache_after_a_reclaim(tmp_path):
 async def test_long_answer_leaves_before_the_end_of_a_notice_and_stays_whole(tmp_path):
     async with start_data_plane(tmp_path, 2) as plane:
         stream = await plane.open_stream("hello", 600)
-        text, holder = await read_text(stream, 150), plane.get_busy_replica()
+        # A busy worker merges tokens, so 150 events could be the whole answer.
+        text = ""
+        while len(text) < len(get_expected_text("hello", 150)):
+            text += await read_text(stream, 1)
+        holder = plane.get_busy_replica()
         holder.machine.notice.set_result(5)
         await wait_until(lambda: not holder.replica.stream_count)
         assert not holder.replica.has_handed_over
