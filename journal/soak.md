@@ -228,3 +228,10 @@ unchanged. An independent reading found it less strict, and it was never run:
 - The added pauses exempt attempts from the timing promises, and overlap a drawn fault with 309 of 500 seeds.
 
 That reading also limits the table above: it rules out a leak per pause at 60 requests/s, and gives no bound for the soak's 200 requests/s or its longer pauses.
+
+## A run of e2c5e91
+
+Seed 1, on three cores of a crowded machine. **It is invalid**: the generators' p99 lag was 192 ms, and both timing promises broke. Every other promise
+held, all 1,443 probed IDs were trimmed after their retention, and every growth was within its limit. The largest, in MB: worker 0.8, controller 1.3,
+ledger 1.6, replica 0.7, and etcd 6.2. The load may have raised the workers' high-water marks during warm-up, so this does not show that a paused worker
+now stays within 2 MB. The ledger's 3 KB per fault is [a bounded cache](bug-known-33-ledger-memory.md).
