@@ -12,7 +12,8 @@ report from one. Both attempts now fail, and the requests get 200. Existing cert
 A replica that took over a node's address could also pose as that node, and receive the admin token. Dialers now check the kind of certificate too.
 
 On real processes, a report with an invented slot ID and another replica's machine ID was adopted, and the controller then terminated that replica.
-Invented machines were adopted too. A report is now not adopted if the region's recent, complete listing lacks the machine.
+Invented machines were adopted too. A report is now not adopted if the region's recent, complete listing has the machine under another slot,
+or lacks it although it [cannot be a recent launch](bug-fleet-22-unlisted-agent-not-adopted.md).
 
 **Test.** `tests/runtime/test_replica_credentials.py`. Its expected failure shows what remains: replicas share one certificate, so
 one can report as another, if it learns that one's random slot ID. It can also report false load, and invented replicas, which count in the status.

@@ -269,6 +269,28 @@ def test_loss_of_the_store_just_after_launches_buys_no_second_fleet(start_world,
     assert len(world.list_machines()) == 4
 
 
+@pytest.mark.parametrize("loss", ["restore", "delete", "restart"])
+def test_loss_of_the_store_adopts_reporting_machines_that_no_listing_shows_yet(start_world, loss):
+    world = start_world(build_config(4, load_time_s=3), is_converged=False)
+    for market in world.markets.values():
+        market.list_delay_s = 18
+    world.run_for(1)
+    world.change_settings(mode="paused")
+    world.run_for(60)
+    assert not world.list_machines()
+    world.change_settings(mode="running")
+    world.run_until(world.is_converged, 10)
+    machines = world.list_machines()
+    if loss == "delete":
+        world.store.delete_all()
+    else:
+        world.store.restore({})
+    if loss == "restart":
+        world.restart_controllers()
+    world.run_for(40)
+    assert world.list_machines() == machines and world.is_converged()
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_rollout_does_not_wait_for_a_measurement_of_the_demand(start_world, is_restarted):
     world = start_world(build_config(2, 1, load_time_s=5), is_converged=False)

@@ -8,7 +8,7 @@ from spotmesh.controller.agents import Agent
 from spotmesh.controller.boot_failures import BootFailures
 from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.launcher import Launcher
-from spotmesh.controller.markets import MAX_LISTING_AGE_S, Listing
+from spotmesh.controller.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
@@ -79,8 +79,21 @@ class Sweeper:
             or not self._is_recent(listing, self._observer.get_time())
         ):
             return False
-        listed_ids = ((item.identity.slot_id, item.identity.machine_id) for item in listing.machines)
-        return (identity.slot_id, identity.machine_id) not in listed_ids
+        slot_ids = {
+            item.identity.slot_id
+            for item in listing.machines
+            if item.identity.machine_id == identity.machine_id
+        }
+        if slot_ids:
+            return identity.slot_id not in slot_ids
+        # A listing omits recent launches. This process saw those in the store, unless it started after them.
+        observer = self._observer
+        observation = observer.record_times.observations.get(identity.slot_id)
+        return not (
+            listing.requested_at <= observer.started_at + MAX_LISTING_DELAY_S
+            or observer.closed_slots.has_machine(identity.slot_id, identity.machine_id)
+            or (observation is not None and observation.record.machine_id == identity.machine_id)
+        )
 
     def _apply_report(self, agent: Agent) -> None:
         report = agent.report

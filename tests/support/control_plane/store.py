@@ -66,6 +66,12 @@ class FakeStore:
         self.history.append(None)
         self._notify_watchers()
 
+    def delete_all(self):
+        """Watchers see each deletion, unlike in restore()."""
+        self.history.append([Change(key, None, len(self.history) + 1) for key in self.values])
+        self.values, self._leased_keys = {}, {}
+        self._notify_watchers()
+
     def _expire_leases(self):
         for key, lease_id in list(self._leased_keys.items()):
             if self._leases.get(lease_id, (0, 0))[1] <= self._get_time():
