@@ -1,4 +1,4 @@
-# known-31, known-32 and known-50: untraced timeouts and late refusals, and the soak's scaled bounds (open)
+# known-31, known-32 and known-50: untraced timeouts and late refusals, and the soak's scaled bounds (partly open)
 
 It came from the project's own journal and documents. Some runs that lacked CPU time had client timeouts (known-31), and a
 few refusals took up to 254 ms in valid runs (known-32). The soak divides the prefix index's bound by 20 and writes filler to
@@ -30,4 +30,5 @@ Nothing reproduced without an injected stall, so there is no test.
 
 ## known-50
 
-It has not been attempted.
+An independent model reviewer found no unbounded growth that the scaling or the filler could hide. etcd's real plateau has a test. The prefix index's
+real bound had none, and now has `tests/agent/test_prefix_index_size.py`. The soak is unchanged.

@@ -77,8 +77,9 @@ def test_early_first_token_frees_the_queue(driver):
         assert driver.get_wait_s() == 0
 
 
-def test_overdue_prompt_keeps_others_out_until_its_first_token(driver):
-    key = driver.start(2000)
+@pytest.mark.parametrize("token_count", [100, 2000])
+def test_overdue_prompt_keeps_others_out_until_its_first_token(driver, token_count):
+    key = driver.start(token_count)
     driver.now += 5
     assert driver.start(1) is None
     driver.emit_first_token(key)

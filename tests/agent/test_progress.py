@@ -244,11 +244,16 @@ def read_prompt(engine, step_token_counts, step_s):
 
 
 @pytest.mark.parametrize("step_s", [0.25, 5])
-def test_hang_between_the_batches_of_a_long_prompt_is_noticed_after_a_few_of_their_durations(step_s):
+@pytest.mark.parametrize(
+    "queued_count", [1000, pytest.param(100_000, marks=pytest.mark.xfail(reason="streams-2", strict=True))]
+)
+def test_hang_between_the_batches_of_a_long_prompt_is_noticed_after_a_few_of_their_durations(
+    step_s, queued_count
+):
     engine = Engine(2)
     engine.meter.has_work_reports = True
     engine.add_prompt("long", 100_000)
-    engine.add_prompt("queued", 1000)
+    engine.add_prompt("queued", queued_count)
     read_prompt(engine, [512, 512, 512], step_s)
     assert engine.run(2 * step_s) == 1
     assert engine.run(4) == 0

@@ -193,6 +193,13 @@ def test_flush_interval_recovers_within_a_second_of_a_long_tick(worker):
     assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
+@pytest.mark.xfail(reason="known-48: they reach 73 ms", strict=True)
+def test_overload_without_batching_keeps_gaps_within_two_token_intervals(monkeypatch):
+    worker = SimulatedWorker(monkeypatch, smooth_interval_s=0)
+    worker.run(60, SATURATING_RATE)
+    assert max(worker.gaps_s) < 2 * TOKEN_INTERVAL_S
+
+
 def test_overload_without_batching_has_no_longer_gaps_than_the_rated_load(monkeypatch):
     """Up to the rated load nothing may be refused, so its gaps are the least possible."""
     rated = SimulatedWorker(monkeypatch, smooth_interval_s=0)
