@@ -19,9 +19,4 @@ replica under load, which gets none.
 
 **Cost.** Up to two requests for one token per second while requests fail.
 
-**Regression (resumes-4).** An independent model tester filled a server with a bounded queue, so that the agent's request got 503
-for 4 s while short answers kept finishing. The engine was failed seven times in 50 s. A finished answer now resets the count. See
-`test_full_server_that_finishes_answers_does_not_fail`.
-
-**Rejections (resumes-6).** The same tester found that an engine which answered every generation with 404, as after unloading its
-model, was not checked. A rejection now starts the check too. The first test has that case.
+**Later finds.** [resumes-4](bug-resumes-4-full-engine-restarted.md) and [resumes-6](bug-resumes-6-rejecting-engine-stays-ready.md).
