@@ -17,7 +17,8 @@ from spotmesh.providers.market import MarketMachine, create_cloud_provider, disc
 from spotmesh.providers.market.client import MarketProvider
 from spotmesh.runtime.credentials import Credentials
 from tests.support.documents import CLUSTER_TOKEN, load_test_config
-from tests.support.market import find_free_address, run_market, wait_until
+from tests.support.etcd import reserve_address
+from tests.support.market import run_market, wait_until
 
 SPOT = Offering("east", "a", "spot")
 RECLAIM = {"at_s": 0, "type": "reclaim", "targets": ["all"], "fraction": 1, "over_s": 0, "for_s": 100}
@@ -84,7 +85,7 @@ async def test_machine_terminates_itself(tmp_path):
 async def test_machine_powers_off_when_the_market_is_unreachable():
     powered_off = asyncio.Event()
     identity = MachineIdentity("slot-1", "machine-1", SPOT, "1")
-    await MarketMachine(find_free_address(), identity, "", Credentials(b"token"), powered_off.set).terminate()
+    await MarketMachine(reserve_address(), identity, "", Credentials(b"token"), powered_off.set).terminate()
     assert powered_off.is_set()
 
 
@@ -157,7 +158,7 @@ def is_alive(process):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 async def test_market_command_runs_real_replicas_that_end_with_it(tmp_path, signal_number):
-    config = load_test_config(tmp_path, {"regions.east.provider_options.address": find_free_address()})
+    config = load_test_config(tmp_path, {"regions.east.provider_options.address": reserve_address()})
     provider, audit_file = create_cloud_provider(config, "east"), tmp_path / "markets" / "east.jsonl"
     command = [sys.executable, "-m", "spotmesh", "market", "--config", "service.json", "--run-dir", "."]
     with subprocess.Popen(command, cwd=tmp_path) as market:

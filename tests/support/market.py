@@ -3,18 +3,13 @@
 import asyncio
 import contextlib
 import json
-import socket
 import time
 
 from spotmesh.providers.market.client import MarketProvider
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.sim.market.service import serve_market
 from tests.support.documents import load_test_config, load_test_scenario
-
-
-def find_free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+from tests.support.etcd import reserve_address
 
 
 async def wait_until(predicate, timeout_s=30):
@@ -26,7 +21,7 @@ async def wait_until(predicate, timeout_s=30):
 class MarketFixture:
     def __init__(self, directory, has_tls):
         self.directory = directory
-        self.address = find_free_address()
+        self.address = reserve_address()
         changes = {"regions.east.provider_options.address": self.address}
         self.config = load_test_config(directory, changes, has_tls=has_tls)
         self.credentials = load_credentials(self.config.security)
