@@ -1,14 +1,17 @@
 """A stale disk must not give one compare-and-set two winners, which in the ledger is a double completion."""
 
 import contextlib
+import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
 from spotmesh.store.base import Compare, Put, StoreUnavailableError, read_value
+from spotmesh.store.member import wal
 from tests.support.etcd import EtcdCluster
-from tests.support.store_members import SupervisedCluster, wait_until
+from tests.support.store_members import SupervisedCluster, commit_with_retries, wait_until
 
 
 async def complete_request(store, attempt):
@@ -45,17 +48,38 @@ async def test_stock_etcd_with_a_stale_disk_has_two_winners(tmp_path):
             await store.close()
 
 
+def truncate_log_after_entry(member_directory, value):
+    """Make the entry that holds value the last record, so that no record marks it as committed."""
+    (path,) = member_directory.glob("wal/*.wal")
+    end_offset = next(
+        offset
+        for record, offset in wal._iterate_records(path)
+        if record.type == wal.ENTRY_RECORD and value in record.data
+    )
+    os.truncate(path, end_offset)
+
+
 @pytest.mark.scenario
 async def test_stock_force_new_cluster_drops_an_acknowledged_write(tmp_path):
+    """The follower's disk is as after a crash between its acknowledgment and the leader's next message."""
     with EtcdCluster(tmp_path, 3) as cluster:
         leader = cluster.wait_for_leader()
         follower, lagging = (name for name in cluster.names if name != leader)
+        member_directory = Path(cluster.config.members[follower].data_directory) / "member"
+        cluster.kill_member(follower)
+        old_database = (member_directory / "snap/db").read_bytes()
         cluster.kill_member(lagging)
+        cluster.start_member(follower)
         store = cluster.open_store()
         try:
+            # The second write makes the follower record a commit index that covers old_database.
+            for _ in range(2):
+                await commit_with_retries(store, Put("other", b""))
             assert await complete_request(store, b"first")
             cluster.kill_member(follower)
             cluster.kill_member(leader)
+            (member_directory / "snap/db").write_bytes(old_database)
+            truncate_log_after_entry(member_directory, b"first")
             cluster.start_member(follower, "--force-new-cluster")
             assert await complete_request(store, b"second")
         finally:

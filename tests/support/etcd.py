@@ -1,6 +1,7 @@
 """Stock etcd clusters on loopback, without supervisors."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -28,6 +29,12 @@ def reserve_address():
     return f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
+def stop_process(process):
+    """Return once all of its threads have stopped."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+
+
 def create_etcd_config(directory, member_count):
     return EtcdConfig(
         members={
@@ -44,7 +51,7 @@ def create_etcd_config(directory, member_count):
 
 
 class EtcdCluster:
-    """`with EtcdCluster(tmp_path, 3) as cluster:` starts the members and waits for a leader."""
+    """`with EtcdCluster(tmp_path, 3) as cluster:` waits until every member serves and one leads."""
 
     def __init__(self, directory, member_count=1):
         self.directory = Path(directory)
@@ -56,6 +63,8 @@ class EtcdCluster:
         try:
             for name in self.names:
                 self.start_member(name)
+            for name in self.names:
+                self._wait_for_status([name], lambda status: status.get("leader"))
             self.wait_for_leader()
         except BaseException:
             self.__exit__()
@@ -101,27 +110,33 @@ class EtcdCluster:
         process.wait()
 
     def pause_member(self, name):
-        self.processes[name].send_signal(signal.SIGSTOP)
+        stop_process(self.processes[name])
 
     def resume_member(self, name):
         self.processes[name].send_signal(signal.SIGCONT)
 
-    def call_member(self, name, path, body):
+    def call_member(self, name, path, body, timeout_s=60):
         """Call etcd's JSON gateway."""
         url = f"http://{self.config.members[name].client_address}/v3/{path}"
-        with _OPENER.open(url, json.dumps(body).encode(), timeout=2) as response:
+        with _OPENER.open(url, json.dumps(body).encode(), timeout=timeout_s) as response:
             return json.load(response)
 
-    def wait_for_leader(self, timeout_s=60):
+    def wait_for_leader(self):
         """Return the leader's name."""
+        return self._wait_for_status(
+            self.processes, lambda status: status.get("leader") == status["header"]["member_id"]
+        )
+
+    def _wait_for_status(self, names, condition, timeout_s=60):
+        """Return the first of names whose status satisfies condition."""
         deadline = time.monotonic() + timeout_s
         while time.monotonic() < deadline:
-            for name in self.processes:
+            for name in names:
                 try:
-                    status = self.call_member(name, "maintenance/status", {})
+                    status = self.call_member(name, "maintenance/status", {}, timeout_s=2)
                 except OSError:
                     continue
-                if status.get("leader") == status["header"]["member_id"]:
+                if condition(status):
                     return name
             time.sleep(0.05)
         raise TimeoutError(f"no etcd leader within {timeout_s=}; the logs are in {self.directory}")

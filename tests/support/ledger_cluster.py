@@ -30,7 +30,7 @@ from spotmesh.runtime.process import run_process
 from spotmesh.sim.network.loop import EmulatedLoop
 from spotmesh.sim.network.proxy import serve_proxies
 from spotmesh.sim.network.topology import Endpoint, Partition, Route, Topology
-from tests.support.etcd import reserve_address
+from tests.support.etcd import reserve_address, stop_process
 from tests.support.ledger_model import make_key
 from tests.support.store_members import REPOSITORY_DIRECTORY, SupervisedCluster, wait_until
 
@@ -92,12 +92,6 @@ async def commit_id(client, request_id, token):
 async def complete_id(client, request_id):
     """Commit a new attempt without regard to its soft claim."""
     return await commit_id(client, request_id, client.claim(make_key(request_id), lambda _: None))
-
-
-def stop_process(process):
-    """Return once all of its threads have stopped."""
-    process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
 def is_write_locked(database):
