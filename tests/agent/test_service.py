@@ -1,13 +1,14 @@
 import asyncio
 import contextlib
 import json
+import time
 
 import msgspec
 import pytest
 
 from spotmesh.agent import service
 from spotmesh.agent.replica import Replica, WorkerSession
-from spotmesh.protocol.control import AgentReport, SlotDirective
+from spotmesh.protocol.control import AgentReport, SettingsBackup, SlotDirective
 from spotmesh.protocol.frames import Start
 from spotmesh.protocol.load import Workload
 from spotmesh.runtime.credentials import load_credentials
@@ -42,13 +43,16 @@ async def start_agent(tmp_path):
 
 @pytest.mark.parametrize("is_confirmed", [False, True])
 async def test_only_an_unconfirmed_agent_terminates_its_machine(tmp_path, monkeypatch, is_confirmed):
-    monkeypatch.setattr(service, "CONFIRMATION_TIMEOUT_S", 1)
+    loop, backup = asyncio.get_running_loop(), SettingsBackup(1, b"", b"")
     async with start_agent(tmp_path) as (controller, machine):
         if is_confirmed:
-            controller.send(SlotDirective(is_draining=False))
-        await asyncio.sleep(0.1)
+            controller.send(SlotDirective(is_draining=False, settings_backup=backup))
+            await wait_until(lambda: controller.report.settings_backup == backup)
         controller.close()
-        await asyncio.sleep(1.2)
+        monkeypatch.setattr(loop, "time", lambda: time.monotonic() + service.CONFIRMATION_TIMEOUT_S)
+        # The first sleep may end in the iteration in which the agent's timeout expires.
+        for _ in range(2):
+            await asyncio.sleep(0.1)
         assert machine.is_terminated != is_confirmed
 
 

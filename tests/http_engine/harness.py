@@ -22,9 +22,9 @@ async def attach_engine(url, withhold=WITHHELD_OUTPUTS, **options):
 
 
 @contextlib.asynccontextmanager
-async def open_engine(withhold=WITHHELD_OUTPUTS, **server_options):
+async def open_engine(withhold=WITHHELD_OUTPUTS, port=0, **server_options):
     server = ModelServer(**server_options)
-    await server.start()
+    await server.start(port)
     with contextlib.closing(server.server):
         async with attach_engine(server.url, withhold) as engine:
             server.requests.clear()

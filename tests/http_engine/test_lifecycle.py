@@ -1,16 +1,22 @@
 import asyncio
+import os
 import sys
 
 import psutil
 import pytest
 
 from spotmesh.agent.http_engine.engine import HttpEngine
-from spotmesh.config.base import ConfigError
+from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.engine import EngineConfig
 from tests.http_engine.harness import CHAT_BODY, open_engine, run_generation, wait_until
 from tests.support import model_server
+from tests.support.etcd import reserve_address
 from tests.support.model_server import ANSWER
 from tests.support.recorded_generation import RecordedGeneration
+
+
+def reserve_port():
+    return split_address(reserve_address())[1]
 
 
 @pytest.mark.parametrize("token_interval_s", [600, 0.5])
@@ -46,7 +52,7 @@ async def test_engine_is_not_ready_while_the_server_loads():
 
 
 async def test_attached_server_fails_by_repeated_errors_or_a_closed_port():
-    async with open_engine() as (server, engine):
+    async with open_engine(port=reserve_port()) as (server, engine):
         server.health_status = 503
         assert "failed 3 times" in await asyncio.wait_for(engine.wait_until_failed(), 30)
         server.server.close()
@@ -98,7 +104,7 @@ async def test_full_server_that_finishes_answers_does_not_fail(monkeypatch):
 async def test_refused_connection_fails_the_engine_without_a_poll_and_tells_the_client_no_address(
     monkeypatch,
 ):
-    async with open_engine() as (server, engine):
+    async with open_engine(port=reserve_port()) as (server, engine):
         monkeypatch.setattr("spotmesh.agent.http_engine.engine.POLL_INTERVAL_S", 600)
         failure = asyncio.create_task(engine.wait_until_failed())
         server.server.close()
@@ -116,12 +122,18 @@ async def test_api_key_is_sent_to_the_server(tmp_path):
     assert "Authorization: Bearer 0123456789abcdef" in server.heads[-1]
 
 
-async def test_started_server_is_restarted_after_a_crash_and_stopped_with_the_engine():
+async def test_started_server_is_restarted_after_a_crash_and_stopped_with_the_engine(monkeypatch):
+    monkeypatch.setattr("spotmesh.agent.http_engine.engine._find_free_port", reserve_port)
     command = (sys.executable, model_server.__file__, "{port}", "model-{revision}")
     engine = HttpEngine(EngineConfig(url="http://127.0.0.1:{port}", command=command), "coder", "v2")
 
     def find_servers():
-        return [child for child in psutil.Process().children() if "model-v2" in child.cmdline()]
+        # Earlier tests may have left children that are zombies, or that exit during the search.
+        return [
+            process
+            for process in psutil.process_iter(["ppid", "cmdline"])
+            if process.info["ppid"] == os.getpid() and "model-v2" in (process.info["cmdline"] or ())
+        ]
 
     try:
         await asyncio.wait_for(engine.wait_until_ready(), 60)
