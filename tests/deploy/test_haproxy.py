@@ -3,7 +3,9 @@
 import asyncio
 import collections
 import contextlib
+import errno
 import re
+import socket
 import ssl
 import subprocess
 import threading
@@ -14,6 +16,7 @@ import aiohttp
 import psutil
 import pytest
 
+from spotmesh.config.base import split_address
 from spotmesh.runtime.launcher import bind_command_to_parent
 from tests.support.clients import Clients
 from tests.support.etcd import reserve_address
@@ -79,6 +82,12 @@ async def wait_for_share(service, name, lower_bound, upper_bound):
     await wait_until(is_within_bounds, timeout_s=40)
 
 
+async def is_port_closed(address):
+    """A killed worker keeps its listening socket until the kernel has ended it."""
+    with socket.socket() as client:
+        return client.connect_ex(split_address(address)) == errno.ECONNREFUSED
+
+
 async def assert_all_complete(clients, prefix):
     """Without retries, which would hide a request that went to the failed router."""
     results = await asyncio.gather(*(clients.send_attempt(f"{prefix}-{number}") for number in range(20)))
@@ -123,6 +132,7 @@ async def test_traffic_leaves_a_slow_a_stopped_and_a_dead_router(tmp_path):
             for process in machine:
                 process.kill()
             await asyncio.to_thread(service.processes["router-1"].wait)
+            await wait_until(partial(is_port_closed, service.entries["router"]["router-1"]["address"]))
             await asyncio.sleep(0.2)
             await assert_all_complete(clients, "killed")
             clients.is_stopping = True

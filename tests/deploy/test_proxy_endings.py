@@ -13,6 +13,7 @@ import subprocess
 import time
 from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import aiohttp
 import psutil
@@ -151,7 +152,7 @@ async def test_busy_connection_never_gets_connection_close(proxy):
 
 @contextlib.asynccontextmanager
 async def reload_before_head(proxy):
-    """Hold the answer to the request that the block starts, until the proxy has begun its reload."""
+    """Hold the request that the block starts, until the proxy has begun its reload."""
     plane, _, _, process = proxy
 
     def is_reloading():
@@ -159,13 +160,19 @@ async def reload_before_head(proxy):
             return any("shutting down" in " ".join(each.cmdline()) for each in parent.children())
         return all(each.status != psutil.CONN_LISTEN for each in parent.net_connections())
 
-    parent = psutil.Process(process.pid)
-    plane.replicas[0].proxy.is_forwarding.clear()
-    yield
-    await wait_until(lambda: plane.worker.dispatcher.streams)
+    def hold_completion(connection, request):
+        if request.target == b"/v1/completions":
+            held_calls.append(partial(handle_request, connection, request))
+        else:
+            handle_request(connection, request)
+
+    parent, held_calls, handle_request = psutil.Process(process.pid), [], plane.worker._api.handle_request
+    with patch.object(plane.worker._api, "handle_request", hold_completion):
+        yield
+        (start_request,) = await wait_until(lambda: held_calls)
     process.send_signal(signal.SIGHUP if parent.name() == "nginx" else signal.SIGUSR1)
     await wait_until(is_reloading)
-    plane.replicas[0].proxy.is_forwarding.set()
+    start_request()
 
 
 @pytest.mark.parametrize("trigger", ["reload", "connection_close"])

@@ -13,6 +13,7 @@ from spotmesh.router.client_poller import ClientPoller
 from spotmesh.router.connection import HttpConnection
 from spotmesh.router.memory_budget import WorkerMemory
 from tests.support.data_plane import wait_until
+from tests.support.stall_free_clock import use_stall_free_clock
 
 GET = b"GET / HTTP/1.1\r\n\r\n"
 
@@ -81,7 +82,8 @@ async def start_server(**limits):
     server = Server(LimitsConfig(**limits))
     sweep = asyncio.create_task(server.sweep_deadlines())
     try:
-        yield server
+        with use_stall_free_clock():
+            yield server
         assert not sweep.done()
     finally:
         sweep.cancel()

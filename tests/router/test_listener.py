@@ -24,6 +24,7 @@ from spotmesh.router.tls_handshake import ClientTls
 from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import wait_until
 from tests.support.etcd import reserve_address
+from tests.support.stall_free_clock import use_stall_free_clock
 
 
 class RecordingApplication:
@@ -87,7 +88,7 @@ def format_get(path):
 
 @contextlib.contextmanager
 def start_router(worker_count=1, tls_context=None):
-    with contextlib.ExitStack() as stack:
+    with use_stall_free_clock(), contextlib.ExitStack() as stack:
         router = Router(stack, worker_count, tls_context)
         yield router
         for index in range(worker_count):

@@ -24,6 +24,7 @@ from spotmesh.runtime.link import Link, attach_link
 from spotmesh.sim.engine import SleepingEngine
 from spotmesh.sim.tokens import generate_answer
 from tests.support.etcd import reserve_address
+from tests.support.stall_free_clock import use_stall_free_clock
 
 API_KEY = "first-api-key-for-tests"
 OTHER_API_KEY = "second-api-key-for-tests"
@@ -242,12 +243,13 @@ async def start_data_plane(directory, replica_count=1, *, engines=(), **override
     loop_errors = []
     asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
     plane = DataPlane(create_config(directory, **overrides), directory)
-    try:
-        await plane.start()
-        for engine in engines or [None] * replica_count:
-            await plane.add_replica(engine)
-        await plane.wait_until_listening()
-        yield plane
-        assert loop_errors == []
-    finally:
-        await plane.stop()
+    with use_stall_free_clock():
+        try:
+            await plane.start()
+            for engine in engines or [None] * replica_count:
+                await plane.add_replica(engine)
+            await plane.wait_until_listening()
+            yield plane
+            assert loop_errors == []
+        finally:
+            await plane.stop()
