@@ -44,6 +44,7 @@ async def run_races(cluster, faults):
                 await wait_until(lambda name=name: is_ready(cluster, name))
         load_task.cancel()
         commits = await asyncio.gather(*races)
+        await wait_until(lambda: asyncio.sleep(0, not any(item.has_pending_revocations for item in clients)))
         claims = await asyncio.gather(*(claim_id(clients[0], b"%d" % number) for number in range(len(races))))
         for task in client_tasks:
             task.cancel()
@@ -75,8 +76,8 @@ async def test_pause_inside_a_sqlite_commit_times_out_commits_and_grants_no_id_t
     for verdicts, claim in results:
         assert verdicts.count(Verdict.GRANTED) <= 1
         assert Verdict.UNAVAILABLE in verdicts or verdicts == ONE_WINNER
-        if verdicts != [Verdict.UNAVAILABLE] * 3:
-            assert claim == Verdict.COMPLETED
+        # A winner that times out is revoked, even if another attempt has been told COMPLETED.
+        assert (claim == Verdict.COMPLETED) == (Verdict.GRANTED in verdicts)
     assert results[-100:] == [(ONE_WINNER, Verdict.COMPLETED)] * 100
 
 

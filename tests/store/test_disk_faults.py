@@ -16,7 +16,13 @@ from spotmesh.store.member.node import MAX_QUOTA_SHARE
 from spotmesh.store.member.process import SNAPSHOT_ENTRY_COUNT
 from spotmesh.store.member.recovery import recover_store
 from tests.support.mounts import build_mount_prefix
-from tests.support.store_members import SupervisedCluster, commit_with_retries, open_peers, wait_until
+from tests.support.store_members import (
+    SupervisedCluster,
+    assert_all_members_hold,
+    commit_with_retries,
+    open_peers,
+    wait_until,
+)
 
 pytestmark = pytest.mark.scenario
 
@@ -42,14 +48,6 @@ def flip_bit(cluster, name):
         assert VALUE in content
         while (offset := content.find(VALUE, offset + 1)) > 0:
             os.pwrite(file.fileno(), FLIPPED_VALUE, offset)
-
-
-async def assert_all_members_hold(cluster, key, expected):
-    for name, member in cluster.config.members.items():
-        endpoint = Endpoint(member.client_address, None)
-        async with endpoint.channel:
-            response = await endpoint.kv.Range(rpc.RangeRequest(key=key.encode()), timeout=30)
-        assert [item.value for item in response.kvs] == [expected], name
 
 
 async def fill_store(cluster):
@@ -84,6 +82,17 @@ async def fill_store(cluster):
 
 async def get_etcd_statuses(cluster):
     return [(await cluster.get_status(name) or {}).get("status") for name in cluster.names]
+
+
+async def test_writes_resume_unattended_after_the_quota_was_exceeded(tmp_path):
+    async with SupervisedCluster(tmp_path, quota_bytes=8 << 20, history_retention_s=1) as cluster:
+        await fill_store(cluster)
+        await cluster.wait_for_unready_reason(cluster.names[0], "quota_bytes")
+        with pytest.raises(StoreUnavailableError, match="space exceeded"):
+            await cluster.store.commit([], [Put("key", os.urandom(200_000))])
+        await commit_with_retries(cluster.store, Delete("filler/", "filler0"))
+        await commit_with_retries(cluster.store, Put("key", os.urandom(200_000)))
+        await cluster.wait_until_ready()
 
 
 async def test_members_of_a_full_store_apply_the_same_writes_after_a_restart(tmp_path):

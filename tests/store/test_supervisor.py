@@ -14,14 +14,20 @@ import pytest
 
 from spotmesh.config.base import ConfigError
 from spotmesh.runtime.admin import call_admin
-from spotmesh.store.base import Compare, Delete, Put, StoreUnavailableError, read_value
+from spotmesh.store.base import Compare, Put, StoreUnavailableError, read_value
 from spotmesh.store.factory import open_store
 from spotmesh.store.member.decision import Seed
 from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.recovery import RecoveryError, recover_store
 from spotmesh.store.member.supervisor import supervise_member
 from tests.support.documents import load_test_config
-from tests.support.store_members import SupervisedCluster, commit_with_retries, open_peers, wait_until
+from tests.support.store_members import (
+    SupervisedCluster,
+    assert_all_members_hold,
+    commit_with_retries,
+    open_peers,
+    wait_until,
+)
 
 
 async def run_recovery_command(cluster, *flags):
@@ -170,6 +176,7 @@ class PeersWithDelayedSeedOrders(Peers):
 async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path):
     async with SupervisedCluster(tmp_path) as cluster:
         await commit_with_retries(cluster.store, Put("key", b"value"))
+        await assert_all_members_hold(cluster, "key", b"value")
         survivor, *others = cluster.names
         cluster.kill_members(*others)
         for name in others:
@@ -180,18 +187,6 @@ async def test_members_do_not_seed_ahead_of_a_distant_operator(tmp_path):
             assert await recover_store(peers, cluster.names, survivor) == Seed(survivor, 1_000_000)
         await cluster.wait_until_ready()
         assert await read_value(cluster.store, "key") == b"value"
-
-
-@pytest.mark.scenario
-async def test_writes_resume_unattended_after_the_quota_was_exceeded(tmp_path):
-    async with SupervisedCluster(tmp_path, quota_bytes=8 << 20, history_retention_s=1) as cluster:
-        with pytest.raises(StoreUnavailableError, match="space exceeded"):
-            for index in range(200):
-                await cluster.store.commit([], [Put(f"key/{index}", os.urandom(200_000))])
-        await cluster.wait_for_unready_reason(cluster.names[0], "quota_bytes")
-        await commit_with_retries(cluster.store, Delete("key/", "key0"))
-        await commit_with_retries(cluster.store, Put("key", os.urandom(200_000)))
-        await cluster.wait_until_ready()
 
 
 @pytest.mark.scenario

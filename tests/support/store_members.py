@@ -8,10 +8,13 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
 import msgspec
+import psutil
+from aetcd import rpc
 
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import EtcdConfig
@@ -21,6 +24,7 @@ from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.process import run_process
 from spotmesh.store.base import StoreUnavailableError
+from spotmesh.store.etcd_endpoint import Endpoint
 from spotmesh.store.factory import open_store
 from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.supervisor import supervise_member
@@ -43,6 +47,24 @@ async def commit_with_retries(store, *writes):
             return await store.commit([], writes)
 
     return await wait_until(try_commit)
+
+
+def list_thread_states(group_ids):
+    states = set()
+    for pid in psutil.pids():
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError, psutil.NoSuchProcess):
+            for thread in psutil.Process(pid).threads() if os.getpgid(pid) in group_ids else ():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    states.add(psutil.Process(thread.id).status())
+    return states
+
+
+async def assert_all_members_hold(cluster, key, expected):
+    for name, member in cluster.config.members.items():
+        endpoint = Endpoint(member.client_address, None)
+        async with endpoint.channel:
+            response = await endpoint.kv.Range(rpc.RangeRequest(key=key.encode()), timeout=30)
+        assert [item.value for item in response.kvs] == [expected], name
 
 
 def open_peers(cluster, peers_class=Peers, **security_fields):
@@ -97,10 +119,17 @@ class SupervisedCluster:
                 )
 
     def signal_members(self, signal_number, *names):
-        """Signal each supervisor together with its etcd."""
-        for name in names:
+        """Signal each supervisor together with its etcd. A stop or a kill has taken effect on return."""
+        group_ids = {self.processes[name].pid for name in names}
+        for group_id in group_ids:
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.processes[name].pid, signal_number)
+                os.killpg(group_id, signal_number)
+        if signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            final_states = {psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD}
+            if signal_number == signal.SIGSTOP:
+                final_states.add(psutil.STATUS_STOPPED)
+            while not list_thread_states(group_ids) <= final_states:
+                time.sleep(0.001)
 
     def kill_members(self, *names):
         self.signal_members(signal.SIGKILL, *names)
