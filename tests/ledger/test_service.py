@@ -1,4 +1,4 @@
-"""Real clients and servers over loopback, in one process, on a store that the test can block."""
+"""Clients and servers together."""
 
 import asyncio
 import contextlib
@@ -23,92 +23,17 @@ from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.server import serve_ledger
 from spotmesh.ledger.witness import open_witness_store
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
-from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.store.base import StoreUnavailableError, read_value
+from tests.ledger.deployment import wait_for_availability
 from tests.support.ledger_cluster import (
     claim_id,
     commit_id,
     complete_id,
-    create_security,
     create_service_config,
-    create_shard_config,
 )
 from tests.support.ledger_model import MemoryStore, format_uuid7, make_key
 from tests.support.store_members import wait_until
-
-
-class FaultyStore(MemoryStore):
-    is_down = False
-    is_read_only = False
-    lost_reply_count = 0
-
-    async def read_range(self, *arguments):
-        if self.is_down:
-            raise StoreUnavailableError("down")
-        return await super().read_range(*arguments)
-
-    async def commit(self, compares, writes):
-        if self.is_down or self.is_read_only:
-            raise StoreUnavailableError("down")
-        result = await super().commit(compares, writes)
-        if self.lost_reply_count:
-            self.lost_reply_count -= 1
-            raise StoreUnavailableError("lost reply")
-        return result
-
-
-class Deployment:
-    def __init__(self, directory):
-        self.security, self.tasks = create_security(directory), {}
-        self.configure(shard_count=1)
-
-    def configure(self, shard_count):
-        self.stores = [FaultyStore() for _ in range(shard_count)]
-        shards = [
-            create_shard_config(SqliteConfig(str(index)), 2, f"s{index}") for index in range(shard_count)
-        ]
-        self.config = create_service_config(LedgerConfig(shards), self.security)
-
-    def start_servers(self, *names):
-        for name in names:
-            server = serve_ledger(self.config, name, lambda store, *_: self.stores[int(store.database_file)])
-            self.tasks[name] = asyncio.create_task(server)
-
-    async def start_client(self):
-        client = LedgerClient(self.config.ledger, load_credentials(self.security))
-        assert not client.is_available
-        self.tasks[client] = asyncio.create_task(client.run())
-        await wait_for_availability(client, True)
-        return client
-
-    async def stop(self, *keys):
-        for key in keys:
-            task = self.tasks.pop(key)
-            task.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await task
-
-    async def call_admin(self, name, path):
-        """Return the body of the reply, whatever its status."""
-        try:
-            address = self.config.ledger.shards[0].servers[name].admin_address
-            return (await call_admin(address, self.security, path)).decode()
-        except AdminError as error:
-            return str(error)
-
-    async def wait_for_text(self, name, path, text):
-        async def has_text():
-            return text in await self.call_admin(name, path)
-
-        await wait_until(has_text)
-
-
-async def wait_for_availability(client, is_available):
-    async def is_reached():
-        return client.is_available == is_available
-
-    await wait_until(is_reached)
 
 
 async def wait_for_claim(client, request_id):
@@ -116,13 +41,6 @@ async def wait_for_claim(client, request_id):
         return (await claim_id(client, request_id))[0] is Verdict.GRANTED
 
     await wait_until(is_granted)
-
-
-@pytest.fixture
-async def deployment(tmp_path):
-    deployment = Deployment(tmp_path)
-    yield deployment
-    await deployment.stop(*deployment.tasks)
 
 
 @pytest.fixture
@@ -379,8 +297,7 @@ async def test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback(
     router = RouterConfig(region="east", address="127.0.0.1:1", admin_address="127.0.0.1:2", worker_count=2)
     deployment.config = replace(deployment.config, routers={"router": router})
     deployment.start_servers("s0-0")
-    new_client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
-    deployment.tasks[new_client] = asyncio.create_task(new_client.run())
+    new_client = deployment.launch_client()
     verdicts = []
     new_client.commit(make_key(b"id"), 1, verdicts.append)
     await asyncio.sleep(1)
@@ -405,8 +322,7 @@ async def test_control_store_shows_a_rollback_after_every_process_has_stopped(
     await deployment.stop("s0-0", client)
     store.values = store.values if disk == "current" else backup
     deployment.start_servers("s0-1")
-    client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
-    deployment.tasks[client] = asyncio.create_task(client.run())
+    client = deployment.launch_client()
     if disk == "current":
         await wait_for_availability(client, True)
         assert await complete_id(client, b"id") is Verdict.COMPLETED
@@ -560,8 +476,7 @@ async def test_shard_is_available_alone_only_after_the_other_has_confirmed_the_l
     deployment.configure(shard_count=2)
     keys = {key.get_shard_index(2): key for key in (make_key(b"%d" % n) for n in range(20))}
     deployment.start_servers("s1-0")
-    client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
-    deployment.tasks[client] = asyncio.create_task(client.run())
+    client = deployment.launch_client()
     await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
     assert not client.is_available_for(keys[1])
     deployment.start_servers("s0-0")
@@ -584,8 +499,7 @@ async def test_worker_that_starts_while_one_shard_is_down_uses_the_other(deploym
     if has_restarted:
         await deployment.stop(*deployment.tasks)
         deployment.start_servers("s1-0")
-    client = LedgerClient(deployment.config.ledger, load_credentials(deployment.security))
-    deployment.tasks[client] = asyncio.create_task(client.run())
+    client = deployment.launch_client()
     await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
     assert not client.is_available_for(make_key(request_ids[0]))
     assert client.is_available_for(make_key(request_ids[1]))

@@ -129,8 +129,8 @@ def test_one_correct_worker_protects_a_recovery_on_a_slow_host_with_more_workers
     assert_protects_and_resumes(shard, lost_id)
 
 
-@pytest.mark.xfail(reason="mounts-4: the slow host is over 15 minutes behind", strict=True)
-def test_one_correct_worker_protects_a_recovery_on_a_host_that_is_hours_behind(shard):
+@pytest.mark.xfail(reason="mounts-4: most routers are slow, and the control store has no record", strict=True)
+def test_one_correct_router_protects_a_recovery_on_hosts_that_are_hours_behind(shard):
     lost_id = lose_commit(shard)
     recover_shard(shard, -3 * 3600)
     shard.commit(start_log(shard, -3 * 3600, [-3 * 3600, -3 * 3600, 0]), b"new", 5)

@@ -20,11 +20,17 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
 
     from spotmesh.ledger.format import LogFormatError
     from spotmesh.ledger.recovery import recover_added_shards, recover_log
+    from spotmesh.ledger.witness import read_max_id_time_ms
     from spotmesh.protocol.ledger import MAX_ID_LEAD_MS
     from spotmesh.store.base import StoreFullError, StoreUnavailableError
     from spotmesh.store.factory import open_store
 
     shards = config.ledger.shards
+    try:
+        max_id_time_ms = 0 if discards_log else await read_max_id_time_ms(config, shard_index)
+    except StoreUnavailableError as error:
+        typer.echo(f"Warning: the control store is unavailable, so only the clocks protect lost IDs: {error}")
+        max_id_time_ms = 0
     stores = [open_store(shard.store, config.security) for shard in shards]
     deadline, is_waiting = time.monotonic() + COMPACTION_TIMEOUT_S, False
     try:
@@ -42,6 +48,7 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
                     len(shards),
                     int(time.time() * 1000),
                     discards_log=discards_log,
+                    max_id_time_ms=max_id_time_ms,
                 )
                 break
             except StoreUnavailableError as error:

@@ -72,6 +72,7 @@ class _ServerLink(Link[Status | Verdicts]):
         elif request.checkpoint == self._shard.checkpoint:
             request.stalled_ms = int(self._shard.stalled_s * 1000)
         request.wall_time_ms = int(time.time() * 1000)
+        request.router_name = self._shard.router_name
         self.send(request)
 
     def describe_state(self) -> str:
@@ -95,7 +96,8 @@ class _ServerLink(Link[Status | Verdicts]):
 
 
 class _ShardClient:
-    def __init__(self, config: LedgerConfig, shard_index: int) -> None:
+    def __init__(self, config: LedgerConfig, shard_index: int, router_name: str = "") -> None:
+        self.router_name = router_name
         self.servers = config.shards[shard_index].servers
         self.links: dict[str, _ServerLink | None] = dict.fromkeys(self.servers)
         self.checkpoint = Checkpoint()
@@ -277,9 +279,9 @@ class _ShardClient:
 class LedgerClient:
     """Every claim() must be followed by commit() or release(), unless its verdict is a refusal."""
 
-    def __init__(self, config: LedgerConfig, credentials: Credentials) -> None:
+    def __init__(self, config: LedgerConfig, credentials: Credentials, router_name: str = "") -> None:
         self._credentials = credentials
-        self._shards = [_ShardClient(config, index) for index in range(len(config.shards))]
+        self._shards = [_ShardClient(config, index, router_name) for index in range(len(config.shards))]
         # Two attempts of one ID share a token with probability 2**-62.
         self._tokens = itertools.count(1 + secrets.randbits(62))
 

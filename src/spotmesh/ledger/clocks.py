@@ -1,7 +1,7 @@
 """The two wall clocks by which a server judges a UUIDv7: its own, and the median of the routers'.
 
-With an even number of workers both medians count. This server's clock must not break their tie, because it
-may share a host with half of them.
+Each router has one vote. With an even number both medians count. This server's clock must not break
+their tie, because it may share a host with half of them.
 """
 
 import statistics
@@ -26,13 +26,13 @@ class WallClocks:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._router_offsets_s: list[float] = []
-        self._worker_offsets_s: list[float] = []
+        self._all_router_offsets_s: list[float] = []
         self._agreed_offset_s: float | None = None
         """From the last time that all clocks agreed. It shows which of them has stepped since."""
 
     def set_router_offsets(self, offsets_s: list[float]) -> None:
         own_offset_s = self._clock.get_wall_s() - self._clock.get_monotonic_s()
-        self._worker_offsets_s = offsets_s
+        self._all_router_offsets_s = offsets_s
         medians = (statistics.median_low, statistics.median_high) if offsets_s else ()
         self._router_offsets_s = [get_median(offsets_s) for get_median in medians]
         if (
@@ -62,10 +62,10 @@ class WallClocks:
     def get_latest_ms(self) -> int:
         return max(self.get_times_ms())
 
-    def get_latest_worker_ms(self, limit_ms: int) -> int:
-        """Return the latest time of any one worker that does not exceed limit_ms, or 0."""
+    def get_latest_router_ms(self, limit_ms: int) -> int:
+        """Return the latest time of any one router that does not exceed limit_ms, or 0."""
         monotonic_s = self._clock.get_monotonic_s()
-        times_ms = (int((monotonic_s + offset_s) * 1000) for offset_s in self._worker_offsets_s)
+        times_ms = (int((monotonic_s + offset_s) * 1000) for offset_s in self._all_router_offsets_s)
         return max((time_ms for time_ms in times_ms if time_ms <= limit_ms), default=0)
 
     def get_median_ms(self) -> int:

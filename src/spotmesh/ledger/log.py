@@ -20,6 +20,7 @@ recovery stores a clock reading, and only a recovery lowers the watermark.
 """
 
 import logging
+import math
 import random
 from collections.abc import Iterable, Sequence
 
@@ -105,7 +106,9 @@ class RequestLog:
         """False after a conflict or a failed call, until a read has reached the head."""
         self.halt_reason: str | None = None
         self.last_commit: Checkpoint | None = None
-        """The last batch with an ID, among those that were appended after this process had loaded the log."""
+        """The last batch with an ID."""
+        self.commit_time_s = -math.inf
+        """The monotonic time of last_commit, if it was appended after this process had loaded the log."""
         self._epoch = epoch
         self._first_undeleted_position = 0
         self._expired_end_position = 0
@@ -152,10 +155,10 @@ class RequestLog:
     def get_watermark_ms(self) -> int:
         if not self.is_watermark_provisional:
             return self.head.watermark_ms
-        # A majority of the workers may share one slow host, so a single worker counts too.
+        # A majority of the routers may share one slow clock, so a single router counts too.
         clocks = self.wall_clocks
-        worker_ms = clocks.get_latest_worker_ms(clocks.get_latest_ms() + MAX_WATERMARK_LEAD_MS)
-        return halt_head(self.head, max(clocks.get_latest_ms(), worker_ms)).watermark_ms
+        router_ms = clocks.get_latest_router_ms(clocks.get_latest_ms() + MAX_WATERMARK_LEAD_MS)
+        return halt_head(self.head, max(clocks.get_latest_ms(), router_ms)).watermark_ms
 
     def is_watermark_ahead(self) -> bool:
         """Return whether it is further ahead than a recovery with a correct clock leaves it."""
@@ -311,8 +314,10 @@ class RequestLog:
         self.batches.append(header)
         self.batches.drop_before(header.first_position)
         self.head = header
-        if self.is_loaded and len(records):
+        if len(records):
             self.last_commit = header.get_checkpoint()
+            if self.is_loaded:
+                self.commit_time_s = self._clock.get_monotonic_s()
 
     def _apply_stored_batches(self, values: Iterable[bytes]) -> None:
         """Apply values up to the first gap."""

@@ -35,7 +35,7 @@ async def recover_log(
     UUIDv7 IDs from before the recovery stay refused: the first server to append raises the watermark to its
     own and the routers' clocks. That also makes it safe to reset a watermark far ahead of wall_time_ms.
     Other IDs in lost or discarded batches can complete again.
-    max_id_time_ms is the latest UUIDv7 time of another shard whose IDs move to this one.
+    max_id_time_ms is the latest UUIDv7 time in lost batches, or in a shard whose IDs move to this one.
     On StoreFullError with discards_log, repeat the call once the store has compacted.
     """
     while True:

@@ -75,6 +75,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
                 routes=[web.get("/status", get_status)],
             )
         )
+        stack.push_async_callback(witness.flush)
         listener = await accept_links(shard.servers[name].address, credentials, service.create_session)
         stack.callback(listener.close)
         stack.callback(asyncio.create_task(collect_cycles()).cancel)

@@ -9,6 +9,7 @@ import collections
 import contextlib
 import itertools
 import logging
+import math
 import time
 from collections.abc import Iterable, Iterator
 
@@ -53,6 +54,9 @@ CHECKPOINT_TIMEOUT_S = 2.0
 """A new server waits this long for the checkpoints of the workers and the witness."""
 RECOVERY_DELAY_S = 8.0
 """And this much longer after a recovery, because only one worker may have a correct clock."""
+IN_USE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
+"""After this long without a worker of its layout, another layout may have completed the shard's UUIDv7 IDs.
+Until then, the recovery that starts that layout refuses them."""
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
 _WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED]), bytes([Verdict.UNAVAILABLE]))
@@ -96,6 +100,7 @@ class LedgerService:
         self._checkpoint_deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
         self._reason = "loading the log"
         self._is_blocked = self._is_in_use = False
+        self._last_use_time = -math.inf
         self._clock_state = ClockState.CURRENT
         self._has_work = asyncio.Event()
         self._claim_throttle = Throttle(self._answer_claims, CLAIM_REPLY_INTERVAL_S)
@@ -128,7 +133,7 @@ class LedgerService:
         if lag_ms <= MAX_ID_LEAD_MS:
             return None
         return (
-            f"half or more of the router workers are {lag_ms // 1000} s behind this server, so it keeps "
+            f"half or more of the routers are {lag_ms // 1000} s behind this server, so it keeps "
             "UUIDv7 IDs that much longer; correct the routers' clocks or the server's"
         )
 
@@ -159,6 +164,10 @@ class LedgerService:
             self._update_state()
 
     async def _run_store_step(self) -> bool:
+        # After a power loss the control store may return later than this shard's store. A router that has
+        # restarted needs it to find a replica, so it is back before that router's first commit.
+        if self.log.commit_time_s == -math.inf and any(self._list_pending_commits()):
+            await self._witness.repeat_read(CHECKPOINT_TIMEOUT_S)
         start_time = time.monotonic()
         self._store_wait_start_time = self._store_wait_start_time or start_time
         self._update_router_clocks()
@@ -193,8 +202,12 @@ class LedgerService:
         return True
 
     def _update_router_clocks(self) -> None:
-        offsets_s = (session.clock_offset_s for session in self.sessions)
-        self.log.wall_clocks.set_router_offsets([offset_s for offset_s in offsets_s if offset_s is not None])
+        offsets_s: dict[str | Session, float] = {}
+        for session in self.sessions:
+            if session.clock_offset_s is not None:
+                router = session.router_name or session
+                offsets_s[router] = max(session.clock_offset_s, offsets_s.get(router, -math.inf))
+        self.log.wall_clocks.set_router_offsets(list(offsets_s.values()))
 
     def _record_store_error(self, error: StoreUnavailableError, is_append: bool) -> None:
         self.store_error_count += 1
@@ -312,6 +325,7 @@ class LedgerService:
         if not session.is_open:
             self.sessions.discard(session)
         elif session not in self.sessions:
+            self._update_state()
             self.sessions.add(session)
             self._send_status([session])
         if session.unanswered_claims:
@@ -340,10 +354,19 @@ class LedgerService:
             message = f"the ledger is {state.value} at position {self.log.head.position}"
             logger.info("%s", f"{message}: {reason}" if reason else message)
             self.state, self._reason, self._is_blocked = state, reason, is_blocked
-        clock_state, is_in_use = self.log.get_clock_state(), self.log.last_commit is not None
+        clock_state, is_in_use = self.log.get_clock_state(), self._check_use()
         if is_changed or (clock_state, is_in_use) != (self._clock_state, self._is_in_use):
             self._clock_state, self._is_in_use = clock_state, is_in_use
             self._send_status(self.sessions)
+
+    def _check_use(self) -> bool:
+        """Return Status.is_in_use. Only a worker with this server's layout sends checkpoints."""
+        now = time.monotonic()
+        if now - max(self._last_use_time, self.log.commit_time_s) >= IN_USE_TIMEOUT_S:
+            return False
+        if any(session.checkpoints for session in self.sessions):
+            self._last_use_time = now
+        return True
 
     def _send_status(self, sessions: Iterable[Session]) -> None:
         head = self.log.head

@@ -27,6 +27,7 @@ class Session(Link[Request]):
         """The last Request.checkpoint and Request.stalled_ms."""
         self.request_count = 0
         self.is_selected = False
+        self.router_name = ""
         self.clock_offset_s: float | None = None
         """The worker's wall clock less this process's monotonic clock. A delayed message lowers it."""
         self.unanswered_claims: dict[int, bytes] = {}
@@ -44,6 +45,7 @@ class Session(Link[Request]):
         self.stall = (message.checkpoint, message.stalled_ms)
         self.request_count += 1
         self.is_selected = message.is_selected
+        self.router_name = message.router_name
         if message.wall_time_ms:
             self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
         if message.is_selected:

@@ -6,6 +6,7 @@ The shard never depends on it: without the control store, only running processes
 import asyncio
 import contextlib
 import logging
+import os
 
 import msgspec
 
@@ -18,15 +19,57 @@ from spotmesh.store.factory import open_store
 from spotmesh.store.sqlite import SqliteStore
 
 INTERVAL_S = 1.0
+FLUSH_TIMEOUT_S = 2.0
 
 logger = logging.getLogger(__name__)
 
 
+def _get_witness_file(config: SqliteConfig) -> str:
+    """It is a separate file, because a server that is paused in a commit blocks all writers."""
+    return f"{config.database_file}.checkpoints"
+
+
 def open_witness_store(config: ServiceConfig) -> Store:
-    """On SQLite it is a separate file, because a server that is paused in a commit blocks all writers."""
     if isinstance(config.control_store, SqliteConfig):
-        return SqliteStore(f"{config.control_store.database_file}.checkpoints", change_log_bytes=0)
+        return SqliteStore(_get_witness_file(config.control_store), change_log_bytes=0)
     return open_store(config.control_store, config.security)
+
+
+class WitnessRecord(msgspec.Struct, array_like=True, frozen=True):
+    epoch: int = 0
+    position: int = 0
+    nonce: int = 0
+    max_id_time_ms: int = 0
+    """Header.max_id_time_ms, which protects lost UUIDv7 IDs from a recovery whose clocks are all slow."""
+
+    def get_checkpoint(self) -> Checkpoint:
+        return Checkpoint(self.epoch, self.position, self.nonce)
+
+
+def _get_record_key(shard_index: int, shard_count: int) -> str:
+    return f"ledger-checkpoint/{shard_index}-of-{shard_count}"
+
+
+async def _read_record(store: Store, shard_index: int, shard_count: int) -> WitnessRecord:
+    key = _get_record_key(shard_index, shard_count)
+    value = await read_value(store, key)
+    try:
+        return msgspec.json.decode(value, type=WitnessRecord) if value else WitnessRecord()
+    except msgspec.DecodeError as error:
+        logger.warning("ignoring %s in the control store: %s", key, error)
+        return WitnessRecord()
+
+
+async def read_max_id_time_ms(config: ServiceConfig, shard_index: int) -> int:
+    """Return 0 without a record. Creates no file, because the servers may run as another user."""
+    store_config = config.control_store
+    if isinstance(store_config, SqliteConfig) and not os.path.exists(_get_witness_file(store_config)):
+        return 0
+    store = open_witness_store(config)
+    try:
+        return (await _read_record(store, shard_index, len(config.ledger.shards))).max_id_time_ms
+    finally:
+        await store.close()
 
 
 class Witness:
@@ -37,31 +80,46 @@ class Witness:
         """The first read has neither returned nor failed."""
         self._store = store
         self._log = log
-        self._key = f"ledger-checkpoint/{log.head.shard_index}-of-{log.head.shard_count}"
+        self._layout = (log.head.shard_index, log.head.shard_count)
+        self._stored: Checkpoint | None = None
+        self._has_repeated_read = False
 
     async def run(self) -> None:
         """Read the checkpoint once, then advance it after commits of IDs, until cancelled."""
-        log = self._log
-        stored = await self._read_checkpoint()
-        self.checkpoints, self.is_pending = [stored] if stored.position else [], False
         while True:
+            await (self._try_read() if self._stored is None else self._try_write())
             await asyncio.sleep(INTERVAL_S)
-            checkpoint = log.last_commit
-            if checkpoint and checkpoint > stored and log.is_writer and log.contains(stored):
-                with contextlib.suppress(StoreUnavailableError):
-                    await self._store.commit([], [Put(self._key, msgspec.json.encode(checkpoint))])
-                    stored = checkpoint
 
-    async def _read_checkpoint(self) -> Checkpoint:
-        while True:
-            try:
-                value = await read_value(self._store, self._key)
-                return msgspec.json.decode(value, type=Checkpoint) if value else Checkpoint()
-            except msgspec.DecodeError as error:
-                logger.warning("ignoring %s in the control store: %s", self._key, error)
-                return Checkpoint()
-            except StoreUnavailableError as error:
-                if self.is_pending:
-                    logger.warning("cannot yet compare the log with the control store: %s", error)
-                self.is_pending = False
-            await asyncio.sleep(INTERVAL_S)
+    async def repeat_read(self, timeout_s: float) -> None:
+        """Try now, unless a read has succeeded or this method has been called before."""
+        if self._stored is None and not self._has_repeated_read:
+            self._has_repeated_read = True
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._try_read(), timeout_s)
+
+    async def flush(self) -> None:
+        """Record the last commits before the server exits."""
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._try_write(), FLUSH_TIMEOUT_S)
+
+    async def _try_read(self) -> None:
+        try:
+            stored = (await _read_record(self._store, *self._layout)).get_checkpoint()
+        except StoreUnavailableError as error:
+            if self.is_pending:
+                logger.warning("cannot yet compare the log with the control store: %s", error)
+        else:
+            self._stored, self.checkpoints = stored, [stored] if stored.position else []
+        self.is_pending = False
+
+    async def _try_write(self) -> None:
+        log, stored, checkpoint = self._log, self._stored, self._log.last_commit
+        if stored and checkpoint and checkpoint > stored and log.is_writer and log.contains(stored):
+            record = WitnessRecord(
+                checkpoint.epoch, checkpoint.position, checkpoint.nonce, log.head.max_id_time_ms
+            )
+            with contextlib.suppress(StoreUnavailableError):
+                await self._store.commit(
+                    [], [Put(_get_record_key(*self._layout), msgspec.json.encode(record))]
+                )
+                self._stored = checkpoint

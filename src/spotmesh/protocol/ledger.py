@@ -52,7 +52,7 @@ class Verdict(enum.IntEnum):
 class ClockState(enum.IntEnum):
     CURRENT = 0
     BEHIND = 1
-    """The server's clock is over MAX_ID_LEAD_MS behind that of half of the workers."""
+    """The server's clock is over MAX_ID_LEAD_MS behind that of half of the routers."""
     DISPUTED = 2
     """And behind a client's UUIDv7, so workers prefer a CURRENT server."""
 
@@ -123,6 +123,8 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     """The worker's clock, which the server uses beside its own. 0 if unknown."""
     stalled_ms: int = 0
     """For how long the worker has seen a server stalled at checkpoint. A full store cannot record that."""
+    router_name: str = ""
+    """The workers of one router share a clock. Empty up to ce442ee."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
@@ -138,7 +140,7 @@ class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
     """The cause outlasts a failover, so workers do not wait for this server."""
     clock_state: ClockState = ClockState.CURRENT
     is_in_use: bool = False
-    """The server has seen an ID committed under its layout, so some worker had confirmed that layout."""
+    """An ID was committed under the server's layout, and workers of that layout have been linked since."""
 
 
 class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):

@@ -1,0 +1,164 @@
+"""Servers that start after a restore or a change of shards."""
+
+import asyncio
+import time
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from spotmesh.cli.ledger import recover_shard
+from spotmesh.config.router import RouterConfig
+from spotmesh.config.store import SqliteConfig
+from spotmesh.ledger import client as client_module
+from spotmesh.ledger import server as server_module
+from spotmesh.ledger import service as service_module
+from spotmesh.ledger import witness as witness_module
+from spotmesh.ledger.clocks import Clock
+from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.recovery import recover_log
+from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
+from spotmesh.store import factory
+from tests.ledger.deployment import FaultyStore
+from tests.support.ledger_cluster import complete_id
+from tests.support.ledger_model import format_uuid7, make_key, make_records
+from tests.support.store_members import wait_until
+
+
+@pytest.fixture
+def control_store(monkeypatch):
+    """After their first read, servers access it only when they must."""
+    store = FaultyStore()
+    monkeypatch.setattr(server_module, "open_witness_store", lambda _: store)
+    monkeypatch.setattr(witness_module, "INTERVAL_S", 3600)
+    return store
+
+
+async def commit_and_stop(deployment, request_id):
+    """Return the shard's values from before the commit."""
+    deployment.start_servers("s0-0")
+    client = await deployment.start_client()
+    backup = dict(deployment.stores[0].values)
+    assert await complete_id(client, request_id) is Verdict.GRANTED
+    await deployment.stop(*deployment.tasks)
+    return backup
+
+
+async def assert_retry_halts_server(deployment, client):
+    verdicts = []
+    client.commit(make_key(b"id"), 1, verdicts.append)
+
+    async def is_decided():
+        return verdicts or RECOVERY_COMMAND in await deployment.call_admin("s0-0", "/readyz")
+
+    await wait_until(is_decided)
+    assert Verdict.GRANTED not in verdicts
+
+
+async def test_server_records_its_last_commit_when_it_stops(deployment, control_store):
+    deployment.stores[0].values = await commit_and_stop(deployment, b"id")
+    deployment.start_servers("s0-0")
+    await assert_retry_halts_server(deployment, deployment.launch_client())
+
+
+async def test_server_records_the_last_commit_of_a_killed_predecessor(deployment, control_store):
+    backup = await commit_and_stop(deployment, b"id")
+    control_store.values.clear()
+    deployment.start_servers("s0-0")
+    await deployment.start_client()
+    await deployment.stop(*deployment.tasks)
+    deployment.stores[0].values = backup
+    deployment.start_servers("s0-0")
+    await assert_retry_halts_server(deployment, deployment.launch_client())
+
+
+async def test_control_store_that_returns_after_the_shards_store_still_shows_a_rollback(
+    deployment, control_store
+):
+    deployment.stores[0].values = await commit_and_stop(deployment, b"id")
+    control_store.is_down = True
+    deployment.start_servers("s0-0")
+    client = await deployment.start_client()
+    control_store.is_down = False
+    await assert_retry_halts_server(deployment, client)
+
+
+async def test_silent_control_store_delays_only_the_first_commit(deployment, control_store, monkeypatch):
+    reads = []
+
+    async def read_without_reply(*arguments):
+        reads.append(arguments)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(control_store, "read_range", read_without_reply)
+    monkeypatch.setattr(service_module, "CHECKPOINT_TIMEOUT_S", 0.05)
+    deployment.start_servers("s0-0")
+    client = await deployment.start_client()
+    for _ in range(2):
+        assert await complete_id(client, format_uuid7(1e9)) is Verdict.EXPIRED
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    assert len(reads) == 2
+
+
+async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_are_all_slow(
+    deployment, tmp_path, monkeypatch
+):
+    deployment.config = replace(deployment.config, control_store=SqliteConfig(str(tmp_path / "control.db")))
+    store, request_id, now_s = deployment.stores[0], format_uuid7(time.time()), time.time()
+    store.values = await commit_and_stop(deployment, request_id)
+    monkeypatch.setattr(factory, "open_store", lambda *_: store)
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: now_s - 3 * 3600)
+        await recover_shard(deployment.config, 0, discards_log=False)
+    await RequestLog(store, 0, 1, 3600, Clock(lambda: now_s - 3 * 3600)).commit_records(make_records([]))
+    records = make_records([(request_id, 2)])
+    assert list(await RequestLog(store, 0, 1, 3600).commit_records(records)) == [Verdict.EXPIRED]
+
+
+@pytest.mark.parametrize("slow_worker_count", [2, 8])
+async def test_workers_of_a_slow_router_do_not_outvote_another_router(
+    deployment, monkeypatch, slow_worker_count
+):
+    skew_ms, send = -3 * 3600_000, client_module._ServerLink.send
+
+    def send_with_skew(link, request):
+        request.wall_time_ms += skew_ms if link._shard.router_name == "slow" else 0
+        send(link, request)
+
+    monkeypatch.setattr(client_module._ServerLink, "send", send_with_skew)
+    clock = Clock(lambda: time.time() + skew_ms / 1000)
+    monkeypatch.setattr(server_module, "RequestLog", partial(RequestLog, clock=clock))
+    monkeypatch.setattr(service_module, "RECOVERY_DELAY_S", 3600)
+    routers = {
+        name: RouterConfig(region="east", address="a:1", admin_address="a:2", worker_count=count)
+        for name, count in (("slow", slow_worker_count), ("correct", 1))
+    }
+    deployment.config = replace(deployment.config, routers=routers)
+    await recover_log(deployment.stores[0], 0, 1, int(clock.get_wall_s() * 1000))
+    deployment.start_servers("s0-0")
+    clients = [deployment.launch_client(name) for name in ["correct", *["slow"] * slow_worker_count]]
+
+    async def is_decided():
+        status = await deployment.call_admin("s0-0", "/status")
+        is_linked = f'"worker_count": {len(clients)}' in status
+        return clients[0].is_available or (is_linked and "once they agree" in status)
+
+    await wait_until(is_decided)
+    assert not clients[0].is_available
+
+
+async def test_removed_shard_that_was_left_running_waits_for_the_recovery_of_the_other(
+    deployment, monkeypatch
+):
+    deployment.configure(shard_count=2)
+    request_id = next(b"%d" % n for n in range(20) if make_key(b"%d" % n).get_shard_index(2) == 1)
+    deployment.start_servers("s0-0", "s1-0")
+    client = await deployment.start_client()
+    assert await complete_id(client, request_id) is Verdict.GRANTED
+    await deployment.stop("s0-0", client)
+    monkeypatch.setattr(service_module, "IN_USE_TIMEOUT_S", 0.2, raising=False)
+    await deployment.wait_for_text("s1-0", "/status", '"worker_count": 0')
+    await asyncio.sleep(0.3)  # Shard 0 now serves alone, and then refuses to start as one of two.
+    client = deployment.launch_client()
+    await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
+    assert not client.is_available_for(make_key(request_id))
