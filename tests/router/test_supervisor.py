@@ -253,6 +253,13 @@ async def test_copy_that_starts_or_drains_leaves_the_weight_port_to_another(tmp_
             assert await read_weights() == {b"ready"}
 
 
+def block_until_readable(client, timeout_s):
+    """select() would fail for a descriptor above 1023."""
+    poller = select.poll()
+    poller.register(client, select.POLLIN)
+    return bool(poller.poll(timeout_s * 1000))
+
+
 @pytest.mark.parametrize("is_main_process_stopped", [False, True])
 async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, is_main_process_stopped):
     """The main process acts within 9 s. It runs in this event loop, so a blocking call stops it."""
@@ -267,7 +274,7 @@ async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, is_mai
         os.kill(pid, signal.SIGSTOP)
         try:
             if is_main_process_stopped:
-                assert select.select([writer.get_extra_info("socket")], [], [], 6)[0]
+                assert block_until_readable(writer.get_extra_info("socket"), 6)
             assert await asyncio.wait_for(reader.read(), 12) == b""
         finally:
             writer.close()

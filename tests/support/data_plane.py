@@ -5,6 +5,7 @@ import contextlib
 import json
 import socket
 from dataclasses import dataclass
+from unittest.mock import patch
 
 import msgspec
 import openai
@@ -16,6 +17,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.server import serve_ledger
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
+from spotmesh.router.cost_meter import CostMeter
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.messages import ApiKeys, WorkerReport
 from spotmesh.router.worker import Worker
@@ -127,6 +129,14 @@ class ReplicaHandle:
 
     def kill(self):
         self.proxy.close()
+
+
+class IdleCostMeter(CostMeter):
+    """The worker shares its thread with the agents and clients, whose CPU time would make it refuse flex."""
+
+    def measure_costs(self, *arguments):
+        costs = super().measure_costs(*arguments)
+        return costs._replace(round_cpu_s=0.0, request_cpu_share=0.01, slowdown=1.0)
 
 
 class SupervisorEnd(Link):
@@ -243,7 +253,7 @@ async def start_data_plane(directory, replica_count=1, *, engines=(), **override
     loop_errors = []
     asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
     plane = DataPlane(create_config(directory, **overrides), directory)
-    with use_stall_free_clock():
+    with use_stall_free_clock(), patch("spotmesh.router.admission.CostMeter", IdleCostMeter):
         try:
             await plane.start()
             for engine in engines or [None] * replica_count:

@@ -1,7 +1,10 @@
 """Stock etcd clusters on loopback, without supervisors."""
 
+import collections
+import contextlib
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -14,19 +17,28 @@ from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.store.etcd import EtcdStore
 
 _OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-_reserved_sockets = []
+RESERVED_PORTS = range(47000, 65536)
+"""A server that asks for port 0 with SO_REUSEADDR gets a lower one. It may release that and bind it again."""
+MAX_RESERVATION_COUNT = 400
+_reserved_sockets = collections.deque()
+_port_rng = random.SystemRandom()
 
 
 def reserve_address():
-    """Return a loopback address that the kernel gives to no other socket while this process lives.
+    """Return a loopback address that no other socket gets during the next MAX_RESERVATION_COUNT calls.
 
     The reserving socket never listens, so a server that sets SO_REUSEADDR can bind the same port.
     """
-    reservation = socket.socket()
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    _reserved_sockets.append(reservation)
-    return f"127.0.0.1:{reservation.getsockname()[1]}"
+    if len(_reserved_sockets) == MAX_RESERVATION_COUNT:
+        _reserved_sockets.popleft().close()
+    _reserved_sockets.append(reservation := socket.socket())
+    for port in _port_rng.choices(RESERVED_PORTS, k=200):
+        with contextlib.suppress(OSError):
+            reservation.bind(("127.0.0.1", port))
+            # Only after the bind, which would otherwise share the port of another reservation.
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            return f"127.0.0.1:{port}"
+    raise OSError(f"found no free port in {RESERVED_PORTS}")
 
 
 def stop_process(process):
