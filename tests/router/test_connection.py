@@ -173,9 +173,10 @@ async def test_half_close_gets_its_response_and_a_close_cancels(has_head, is_hal
             await wait_until(lambda: server.events == ["hang-up"])
             return
         client.shutdown(socket.SHUT_WR)
+        await wait_until(lambda: connection._has_eof and not connection.is_behind())
         await asyncio.sleep(0.2)
         connection.end_response(b"end" if has_head else head)
-        assert await read_all(client) == (b"3\r\n:\n\n\r\nend" if has_head else head)
+        assert await read_all(client) == (b"3\r\n:\n\n\r\n" * 4 + b"end" if has_head else head)
         assert server.events == []
 
 

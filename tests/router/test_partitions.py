@@ -20,6 +20,7 @@ from spotmesh.router.directory import Directory, DirectoryUpdate, ReplicaEntry
 from spotmesh.router.stream import State
 from spotmesh.store.base import StoreUnavailableError
 from tests.support.data_plane import API_KEY, format_request, start_data_plane, wait_until
+from tests.support.scripted_engine import ScriptedEngine
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 BPF_RETURN = 6
@@ -162,6 +163,36 @@ async def test_behind_a_tcp_proxy_only_a_client_that_still_reads_uses_up_its_id(
                     b"".join, iter(lambda: proxy.recv(4096), b"")
                 )
         await wait_until(lambda: not plane.worker.dispatcher.streams)
+        assert (await plane.exchange(request)).split()[1] == (b"409" if is_half_close else b"200")
+
+
+@pytest.mark.parametrize("is_half_close", [False, True])
+@pytest.mark.parametrize("has_head", [False, True])
+async def test_behind_a_tcp_proxy_only_a_stream_that_is_still_read_uses_up_its_id(
+    tmp_path, has_head, is_half_close
+):
+    request = format_request({"prompt": "a", "stream": True}, headers="Idempotency-Key: id\r\n")
+    engine = ScriptedEngine(lambda generation: generation.expect_silence())
+    async with start_data_plane(tmp_path, engines=[engine]) as plane:
+        reader, proxy = await plane.connect()
+        proxy.write(request)
+        (generation,) = await wait_until(lambda: engine.generations)
+        (stream,) = plane.worker.dispatcher.streams
+        if has_head:
+            generation.add_text("some")
+            await reader.readuntil(b"some")
+        proxy.write_eof()
+        await wait_until(lambda: stream._connection._has_eof)
+        generation.add_text("more")
+        generation.finish()
+        # The proxy accepts the first writes, and only then finds that its client has gone.
+        await wait_until(lambda: stream.state in (State.COMMITTING, State.ENDED))
+        await asyncio.sleep(0.2)
+        if is_half_close:
+            assert (await reader.read()).endswith(b"[DONE]\n\n\r\n0\r\n\r\n")
+        proxy.transport.abort()
+        await wait_until(lambda: not plane.worker.dispatcher.streams)
+        engine._script = lambda generation: generation.finish()
         assert (await plane.exchange(request)).split()[1] == (b"409" if is_half_close else b"200")
 
 

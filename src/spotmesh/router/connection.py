@@ -69,6 +69,7 @@ class HttpConnection(RequestReader):
         "_has_stream_head",
         "_is_fetch_client",
         "_keeps_alive",
+        "_probe_count",
         "_progress",
         "_request",
         "deadline",
@@ -92,6 +93,8 @@ class HttpConnection(RequestReader):
         self._keeps_alive = True
         self._asks_to_reconnect = False
         self._has_stream_head = self._has_eof = self._is_fetch_client = False
+        self._probe_count = 0
+        """The writes for the current request that would have drawn a reset since the EOF."""
         self._progress: ReadProgress | None = None
         """Exists while the connection is polled."""
         self.last_request_id = b""
@@ -221,9 +224,6 @@ class HttpConnection(RequestReader):
         self._has_eof = True
         self.pause_reading()
         self._start_polling()
-        # Waiting output draws the reset by itself. Without any, the kernel takes a short write whole.
-        if self._request is not None and self._has_stream_head and not self.read_tcp_info()[1]:
-            self.write(EMPTY_COMMENT_CHUNK)
         self.handle_deadline()
 
     def handle_close(self) -> None:
@@ -236,8 +236,9 @@ class HttpConnection(RequestReader):
             on_hang_up()
 
     def handle_deadline(self) -> None:
+        # Waiting output draws the reset by itself. Without any, the kernel takes a short write whole.
         if self._needs_probe() and not self.read_tcp_info()[1]:
-            self.send_early(PROBE_BYTES[self.early_size :][:1])
+            self._send_probe()
         if self.is_closed:
             return
         is_reset, has_output, acknowledged_size = self.read_tcp_info()
@@ -263,8 +264,14 @@ class HttpConnection(RequestReader):
         self._dispatch_request()
 
     def _needs_probe(self) -> bool:
-        is_before_head = self._request is not None and not self._has_stream_head
-        return self._has_eof and is_before_head and self.early_size < len(PROBE_BYTES)
+        return self._has_eof and self._request is not None and self._probe_count < len(PROBE_BYTES)
+
+    def _send_probe(self) -> None:
+        self._probe_count += 1
+        if self._has_stream_head:
+            self.write(EMPTY_COMMENT_CHUNK)
+        else:
+            self.send_early(PROBE_BYTES[self.early_size :][:1])
 
     def _prepare_close(self) -> bool:
         """Return whether the router asks to end the connection after the current response.
@@ -284,6 +291,7 @@ class HttpConnection(RequestReader):
             request.error = OUT_OF_MEMORY
         self._keeps_alive = request.keeps_alive and request.version == "1.1"
         self._has_stream_head, self._is_fetch_client = False, b"sec-fetch-mode" in request.headers
+        self._probe_count = 0
         if not self._progress:
             self.deadline = NO_DEADLINE
         try:
