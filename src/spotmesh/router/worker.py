@@ -67,7 +67,7 @@ class Worker:
         self._router = router = config.routers[name]
         self._credentials = load_credentials(config.security)
         self._tls = ClientTls(router.tls) if router.tls else None
-        self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials))
+        self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials, name))
         self._admission = self.dispatcher.admission
         # Polling in batches delays tokens too, and the setting bounds the sum.
         poll_delay_s = min(POLL_INTERVAL_S, router.max_flush_interval_s / 2)
