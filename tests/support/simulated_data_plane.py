@@ -118,6 +118,15 @@ class SimulatedDataPlane:
             link.is_open = False
             link.handle_close()
 
+    def silence_replica(self, replica):
+        for link in self._links[replica]:
+            link.handle_message = lambda message: None
+
+    def reconnect_replica(self, worker, replica):
+        """Call after kill_replica()."""
+        self._links[replica] = []
+        self._connect(worker, replica, 0.002)
+
     def send_request(
         self, worker, prompt_token_count=10, api_key_id=0, request_id=None, choice_count=1, **fields
     ):

@@ -13,6 +13,7 @@ from spotmesh.protocol.ledger import RequestKey
 from spotmesh.router import health
 from spotmesh.router.admission import Admission
 from spotmesh.router.balancer import Balancer
+from spotmesh.router.batch_queue import BatchQueue
 from spotmesh.router.counters import Counters
 from spotmesh.router.replica_link import ReplicaLink
 from spotmesh.router.resumption import Resumer
@@ -41,7 +42,8 @@ class Dispatcher:
         self.placements = self.balancer.placements
         self.admission = Admission(config, self.bounds, self.balancer, self.send_queue)
         self.links: set[ReplicaLink] = set()
-        self.resumer = Resumer(config, self.bounds, self.balancer, self.counters, self.links)
+        self._batches = BatchQueue(self.admission.poller)
+        self.resumer = Resumer(config, self.bounds, self.balancer, self.counters, self.links, self._batches)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
         self.flush_interval_s = 0.0
@@ -129,10 +131,11 @@ class Dispatcher:
         self._update_balancer()
         self.placements.sweep_shard()
         self.admission.run_tick(self.count_generating_streams(), loop_lag_s)
+        # A stream that still waits for its batch may yet fail with an HTTP status.
+        is_moving_streams = not self._batches.is_idle
         self.resumer.run_tick(interval_s, len(self.streams))
-        for link in [link for link in self.links if link.health.accumulated_delay_s]:
-            self.resumer.evacuate_link(link)
-        self._send_overdue_heads(now + interval_s - 2 * KEEP_ALIVE_INTERVAL_S)
+        if not is_moving_streams:
+            self._send_overdue_heads(now + interval_s - 2 * KEEP_ALIVE_INTERVAL_S)
         if now >= self._keep_alive_at:
             self._keep_alive_at = now + KEEP_ALIVE_INTERVAL_S - interval_s / 2
             self._send_keep_alives()

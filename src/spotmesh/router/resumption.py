@@ -2,12 +2,14 @@
 
 import itertools
 import time
+from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.frames import Cut
 from spotmesh.router import errors
 from spotmesh.router.balancer import Balancer
+from spotmesh.router.batch_queue import BatchQueue
 from spotmesh.router.counters import Counters
 from spotmesh.router.failures import MAX_FAILURES, EngineFailure, FailureHistory
 from spotmesh.router.health import SILENCE_TIMEOUT_S
@@ -20,6 +22,11 @@ RESUME_BUDGET_PER_S = 20.0
 MIN_RESUME_BUDGET_LIMIT = 100
 
 
+def _iterate_attached_streams(link: ReplicaLink) -> Iterator[Stream]:
+    """A stream may end or move between two batches."""
+    return (stream for stream in list(link.streams.values()) if stream.link is link)
+
+
 class Resumer:
     def __init__(
         self,
@@ -28,12 +35,18 @@ class Resumer:
         balancer: Balancer,
         counters: Counters,
         links: set[ReplicaLink],
+        batches: BatchQueue,
     ) -> None:
         self._config = config
         self._bounds = bounds
         self._balancer = balancer
         self._counters = counters
         self._links = links
+        self._batches = batches
+        self._lost_links: set[ReplicaLink] = set()
+        """Closed, with streams that wait for their batch."""
+        self._unprocessed_s = 0.0
+        """The ticks since the last one that moved streams."""
         self._queue: dict[Stream, bool] = {}
         """In order of arrival: whether the resume is charged to the budget."""
         self._suspects: set[Stream] = set()
@@ -43,7 +56,7 @@ class Resumer:
 
     @property
     def queued_count(self) -> int:
-        return len(self._queue)
+        return len(self._queue) + sum(len(link.streams) for link in self._lost_links)
 
     def record_admission(self) -> None:
         self._budget += RESUME_BUDGET_PER_ADMISSION
@@ -56,12 +69,10 @@ class Resumer:
         self._budget = min(
             self._budget + RESUME_BUDGET_PER_S * interval_s, MIN_RESUME_BUDGET_LIMIT + open_count
         )
-        self._retry_queued_resumes(interval_s)
-        for stream in self._balancer.list_early_handovers(interval_s):
-            if isinstance(link := stream.link, ReplicaLink) and not stream.is_pinned:
-                with stream.isolate_errors():
-                    link.cancel_stream(stream)
-                    self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
+        self._unprocessed_s += interval_s
+        if self._batches.is_idle:
+            elapsed_s, self._unprocessed_s = self._unprocessed_s, 0.0
+            self._batches.add_job(self._move_streams(elapsed_s))
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
         # A replica that has handed over returns every Start at once.
@@ -94,28 +105,46 @@ class Resumer:
     def handle_link_loss(self, link: ReplicaLink) -> None:
         if not link.is_retiring or link.streams:
             self._record_outage(link)
-        for stream in list(link.streams.values()):
-            with stream.isolate_errors():
-                self._resume_lost_stream(stream, link)
+        self._lost_links.add(link)
+        self._batches.add_job(self._resume_lost_streams(link))
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
         cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
         if not self._move_stream(stream, link, cause) and duration_s >= self._config.limits.stall_timeout_s:
             stream.fail(errors.STREAM_STALLED)
 
-    def evacuate_link(self, link: ReplicaLink) -> None:
+    def _move_streams(self, elapsed_s: float) -> Iterator[None]:
+        yield from self._retry_queued_resumes(elapsed_s)
+        for stream in self._balancer.list_early_handovers(elapsed_s):
+            if isinstance(link := stream.link, ReplicaLink) and not stream.is_pinned:
+                with stream.isolate_errors():
+                    link.cancel_stream(stream)
+                    self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
+        for link in [link for link in self._links if link.health.accumulated_delay_s]:
+            yield from self._evacuate_link(link)
+
+    def _evacuate_link(self, link: ReplicaLink) -> Iterator[None]:
         """Move the streams of a replica that is stalled or slow."""
         health = link.health
         if health.stalled_s:
             self._record_outage(link)
         has_target = bool(link.streams) and any(map(self._has_spare_speed, self._balancer.links))
-        for stream in list(link.streams.values()):
+        for stream in _iterate_attached_streams(link):
             with stream.isolate_errors():
                 # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
                 if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
                     self.handle_stall(stream, link, health.stalled_s)
                 elif health.requires_evacuation and has_target and self._is_worth_prefill(stream, link):
                     self._move_stream(stream, link, "slow")
+            if stream.link is not link:
+                yield
+
+    def _resume_lost_streams(self, link: ReplicaLink) -> Iterator[None]:
+        for stream in _iterate_attached_streams(link):
+            with stream.isolate_errors():
+                self._resume_lost_stream(stream, link)
+            yield
+        self._lost_links.discard(link)
 
     def _resume_lost_stream(self, stream: Stream, link: ReplicaLink) -> None:
         link.cancel_stream(stream)
@@ -273,13 +302,18 @@ class Resumer:
         link.start_stream(stream)
         self._balancer.handle_start(stream, link)
 
-    def _retry_queued_resumes(self, interval_s: float) -> None:
+    def _retry_queued_resumes(self, interval_s: float) -> Iterator[None]:
         expired_before = time.monotonic() - self._config.ttft_target_s
         has_room = True
         for stream, is_charged in list(self._queue.items()):
             assert stream.failures is not None
+            if has_room:
+                yield
+            if stream not in self._queue:
+                continue
             if stream.failures.queued_s >= self._config.limits.stall_timeout_s:
                 stream.fail(errors.REPLICA_FAILED)
+                yield
                 continue
             stream.failures.queued_s += interval_s
             with stream.isolate_errors():
