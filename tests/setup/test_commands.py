@@ -1,8 +1,10 @@
 import contextlib
+import os
 import re
 import socket
 import ssl
 import stat
+import struct
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +20,7 @@ from spotmesh.cli.roles import select_name
 from spotmesh.config.base import ConfigError
 from spotmesh.config.loader import load_config
 from spotmesh.config.security import MutualTlsConfig
-from spotmesh.runtime.certificates import STORE_ACCESS_NAME
+from spotmesh.runtime.certificates import STORE_ACCESS_NAME, create_authority
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context, read_secrets
 
 
@@ -147,6 +149,21 @@ def test_key_rotation_keeps_comments_and_permissions(config_file):
     assert stat.S_IMODE(keys_file.stat().st_mode) == 0o640
 
 
+def test_key_addition_keeps_the_access_control_list(config_file):
+    keys_file, attribute = config_file.parent / "secrets" / "api-keys", "system.posix_acl_access"
+    # The result of `setfacl -m u:UID:r` on mode 0600.
+    entries = [(1, 6, -1), (2, 4, os.getuid()), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    try:
+        os.setxattr(keys_file, attribute, acl)
+    except OSError as error:
+        pytest.skip(f"the file system has no ACLs: {error}")
+    os.utime(keys_file, (0, 0))
+    run_command("keys", "add", "--config", config_file)
+    assert os.getxattr(keys_file, attribute) == acl
+    assert keys_file.stat().st_mtime > 0
+
+
 def test_concurrent_key_additions_lose_no_key(config_file):
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(add_key, [config_file] * 16))
@@ -174,6 +191,37 @@ def perform_handshake(client_config, server_config, server_name=INTERNAL_SERVER_
         with contextlib.suppress(ssl.SSLWantReadError):
             peer.do_handshake()
     server.do_handshake()
+
+
+@pytest.mark.parametrize(
+    ("lifetime_s", "key_file", "message"),
+    [
+        (3600, "server/server.key", None),
+        (-5, "on-another-host.key", None),
+        (-5, "server/server.key", "routers.router-1.tls.certificate_file has expired"),
+        (3600, "ca.key", "cannot load"),
+    ],
+)
+def test_validate_checks_the_client_ports_certificate(
+    config_file, monkeypatch, lifetime_s, key_file, message
+):
+    monkeypatch.setattr("spotmesh.runtime.certificates.CERTIFICATE_LIFETIME", timedelta(seconds=lifetime_s))
+    issue_certificate(config_file.parent, "server", "--host", "api.example.test")
+    tls = f"tls: {{certificate_file: ca/server/server.crt, key_file: ca/{key_file}}}"
+    edit_file(config_file, "router-1: {", f"router-1: {{{tls}, ")
+    with pytest.raises(ConfigError, match=message) if message else contextlib.nullcontext():
+        run_command("validate", "--config", config_file)
+
+
+def test_certificate_needs_an_unexpired_authority_with_its_own_key(tmp_path, monkeypatch):
+    create_authority(tmp_path / "mixed")
+    monkeypatch.setattr("spotmesh.runtime.certificates.AUTHORITY_LIFETIME", timedelta(seconds=-5))
+    create_authority(tmp_path / "old")
+    (tmp_path / "mixed" / "ca.key").write_bytes((tmp_path / "old" / "ca.key").read_bytes())
+    for authority, message in (("old", "has expired"), ("mixed", "is not the key of")):
+        with pytest.raises(ConfigError, match=message):
+            issue_certificate(tmp_path, "replica", authority=authority)
+        assert not (tmp_path / authority / "replica").exists()
 
 
 def test_only_node_and_replica_certificates_of_one_authority_open_links(tmp_path):

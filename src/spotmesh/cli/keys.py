@@ -4,7 +4,7 @@ import contextlib
 import fcntl
 import os
 import secrets
-import stat
+import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,7 +26,7 @@ def generate_api_key() -> str:
 
 @contextlib.contextmanager
 def _edit_lines(keys_file: str) -> Iterator[list[str]]:
-    """Yield the file's lines, then replace the file atomically, with the same owner and mode."""
+    """Yield the file's lines, then replace the file atomically, with the same owner and permissions."""
     path = Path(keys_file).resolve()
     try:
         with contextlib.ExitStack() as stack:
@@ -41,7 +41,8 @@ def _edit_lines(keys_file: str) -> Iterator[list[str]]:
             stack.callback(Path(temporary_path).unlink, missing_ok=True)
             with open(descriptor, "w", encoding="utf-8") as file:
                 os.fchown(descriptor, original.st_uid, original.st_gid)
-                os.fchmod(descriptor, stat.S_IMODE(original.st_mode))
+                # This also copies the ACL. The write then updates the modification time.
+                shutil.copystat(path, temporary_path)
                 file.writelines(f"{line}\n" for line in lines)
                 file.flush()
                 os.fsync(descriptor)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import ssl
 import time
 from collections import Counter
@@ -16,7 +17,14 @@ from spotmesh.policy.base import Snapshot
 from spotmesh.policy.factory import create_policy
 from spotmesh.providers.base import load_provider_module
 from spotmesh.router.api_keys import load_api_keys
-from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials, load_credentials, read_secrets
+from spotmesh.runtime.admin import read_expiry_times
+from spotmesh.runtime.credentials import (
+    INTERNAL_SERVER_NAME,
+    Credentials,
+    create_tls_context,
+    load_credentials,
+    read_secrets,
+)
 
 
 async def _check_provider_options(config: ServiceConfig) -> None:
@@ -42,9 +50,19 @@ def _check_tls_handshake(credentials: Credentials) -> None:
         raise ConfigError(f"peers would refuse security.tls.certificate_file: {error}") from None
 
 
+def _check_client_port_certificates(config: ServiceConfig) -> None:
+    """Skip a router whose key_file this user cannot read, because only its own host needs it."""
+    for name, router in config.routers.items():
+        if router.tls and os.access(router.tls.key_file, os.R_OK):
+            create_tls_context(router.tls, is_server=True)
+            if read_expiry_times(router.tls.certificate_file)[0] < time.time():
+                raise ConfigError(f"routers.{name}.tls.certificate_file has expired")
+
+
 def check_service(config: ServiceConfig) -> None:
     """Raise ConfigError if a shared secret or a provider's options are unusable. Makes no network call."""
     _check_tls_handshake(load_credentials(config.security))
+    _check_client_port_certificates(config)
     read_secrets(config.security.admin_token_file)
     load_api_keys(config.security.api_keys_file)
     asyncio.run(_check_provider_options(config))

@@ -5,6 +5,7 @@ import enum
 import json
 import secrets
 import string
+from datetime import UTC, datetime
 from importlib import resources
 from pathlib import Path
 from typing import Annotated
@@ -106,6 +107,10 @@ def issue_certificate(
     _require_absent([output_directory / f"{name}.crt", output_directory / f"{name}.key"])
     has_authority = (ca_directory / "ca.crt").exists() or (ca_directory / "ca.key").exists()
     authority = load_authority(ca_directory) if has_authority else create_authority(ca_directory)
+    if authority.key.public_key() != authority.certificate.public_key():
+        raise ConfigError(f"{ca_directory / 'ca.key'} is not the key of {authority.ca_file}")
+    if authority.certificate.not_valid_after_utc < datetime.now(UTC):
+        raise ConfigError(f"{authority.ca_file} has expired; use a new --ca-directory")
     ca_bytes, ca_copy = Path(authority.ca_file).read_bytes(), output_directory / "ca.crt"
     if not ca_copy.exists():
         create_file(ca_copy, ca_bytes, is_secret=False)
