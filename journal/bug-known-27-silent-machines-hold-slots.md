@@ -13,6 +13,8 @@ a loss beyond the reserve, a new replica needs a load time, and no finite reserv
 
 **Cost.** A full fleet loses such machines in a partition of over 45 s.
 
+On real processes, with a stopped router in a healthy region, the floor returned after 60 s. At e2c5e91 it had not after 90 s.
+
 **Open.** At first, any silent router kept the long timeouts, even one that had been stopped in a healthy region
 (`test_silent_router_protects_silent_replicas_only_if_its_region_is_silent`). They still apply while no router reports, or one is silent together
 with its region. A partition in which those replicas serve that router's clients gives the controller the same inputs as their death, so any rule

@@ -28,3 +28,5 @@ So the two uses are now separate. Retirements wait from the first sample, and st
 ## Cost
 
 Beside 2 reported streams, a silent router with about one stream is not noticed. The warning comes 30 s after the silence.
+
+On real processes, with one of two routers stopped beside 2 streams, 33b18cd had the false warning in 9 of 180 s, and the fix in none.
