@@ -9,9 +9,13 @@ nothing was launched.
 must lack links. Its replicas count neither in status nor for the policy, and nothing is launched there. They wait for the partition to end,
 but after 45 s give way to a rollout, a cordon or a successor that needs the slot.
 
-**Rejected.** Judging each replica. Workers link to subsets, so a healthy replica may have no link, and an image that blocks the routers would
-be replaced until `max_replicas`. One unreachable replica in a reachable zone therefore still counts, and status warns of it.
+**A single replica.** Judging each replica was rejected at first: workers link to subsets, so a healthy replica may have no link, and an image that
+blocks the routers would be replaced until `max_replicas`. Both have an answer. Each replica has a home worker that always dials it, so a missing link is
+evidence while every router is ready and reads the slot records. And a replica is judged only while another of its zone, and one of its revision, have
+links. After 20 s of that it no longer counts. It gives way after 45 s like an unreachable zone, and otherwise ends after `silent_replica_timeout_s` plus a load time.
+While a configured router is down, such a replica still counts, and status warns of it.
 
-**Tests.** tests/controller/test_unreachable_zones.py. An expected failure there shows that open case.
+**Tests.** tests/controller/test_unreachable_zones.py.
+On real processes with one replica's port blocked, routers stayed at 5 of a floor of 6, and now regain it within 70 s, also at `max_replicas`.
 
 **Cost.** The replicas and their successors are both paid for during the partition. `degraded` follows 10 s after the links close.

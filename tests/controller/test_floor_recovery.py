@@ -351,6 +351,19 @@ def test_failed_engine_keeps_its_machine_until_a_pause_ends(start_world, is_hung
     world.run_until(lambda: not machine.is_running, 5)
 
 
+@pytest.mark.parametrize("engine_error", [None, "exit code 1"])
+def test_failed_first_load_keeps_its_machine_until_a_pause_ends(start_world, engine_error):
+    world = start_world(build_config(3, 1), is_converged=False)
+    world.run_until(world.list_machines, 10)
+    machine = world.list_machines()[0]
+    machine.ready_at, machine.engine_error = math.inf, engine_error
+    world.change_settings(mode="paused")
+    world.run_for(200)
+    assert machine.is_running
+    world.change_settings(mode="running")
+    world.run_until(lambda: not machine.is_running, 5)
+
+
 def test_rebalance_recommendation_during_a_load_starts_one_successor(start_world):
     config = build_config(3, policy="spothedge", load_time_s=100)
     world = start_world(config, is_converged=False)
@@ -399,6 +412,42 @@ def test_floor_returns_beside_a_region_whose_network_flaps(start_world, max_repl
     assert all(samples[28 + uptime_s + load_time_s + 35 :])
     assert len(world.list_running_machines()) == 6
     assert len(world.list_machines()) <= 6 + 3 + 2
+
+
+def test_two_outages_of_the_controllers_own_site_replace_no_replica(start_world):
+    world = start_world(build_single_cloud_config(6, 3, min_ready_replicas=6, load_time_s=100))
+    machines = world.list_machines()
+    for second in range(52 * 2 + 150):
+        for index, machine in enumerate(world.list_machines()):
+            # The agents reconnect over a few seconds.
+            machine.is_silent = second < 52 * 2 and second % 52 < 27 + index % 3
+        world.routers["router"] = {"ready_replica_count": len(world.list_serving_machines())}
+        world.run_for(1)
+    assert world.list_running_machines() == machines
+
+
+def test_replica_that_started_between_its_regions_outages_does_not_count(start_world):
+    world = start_world(build_single_cloud_config(6, 3, min_ready_replicas=6))
+    interrupt_region(world, 10, 20)
+    market = world.markets["r0"]
+    market.reclaim_machine(next(item for item in market.machines if item.is_running), 0)
+    world.run_for(20)
+    assert sum(machine in market.machines for machine in world.list_ready_machines()) == 2
+    set_capacity(world, "r0", 0)
+    interrupt_region(world, 10, 60)
+    assert all(interrupt_region(world, 28, 0))
+
+
+@pytest.mark.parametrize("restarts_standby", [False, True])
+def test_new_leader_keeps_the_successors_of_a_flapping_region(start_world, restarts_standby):
+    world = start_world(build_single_cloud_config(6, 3, min_ready_replicas=6, load_time_s=30))
+    interrupt_region(world, 10, 20)
+    interrupt_region(world, 10, 60)
+    for controller in list(world.controllers.values()) if restarts_standby else [world.leader]:
+        controller.crash(restart_after_s=5)
+    world.run_for(100)
+    assert all(interrupt_region(world, 28, 280))
+    world.run_until(world.is_converged, 60)
 
 
 @pytest.mark.parametrize("max_replicas", [6, 24])

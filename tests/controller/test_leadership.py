@@ -203,6 +203,25 @@ def test_leader_that_reaches_neither_markets_nor_peers_offers_its_lease(start_wo
     assert (world.leader is not former_leader) == is_standby_running
 
 
+@pytest.mark.parametrize("has_isolated_link", [False, True])
+@pytest.mark.parametrize("seed", range(6))
+def test_two_isolated_controllers_leave_the_lease_to_a_third(start_world, seed, has_isolated_link):
+    controllers = {f"controller-{index}": ControllerConfig("", "") for index in range(3)}
+    world = start_world(build_config(controllers=controllers), seed=seed, controller_count=3)
+    *isolated, healthy = sorted(world.controllers.values(), key=lambda item: item is not world.leader)
+    for controller in isolated:
+        controller.unreachable_peers |= {healthy.name if has_isolated_link else "controllers", *world.markets}
+    while world.leader is not healthy and count_terms(world) < 4:
+        former_leader = world.leader
+        world.run_until(lambda: world.leader is None, 30)
+        # The healthy controller polls last.
+        healthy.pause(1)
+        world.run_until(lambda: world.leader not in (None, former_leader), 5)  # noqa: B023
+    world.run_for(100)
+    assert world.leader is healthy
+    assert count_terms(world) <= 3
+
+
 def test_last_controller_terminates_silent_machines_although_it_offers_its_lease(start_world):
     controllers = {f"controller-{index}": ControllerConfig("", "") for index in range(2)}
     world = start_world(

@@ -290,6 +290,8 @@ def test_agents_that_return_one_by_one_after_a_stall_are_not_replaced(start_worl
 class ChurningPolicy:
     """Asks for unlimited launches, and for the retirement of every replica."""
 
+    uses_spot = True
+
     def plan(self, snapshot):
         launches = [Launch(Offering("r0", "a", "spot"), 100, "more")]
         return Plan(launches, [Retire(replica.slot_id, "fewer") for replica in snapshot.replicas], 0, 0)

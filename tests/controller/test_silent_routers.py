@@ -140,3 +140,35 @@ def test_demand_does_not_depend_on_the_controllers_rated_streams(start_world):
         machine.stream_count = machine.rated_streams = 200
     world.run_for(120)
     assert get_stream_count(world) == pytest.approx(550)
+
+
+NO_TRAFFIC = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0}
+EXPIRED = NO_TRAFFIC | {"certificate_error": "expired"}
+UNREADY = NO_TRAFFIC | {"unready_reason": "no ready replica is reachable"}
+
+
+@pytest.mark.parametrize("restarts_controller", [False, True])
+@pytest.mark.parametrize(
+    ("router", "light"), [(EXPIRED, EXPIRED), (EXPIRED, LIGHT_TRAFFIC), (UNREADY, UNREADY)]
+)
+def test_forecast_stays_while_clients_cannot_reach_a_router(start_world, router, light, restarts_controller):
+    world = start_busy_world(start_world)
+    machines = world.list_running_machines()
+    world.routers |= {"router": router, "light": light}
+    if restarts_controller:
+        world.leader.crash(restart_after_s=1)
+    stream_count = light["open_stream_count"]
+    assert serve_streams(world, stream_count, 1000 if restarts_controller else 200) >= 0.95 * STREAM_COUNT
+    world.routers |= {"router": {}, "light": LIGHT_TRAFFIC}
+    assert serve_streams(world, STREAM_COUNT, 60) >= 0.95 * STREAM_COUNT
+    assert set(machines) <= set(world.list_ready_machines())
+    world.routers["router"] = NO_TRAFFIC
+    serve_streams(world, 50, 20)
+    assert get_stream_count(world) == pytest.approx(50)
+
+
+def test_demand_falls_while_a_ready_router_can_take_an_unready_ones_clients(start_world):
+    world = start_busy_world(start_world)
+    world.routers["router"] = UNREADY
+    serve_streams(world, 50, 20)
+    assert get_stream_count(world) == pytest.approx(50)

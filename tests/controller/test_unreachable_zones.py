@@ -148,6 +148,29 @@ def test_floor_returns_beside_a_region_whose_route_flaps(start_world, max_replic
     world.run_until(world.is_converged, 330)
 
 
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("is_only_seller", [False, True])
+def test_floor_returns_in_a_healed_zone_that_it_needs(start_world, policy, is_only_seller):
+    config = build_config(6, policy=policy, min_ready_replicas=6, min_regions=1 if is_only_seller else 3)
+    regions = {name: replace(item, cloud="c") for name, item in config.regions.items()}
+    world = start_world(replace(config, regions=regions))
+    for region in ("r1", "r2") if is_only_seller else ():
+        world.markets[region].capacity = {"spot": 0, "on-demand": 0}
+    for link_count in (0, 1, 0, 1):
+        set_link_count(world, "r0", link_count)
+        world.run_for(18)
+    market = world.markets["r0"]
+    for machine in market.machines:
+        market.reclaim_machine(machine, 0)
+    world.run_for(1)
+    world.run_until(world.holds_floor, 70)
+    machine_count = len(market.machines)
+    for second in range(300):
+        set_link_count(world, "r0", int(second % 38 >= 18))
+        world.run_for(1)
+    assert len(market.machines) <= machine_count + 1
+
+
 def test_successors_avoid_the_empty_zones_of_an_unreachable_region(start_world):
     config = build_floor_config(policy="spothedge", load_time_s=100)
     regions = {name: replace(item, zones=list("abcdef")) for name, item in config.regions.items()}
@@ -158,14 +181,74 @@ def test_successors_avoid_the_empty_zones_of_an_unreachable_region(start_world):
     assert len(world.markets["r0"].machines) == machine_count
 
 
-@pytest.mark.xfail(reason="records-3: a replica without links may be in no worker's subset", strict=True)
 def test_single_unreachable_replica_in_a_reachable_zone_gets_a_successor(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3))
     world.list_machines()[0].router_link_count = 0
     world.run_until(lambda: count_usable_machines(world) >= 3, 70)
 
 
-@pytest.mark.xfail(reason="zones-1: the router itself may be at fault, so no slot is freed", strict=True)
+@pytest.mark.parametrize(("max_replicas", "expected_lifetime_s"), [(3, 45), (12, 310)])
+def test_single_unreachable_replica_is_not_counted_and_ends(start_world, max_replicas, expected_lifetime_s):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=max_replicas))
+    machine, started_at = world.list_machines()[0], world.now
+    machine.router_link_count = 0
+    world.run_for(23)
+    for controller in world.controllers.values():
+        assert (controller.get_status().ready_replicas, controller.get_status().health) == (2, "degraded")
+    world.run_until(lambda: count_usable_machines(world) >= 3, 70 - 23)
+    world.run_for(300)
+    assert machine.terminated_at - started_at == pytest.approx(expected_lifetime_s + 5, abs=5)
+    assert world.is_converged() and len(world.list_machines()) == 4
+
+
+@pytest.mark.parametrize("changes", [None, {"unready_reason": "draining"}, {"is_directory_current": False}])
+def test_replica_without_a_link_counts_while_its_home_worker_may_not_dial(start_world, changes):
+    routers = {"second": RouterConfig(region="r0", address="", admin_address="")}
+    world = start_world(build_config(3, 1, routers=routers))
+    if changes:
+        world.routers["second"] = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0} | changes
+    world.list_machines()[0].router_link_count = 0
+    world.run_for(100)
+    assert world.leader.get_status().ready_replicas == len(world.list_machines()) == 3
+
+
+def test_revision_that_blocks_the_routers_is_not_launched_repeatedly(start_world):
+    world = start_world(build_config(4, 1))
+    world.markets["r0"].on_launch = lambda machine: setattr(machine, "router_link_count", 0)
+    world.change_settings(revision="2")
+    world.run_for(200)
+    assert count_usable_machines(world) == 4
+    assert len(world.list_machines()) == 5
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("is_router_at_fault", [False, True])
+def test_long_partition_of_a_full_fleet_moves_one_replica_to_an_untried_region(
+    start_world, policy, is_router_at_fault
+):
+    config = replace(
+        build_floor_config(policy=policy, max_replicas=6), min_regions=1, silent_replica_timeout_s=100
+    )
+    world = start_world(config, is_converged=False)
+    world.run_until(lambda: world.leader, 2)
+    world.change_settings(cordon_region="r2")
+    world.run_until(world.is_converged, 60)
+    world.change_settings(uncordon_region="r2")
+    for region in world.markets if is_router_at_fault else ["r0", "r1"]:
+        set_link_count(world, region, 0)
+    for second in range(450 if is_router_at_fault else 150):
+        reason = None if count_usable_machines(world) else "no ready replica is reachable"
+        world.routers["router"] = {"unready_reason": reason}
+        world.run_for(1)
+        if second < 99 or is_router_at_fault:
+            assert len(world.list_ready_machines()) >= (6 if second < 99 else 5)
+    if is_router_at_fault:
+        assert (len(world.list_ready_machines()), len(world.list_machines())) == (6, 7)
+    else:
+        assert count_usable_machines(world) == 6
+
+
+@pytest.mark.xfail(reason="zones-1: the router itself may be at fault, so a slot is freed late", strict=True)
 def test_full_fleet_that_no_router_reaches_moves_to_an_untried_region(start_world):
     world = start_world(build_config(2, 3, max_replicas=2))
     for machine in world.list_machines():

@@ -103,6 +103,15 @@ def _get_stream_count(demand: Demand) -> float:
     return demand.stream_count
 
 
+def _are_clients_blocked(reports: Sequence[DemandReport]) -> bool:
+    """Whether requests may fail before a router counts them.
+
+    A load balancer moves clients from an unready router to a ready one, but not from an expired certificate.
+    """
+    is_outage = bool(reports) and all(report.unready_reason for report in reports)
+    return is_outage or any(report.certificate_error for report in reports)
+
+
 def compute_stream_slowdown(loads: Sequence[tuple[int, float]], rated_streams: float) -> float:
     """Return how many times longer streams last than at rated speed.
 
@@ -133,7 +142,9 @@ class DemandEstimator:
         self._partial_counts: deque[bool] = deque(maxlen=COMPARISON_LENGTH)
         """For each of those, whether it lacks the requests of a silent replica."""
         self._complete_demand: Demand | None = None
-        """The last estimate from before clients were served without a report."""
+        """The last estimate from before the reports lacked some clients."""
+        self._blocked_at = -math.inf
+        """When clients last could not reach a router that would count them."""
         self._inherited_stream_count = 0.0
         self._recent_ids: set[int] = set()
         self._older_ids: set[int] = set()
@@ -192,12 +203,15 @@ class DemandEstimator:
         """
         self._compare_request_counts(now, open_request_count, has_silent_replicas)
         self._update_demand(now, stream_slowdown)
-        if not self.has_unreported_requests and not any(self._partial_counts):
+        live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
+        if _are_clients_blocked([window.reports[-1][0] for window in live]):
+            self._blocked_at = now
+        is_blocked = now - self._blocked_at < RECOVERY_S
+        if not self.has_unreported_requests and not any(self._partial_counts) and not is_blocked:
             self._complete_demand = self.demand
         elif self.demand is not None:
             inherited = msgspec.structs.replace(self.demand, stream_count=self._inherited_stream_count)
             self.demand = max(self.demand, self._complete_demand or inherited, key=_get_stream_count)
-        live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
         self.requests_per_s = self._sum_windows(live).get_unique_rate()
 
     def _compare_request_counts(self, now: float, open_request_count: int, has_silent_replicas: bool) -> None:

@@ -82,7 +82,7 @@ class Assessment:
 
 
 class HealthMonitor:
-    def __init__(self, observer: Observer) -> None:
+    def __init__(self, observer: Observer, outages: OutageHistory) -> None:
         load_time_s = observer.config.replica.load_time_s
         self._overdue_after_s = 1.15 * load_time_s + 20
         self._load_timeout_s = 1.5 * load_time_s + 60
@@ -100,7 +100,7 @@ class HealthMonitor:
         """For the slots that have a successor because of a hang."""
         self._lost_at: dict[str, float] = {}
         """For the slots that were missing because of silence, when each was last silent."""
-        self._outages = OutageHistory()
+        self._outages = outages
         self._unlisted_since: dict[str, float] = {}
         self._listed_ids: dict[str, tuple[Listing, set[str | None]]] = {}
         self._token_count = 0.0
@@ -122,7 +122,7 @@ class HealthMonitor:
                 silent.append((record, agent))
                 continue
             reporting_counts[record.offering.region] += 1
-            if self._outages.count_outages(record.slot_id) > 1:
+            if self._outages.is_flapping(record.slot_id):
                 assessment.missing.add(record.slot_id)
                 if self._should_retire_flapping_replica(record):
                     assessment.failing[record.slot_id] = "its network keeps failing"
@@ -218,7 +218,9 @@ class HealthMonitor:
         is_cut_off = is_minority and observer.routers.count_reached_replicas(now) >= min_count
         # After a start or a stall of this controller, agents open their links over several seconds.
         is_settled = now - max(observer.registry.reconnected_at, observed_since) >= REPORT_TIMEOUT_S
-        is_outage = bool(silent) and self._do_routers_confirm_silence(now)
+        # Unless other agents report meanwhile, the fault may be at the site of the controllers and routers.
+        has_other_reports = any(now - time >= LOSS_TIMEOUT_S for time in self._reporting_since.values())
+        is_outage = bool(silent) and has_other_reports and self._do_routers_confirm_silence(now)
         unlisted_since, self._unlisted_since = self._unlisted_since, {}
         self._lost_at = {
             slot_id: time for slot_id, time in self._lost_at.items() if now - time < UNSTABLE_LINK_RETENTION_S
@@ -250,8 +252,10 @@ class HealthMonitor:
             if is_lost and is_outage and agent is not None and not is_cut_off:
                 self._outages.record_outage(record.slot_id, heard_at, silence_s, now)
                 region = record.offering.region
-                if self._outages.count_outages(record.slot_id) > 1 and region not in self._reporting_since:
+                if self._outages.is_flapping(record.slot_id) and region not in self._reporting_since:
                     self._outages.flapping_regions[region] = now
+                if region in self._outages.flapping_regions:
+                    self._outages.mark_flapping(record.slot_id)
             elif record.slot_id in self._lost_at:
                 is_lost, self._lost_at[record.slot_id] = silence_s >= UNSTABLE_LINK_TIMEOUT_S, now
             if (is_lost and not is_cut_off) or record.slot_id in self._previous.missing:
@@ -328,7 +332,7 @@ class HealthMonitor:
             assessment.failed_boots.append((record, cause))
         if duration_s > self._load_timeout_s:
             is_expired = self._can_replace(record) or (
-                (is_first_load or agent is None) and record.offering.region in self._reachable_since
+                agent is None and record.offering.region in self._reachable_since
             )
         else:
             is_expired = is_fleet_full and self._can_replace(record) and self._take_token()

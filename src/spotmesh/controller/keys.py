@@ -60,3 +60,6 @@ class LeaderSummary(msgspec.Struct, frozen=True):
     warnings: tuple[str, ...] = ()
     fallback_revision: str | None = None
     """The last revision that served. It is launched while a rollout's revision fails."""
+    flapping_slot_times: dict[str, float] = {}
+    """By slot ID, when a replica with repeated network outages was last seen in one."""
+    flapping_region_times: dict[str, float] = {}

@@ -1,6 +1,7 @@
 """Campaigns, runs terms, and steps down in favor of a standby with better connectivity."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import random
@@ -13,8 +14,8 @@ from spotmesh.controller.table import FencedOutError
 from spotmesh.controller.term import LeaderCounters, Term
 from spotmesh.policy.factory import create_policy
 from spotmesh.protocol.status import ServiceStatus
-from spotmesh.store.base import Store
-from spotmesh.store.election import Election, Leadership
+from spotmesh.store.base import Store, StoreUnavailableError
+from spotmesh.store.election import MAX_POLL_INTERVAL_S, Election, Leadership
 
 CONNECTIVITY_CHECK_INTERVAL_S = 2.0
 MIN_CONNECTIVITY = 0.5
@@ -62,7 +63,7 @@ class Candidate:
         election = Election(self._store, LEADER_KEY, self.name)
         await self._merge_peer_settings()
         while True:
-            leadership = await election.campaign()
+            leadership = await self._campaign(election)
             try:
                 abstention_s = await self._lead(leadership)
             finally:
@@ -70,6 +71,23 @@ class Candidate:
                 await leadership.resign()
             if abstention_s:
                 await asyncio.sleep(abstention_s)
+
+    async def _campaign(self, election: Election) -> Leadership:
+        """After an offer, let the others go first while the connectivity stays poor.
+
+        Otherwise two isolated controllers could accept each other's offers, beside a healthy third.
+        """
+        observer = self._observer
+        held_at = observer.get_time()
+        while self._next_offer_at > -math.inf and self._measure_connectivity() <= MIN_CONNECTIVITY:
+            if observer.mirror.leader_name is not None:
+                held_at = observer.get_time()
+            elif observer.get_time() - held_at >= OFFER_DURATION_S:
+                with contextlib.suppress(StoreUnavailableError):
+                    if leadership := await election.try_acquire():
+                        return leadership
+            await asyncio.sleep(MAX_POLL_INTERVAL_S)
+        return await election.campaign()
 
     async def _merge_peer_settings(self) -> None:
         for status in await self._fetch_peer_statuses():
@@ -97,10 +115,9 @@ class Candidate:
                 if loss.done():
                     logger.warning("leadership lost: %s", loss.result().value)
                 elif better_peer.result() == UNKNOWN_PEER:
-                    abstention_s = OFFER_DURATION_S
                     self._next_offer_at = self._observer.get_time() + self._offer_interval_s
                     self._offer_interval_s *= 2
-                    logger.warning("stepping down: markets or agents are unreachable, and no peer answers")
+                    logger.warning("stepping down: markets or agents are unreachable, and a peer is silent")
                 else:
                     abstention_s = ABSTENTION_S
                     logger.warning(
@@ -131,7 +148,7 @@ class Candidate:
         routers = {name for name, router in router_statuses.items() if router.state != "silent"}
         # Ready replicas are no measure: a replica is not ready until the leader has heard its agent.
         agent_count = observer.count_reporting_agents()
-        connectivity = self._compute_connectivity(len(regions), agent_count)
+        connectivity = self._measure_connectivity()
         if connectivity > MIN_CONNECTIVITY:
             self._next_offer_at, self._offer_interval_s = -math.inf, MIN_OFFER_INTERVAL_S
         previous_counts, self._peer_agent_counts = self._peer_agent_counts, {}
@@ -139,13 +156,11 @@ class Candidate:
         if connectivity >= 1 and len(routers) == len(router_statuses) and agent_count >= machine_count:
             return {}
         peers, statuses = {}, await self._fetch_peer_statuses()
-        is_offer_due = observer.get_time() >= self._next_offer_at
-        if not statuses and len(observer.config.controllers) > 1:
-            return (
-                {UNKNOWN_PEER: SUPERSET_CHECK_COUNT}
-                if is_offer_due and connectivity <= MIN_CONNECTIVITY
-                else {}
-            )
+        # An equally isolated peer suggests a general outage. Then only a leader without any market offers.
+        is_isolated = not regions if statuses else connectivity <= MIN_CONNECTIVITY
+        has_silent_peer = len(statuses) + 1 < len(observer.config.controllers)
+        if is_isolated and has_silent_peer and observer.get_time() >= self._next_offer_at:
+            peers[UNKNOWN_PEER] = SUPERSET_CHECK_COUNT
         for status in statuses:
             # A standby names the leader only while it reaches the store.
             if status.leader != self.name or status.source_name is None:
@@ -175,6 +190,10 @@ class Candidate:
         failing_since = self._observer.markets[region].failing_since
         listing_age_s = status.time - region_status.listed_at
         return failing_since is None or listing_age_s < self._observer.get_time() - failing_since
+
+    def _measure_connectivity(self) -> float:
+        region_count = sum(market.is_reachable for market in self._observer.markets.values())
+        return self._compute_connectivity(region_count, self._observer.count_reporting_agents())
 
     def _compute_connectivity(self, reachable_region_count: int, agent_count: int) -> float:
         """Return the share of markets or the share of ready replicas that is reached, whichever is lower."""

@@ -15,8 +15,9 @@ from spotmesh.controller.settings_backup import SettingsSigner
 from spotmesh.controller.slot_ids import SlotIds
 from spotmesh.controller.tombstones import Tombstones
 from spotmesh.controller.traffic import RouterRegistry
+from spotmesh.controller.unreachable_replicas import UnreachableReplicas
 from spotmesh.controller.unreachable_zones import UnreachableZones
-from spotmesh.protocol.control import AgentReport, DemandReport
+from spotmesh.protocol.control import AgentReport, DemandReport, MachineIdentity
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.providers.base import CloudProvider, Machine
 from spotmesh.store.base import Store
@@ -56,6 +57,7 @@ class Observer:
         self.estimator = DemandEstimator(config, config.routers)
         self.routers = RouterRegistry(config)
         self.unreachable_zones = UnreachableZones(config.routers)
+        self.unreachable_replicas = UnreachableReplicas(config.routers)
         self.markets = {
             region: Market(region, provider, get_time, self.changed.set)
             for region, provider in providers.items()
@@ -89,8 +91,17 @@ class Observer:
 
     def count_ready_replicas(self) -> Counter[str]:
         """Count by region those that routers can use. The count needs neither the store nor a market."""
-        offerings = (report.identity.offering for report in self._list_ready_reports())
-        return Counter(item.region for item in offerings if not self.unreachable_zones.is_unreachable(item))
+        identities = (report.identity for report in self._list_ready_reports())
+        return Counter(item.offering.region for item in identities if not self.is_unreachable(item))
+
+    def is_unreachable(self, replica: MachineIdentity | SlotRecord) -> bool:
+        """Whether no router reaches a ready replica, although agents in its zone report."""
+        is_zone_unreachable = self.unreachable_zones.is_unreachable(replica.offering)
+        return is_zone_unreachable or replica.slot_id in self.unreachable_replicas.durations_s
+
+    def is_unusable(self, record: SlotRecord) -> bool:
+        """Whether a ready replica is unreachable, or in a zone that flaps."""
+        return self.is_unreachable(record) or self.unreachable_zones.is_unusable(record.offering)
 
     def count_reporting_agents(self) -> int:
         now = self.get_time()
@@ -128,6 +139,12 @@ class Observer:
             for record in self.mirror.records.values()
         )
 
+    def _update_reachability(self) -> None:
+        now = self.get_time()
+        agent_reports, router_reports = self._list_ready_reports(), self.routers.list_latest_reports(now)
+        self.unreachable_zones.update_zones(agent_reports, router_reports, now)
+        self.unreachable_replicas.update_replicas(agent_reports, router_reports, now)
+
     def _record_slot_change(self, record: SlotRecord) -> None:
         self.record_times.add_record(record, is_watched=self.mirror.is_current)
         self.registry.send_directive(record)
@@ -161,11 +178,7 @@ class Observer:
                 self.estimator.update(
                     self.get_time(), self._compute_stream_slowdown(), *self._count_open_requests()
                 )
-                self.unreachable_zones.update_zones(
-                    self._list_ready_reports(),
-                    self.routers.list_latest_reports(self.get_time()),
-                    self.get_time(),
-                )
+                self._update_reachability()
                 self.registry.remove_expired(self.mirror.records)
                 self.record_times.remove_expired(self.mirror.records)
                 self.changed.set()

@@ -1,5 +1,6 @@
 """Remembers the recent network outages of replicas or zones, so that one that flaps is not counted."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 RETENTION_S = 300.0
@@ -11,6 +12,7 @@ class _Outages:
     observed_at: float
     durations_s: dict[float, float] = field(default_factory=dict)
     """By the start of each outage."""
+    is_flapping: bool = False
 
 
 class OutageHistory:
@@ -22,6 +24,22 @@ class OutageHistory:
     def record_outage(self, name: str, started_at: float, duration_s: float, now: float) -> None:
         outages = self._outages.setdefault(name, _Outages(now))
         outages.observed_at, outages.durations_s[started_at] = now, duration_s
+        outages.is_flapping |= len(outages.durations_s) > 1
+
+    def mark_flapping(self, name: str) -> None:
+        """For a name with a recorded outage, which shares its network with one that has had several."""
+        self._outages[name].is_flapping = True
+
+    def export_flapping_times(self) -> dict[str, float]:
+        """Return the time of the last outage of each name that has had several."""
+        return {name: item.observed_at for name, item in self._outages.items() if item.is_flapping}
+
+    def restore_flapping_times(
+        self, times: Mapping[str, float], region_times: Mapping[str, float], now: float
+    ) -> None:
+        """The times are from an earlier leader, whose clock may have been ahead."""
+        self._outages = {name: _Outages(min(time, now), is_flapping=True) for name, time in times.items()}
+        self.flapping_regions = {name: min(time, now) for name, time in region_times.items()}
 
     def remove_expired(self, now: float) -> None:
         self.flapping_regions = {
@@ -31,8 +49,8 @@ class OutageHistory:
             name: item for name, item in self._outages.items() if now - item.observed_at < RETENTION_S
         }
 
-    def count_outages(self, name: str) -> int:
-        return len(self._outages[name].durations_s) if name in self._outages else 0
+    def is_flapping(self, name: str) -> bool:
+        return name in self._outages and self._outages[name].is_flapping
 
     def get_total_duration(self, name: str) -> float:
         return sum(self._outages[name].durations_s.values()) if name in self._outages else 0.0

@@ -8,6 +8,7 @@ from spotmesh.controller.health import FULL_FLEET_SILENCE_TIMEOUT_S, Assessment,
 from spotmesh.controller.launcher import Launcher
 from spotmesh.controller.markets import LISTING_INTERVAL_S, MAX_LISTING_DELAY_S
 from spotmesh.controller.observer import Observer
+from spotmesh.controller.outages import OutageHistory
 from spotmesh.controller.proving import list_working_slots
 from spotmesh.controller.retirements import RetirementGate
 from spotmesh.controller.sweep import Sweeper
@@ -29,6 +30,7 @@ class Reconciler:
         policy: Policy,
         events: list[MarketEvent],
         boot_failures: BootFailures,
+        outages: OutageHistory,
         launcher: Launcher,
         terminator: Terminator,
         sweeper: Sweeper,
@@ -45,7 +47,7 @@ class Reconciler:
         self._launcher = launcher
         self._terminator = terminator
         self._sweeper = sweeper
-        self._health = HealthMonitor(observer)
+        self._health = HealthMonitor(observer, outages)
         self._gate = RetirementGate(observer)
         table.records = {
             slot_id: observer.record_times.convert_times(record) for slot_id, record in table.records.items()
@@ -112,6 +114,7 @@ class Reconciler:
                 self._terminator.retire_slot(self._table.records[retirement.slot_id], retirement.reason)
             self._probe_failing_revision(snapshot)
             self._free_silent_slots(snapshot, self.plan, reachable_regions)
+            self._free_slot_for_untried_region(snapshot, self.plan, reachable_regions)
 
     def _close_unconfigured_slots(self, now: float) -> None:
         """No market can confirm that such a machine is gone, so the operator does, with a cordon."""
@@ -155,7 +158,12 @@ class Reconciler:
         usable_regions = reachable_regions.difference(settings.cordoned_regions)
         usable_offerings = {offering for offering in self._offerings if offering.region in usable_regions}
         usable_offerings -= self._launcher.get_unresolved_offerings(now).keys()
-        selling_offerings = usable_offerings - self._launcher.refusal_times.keys()
+        # An offering that the policy never tries never refuses, and is no alternative to a failing one.
+        selling_offerings = {
+            offering
+            for offering in usable_offerings - self._launcher.refusal_times.keys()
+            if self._policy.uses_spot or offering.capacity_type != "spot"
+        }
         restrictions = self._boot_failures.get_restrictions(self._launch_revision, selling_offerings, records)
         other_offerings = selling_offerings - restrictions.closed_offerings - restrictions.probed_offerings
         self._restrict_disconnected_offerings(assessment, other_offerings, restrictions)
@@ -200,10 +208,25 @@ class Reconciler:
             for offering in self._offerings
             if zones.is_suspect(offering) or offering.region in assessment.flapping_regions
         }
-        restrictions.closed_offerings.update(filter(zones.is_unusable, suspects))
+        restrictions.closed_offerings.update(filter(zones.is_unreachable, suspects))
         other_counts = Counter(offering.region for offering in selling_offerings - suspects)
+        restrictions.has_stable_offering = bool(other_counts)
+        # The policy does not count a flapping zone's replicas, so it would keep launching in their region.
+        flapping_regions = {
+            record.offering.region
+            for record in self._table.records.values()
+            if record.state == "ready"
+            and record.notice_deadline is None
+            and record.slot_id not in assessment.missing
+            and zones.is_unusable(record.offering)
+            and not self._observer.is_unreachable(record)
+        }
         for offering in suspects if other_counts else ():
-            if offering.region in other_counts or not self._get_region_deficit(other_counts):
+            if (
+                offering.region in other_counts
+                or offering.region in flapping_regions
+                or not self._get_region_deficit(other_counts)
+            ):
                 restrictions.closed_offerings.add(offering)
             else:
                 probed_regions.add(offering.region)
@@ -259,12 +282,15 @@ class Reconciler:
         uncounted_ids = assessment.missing | restrictions.probe_slot_ids
         if restrictions.fails_everywhere:
             uncounted_ids -= assessment.restarting
+        is_excluded = (
+            self._observer.is_unusable if restrictions.has_stable_offering else self._observer.is_unreachable
+        )
         replicas, outdated_replicas = [], []
         for record in self._table.records.values():
             offering, state = record.offering, record.state
             if state == "draining" or state == "terminating" or record.slot_id in uncounted_ids:
                 continue
-            if state == "ready" and self._observer.unreachable_zones.is_unusable(offering):
+            if state == "ready" and is_excluded(record):
                 continue
             if is_rollout_suspended and record.revision == revision and record.slot_id not in proven_ids:
                 continue
@@ -348,21 +374,51 @@ class Reconciler:
         records, zones = self._get_configured_records().values(), self._observer.unreachable_zones
         slot_count = max(self._count_missing_slots(snapshot, plan))
         slot_count -= sum(record.state in ("draining", "terminating") for record in records)
+        # Nothing suggests that the fault of a single replica will end, so it waits only for its successor.
+        replica_timeout_s = self._config.silent_replica_timeout_s + self._config.replica.load_time_s
         retirements = []
         for record in records:
             offering = record.offering
-            if record.state != "ready" or not zones.is_unusable(offering):
+            if record.state != "ready" or not self._observer.is_unusable(record):
                 continue
             is_outdated = (
                 offering.region in snapshot.cordoned_regions or record.revision != self._launch_revision
             )
-            if zones.get_outage_duration(offering) >= FULL_FLEET_SILENCE_TIMEOUT_S:
-                if slot_count > 0 or is_outdated:
-                    retirements.append(Retire(record.slot_id, "no router reaches its zone"))
+            duration_s = self._observer.unreachable_replicas.durations_s.get(record.slot_id, 0.0)
+            if max(duration_s, zones.get_outage_duration(offering)) >= FULL_FLEET_SILENCE_TIMEOUT_S:
+                if slot_count > 0 or is_outdated or duration_s >= replica_timeout_s:
+                    reason = "no router reaches it" if duration_s else "no router reaches its zone"
+                    retirements.append(Retire(record.slot_id, reason))
                     slot_count -= 1
-            elif is_outdated and not zones.is_unreachable(offering):
+            elif is_outdated and zones.is_unusable(offering) and not zones.is_unreachable(offering):
                 retirements.append(Retire(record.slot_id, "needs replacement, and its zone's network flaps"))
         return retirements
+
+    def _free_slot_for_untried_region(
+        self, snapshot: Snapshot, plan: Plan, reachable_regions: set[str]
+    ) -> None:
+        """Move one replica of a full fleet that no router reaches. It serves nobody, so it needs no drain.
+
+        The routers themselves may be at fault, so this waits as long as for a silent replica.
+        """
+        records, zones = self._get_configured_records().values(), self._observer.unreachable_zones
+        if not all(item.state == "ready" and zones.is_unreachable(item.offering) for item in records):
+            return
+        counts = Counter(record.offering.region for record in records)
+        candidates = [
+            record
+            for record in records
+            if record.offering.region in reachable_regions
+            and zones.get_unreachable_duration(record.offering) >= self._config.silent_replica_timeout_s
+        ]
+        has_untried_offering = not all(
+            map(zones.is_suspect, self._offerings - snapshot.unavailable_offerings)
+        )
+        if candidates and has_untried_offering and max(self._count_missing_slots(snapshot, plan)) > 0:
+            record = max(candidates, key=lambda item: counts[item.offering.region])
+            self._terminator.terminate_slot(
+                record, "no router reaches any replica, and another region is untried"
+            )
 
     def _count_missing_slots(self, snapshot: Snapshot, plan: Plan) -> tuple[int, int]:
         """Return how many slots max_replicas withholds from the floor, and from the target."""
@@ -399,6 +455,7 @@ class Reconciler:
             if record.state == "ready"
             and record.notice_deadline is None
             and slot_id not in assessment.missing
+            and not self._observer.is_unusable(record)
         )
         needed_count = self.plan.needed_replicas if self.plan else 0
         cordoned_regions = self._observer.mirror.settings.cordoned_regions

@@ -35,8 +35,7 @@ def build_status(
     capacity = sum(
         agent.capacity
         for agent in observer.registry.agents.values()
-        if agent.is_ready(now)
-        and not observer.unreachable_zones.is_unreachable(agent.report.identity.offering)
+        if agent.is_ready(now) and not observer.is_unreachable(agent.report.identity)
     )
     traffic = msgspec.structs.replace(
         observer.routers.build_service_traffic(now),

@@ -15,6 +15,7 @@ from spotmesh.controller.geography_demand import GeographyDemandPublisher
 from spotmesh.controller.keys import POLICY_KEY_PREFIX, SUMMARY_KEY, LeaderSummary, decode_value
 from spotmesh.controller.launcher import Launcher
 from spotmesh.controller.observer import Observer
+from spotmesh.controller.outages import OutageHistory
 from spotmesh.controller.reconciler import Reconciler
 from spotmesh.controller.settings import restore_settings
 from spotmesh.controller.sweep import Sweeper
@@ -64,6 +65,7 @@ class Term:
         self._rng = rng
         self._counters = counters
         self._merge_peer_settings = merge_peer_settings
+        self._outages = OutageHistory()
         self._table = SlotTable(store, fence, f"{rng.getrandbits(64):016x}", observer.get_time)
 
     async def run(self, controller_name: str) -> None:
@@ -73,6 +75,9 @@ class Term:
         self._counters.term_count += 1
         decisions = DecisionLog(observer.get_time, summary.decisions, self._counters.decisions)
         decisions.record("lead", f"{controller_name} leads, with {len(table.records)} slot records")
+        self._outages.restore_flapping_times(
+            summary.flapping_slot_times, summary.flapping_region_times, observer.get_time()
+        )
         async with asyncio.TaskGroup() as tasks:
             events: list[MarketEvent] = []
             boot_failures = BootFailures(
@@ -88,7 +93,15 @@ class Term:
             terminator = Terminator(observer, table, decisions, tasks)
             sweeper = Sweeper(observer, table, decisions, events, boot_failures, launcher, terminator)
             reconciler = Reconciler(
-                observer, table, self._policy, events, boot_failures, launcher, terminator, sweeper
+                observer,
+                table,
+                self._policy,
+                events,
+                boot_failures,
+                self._outages,
+                launcher,
+                terminator,
+                sweeper,
             )
             for record in table.records.values():
                 if record.state == "launching" and record.offering.region in observer.markets:
@@ -161,6 +174,8 @@ class Term:
             failure_streaks=boot_failures.export_streaks(),
             fallback_revision=boot_failures.fallback_revision,
             warnings=tuple(reconciler.list_warnings()),
+            flapping_slot_times=self._outages.export_flapping_times(),
+            flapping_region_times=dict(self._outages.flapping_regions),
         )
 
     async def _store_state_periodically(self) -> None:

@@ -1,6 +1,6 @@
 """The zones whose agents report to this controller, but to whose replicas no router has a link. No I/O.
 
-A worker links to a subset of the replicas, so one replica without a link proves nothing. But each worker
+A worker links to a subset of the replicas, so a missing link alone proves nothing. But each worker
 dials one replica in every region, and each replica is dialed by a home worker, which may be in any router.
 """
 
@@ -13,7 +13,7 @@ from spotmesh.protocol.slots import Offering
 LINK_TIMEOUT_S = 10.0
 
 
-def _get_zone(offering: Offering) -> str:
+def format_zone(offering: Offering) -> str:
     return f"{offering.region}/{offering.zone}"
 
 
@@ -39,8 +39,12 @@ class UnreachableZones:
     ) -> None:
         """`agent_reports` are those of the ready replicas whose addresses are stored."""
         dialing_names = {report.router_name for report in router_reports if _is_dialing(report)}
-        regions = {_get_zone(item.identity.offering): item.identity.offering.region for item in agent_reports}
-        linked = {_get_zone(item.identity.offering) for item in agent_reports if item.router_link_count != 0}
+        regions = {
+            format_zone(item.identity.offering): item.identity.offering.region for item in agent_reports
+        }
+        linked = {
+            format_zone(item.identity.offering) for item in agent_reports if item.router_link_count != 0
+        }
         linked_regions, unlinked = {regions[zone] for zone in linked}, regions.keys() - linked
         dialed = {
             zone
@@ -65,17 +69,23 @@ class UnreachableZones:
                     self._outages.record_outage(zone, self._linked_at.get(zone, 0.0), now - time, now)
 
     def is_unreachable(self, offering: Offering) -> bool:
-        return _get_zone(offering) in self._durations_s
+        return format_zone(offering) in self._durations_s
 
     def is_unusable(self, offering: Offering) -> bool:
         """Whether the zone is unreachable, or has been twice within RETENTION_S."""
-        return self.is_unreachable(offering) or self._outages.count_outages(_get_zone(offering)) > 1
+        return self.is_unreachable(offering) or self._outages.is_flapping(format_zone(offering))
 
     def is_suspect(self, offering: Offering) -> bool:
         """Whether the zone is unusable, or it or its whole region was unreachable when last tried."""
-        names = (_get_zone(offering), offering.region)
+        names = (format_zone(offering), offering.region)
         return self.is_unusable(offering) or any(name in self._suspected_at for name in names)
+
+    def get_unreachable_duration(self, offering: Offering) -> float:
+        """Return for how long the zone has been unreachable, which may be the routers' own fault."""
+        return self._durations_s.get(format_zone(offering), 0.0)
 
     def get_outage_duration(self, offering: Offering) -> float:
         """Return for how long an unreachable zone was so, recently, while routers reached other zones."""
-        return self._outages.get_total_duration(_get_zone(offering)) if self.is_unreachable(offering) else 0.0
+        return (
+            self._outages.get_total_duration(format_zone(offering)) if self.is_unreachable(offering) else 0.0
+        )

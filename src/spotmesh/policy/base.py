@@ -90,6 +90,8 @@ class Plan(msgspec.Struct, frozen=True):
 
 
 class Policy(Protocol):
+    uses_spot: bool
+
     def plan(self, snapshot: Snapshot) -> Plan:
         """Decide without I/O. Calls may come at any interval from 50 ms to a minute."""
 

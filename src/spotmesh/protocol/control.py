@@ -100,7 +100,7 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     is_directory_current: bool = True
     """False while the router gets the slot records from neither the store nor a controller."""
     certificate_error: str | None = None
-    """Why clients that verify the router cannot connect. Others still may, so only status reads it."""
+    """Why clients that verify the router cannot connect. Others still may, so the router stays ready."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

@@ -62,7 +62,7 @@ class SimulatedController(Process):
         super().__init__()
         self.name = name
         self.unreachable_peers = set()
-        """Any of `store`, `agents`, `routers`, `controllers`, region names and router names."""
+        """Any of `store`, `agents`, `routers`, `controllers`, or a region, router or controller name."""
         self._world = world
         self.store = world.wrap_store(StoreClient(world.store, self))
         providers = {
@@ -147,7 +147,9 @@ class SimulatedController(Process):
         return [
             peer.get_status()
             for peer in self._world.controllers.values()
-            if peer is not self and peer.is_running and "controllers" not in self.unreachable_peers
+            if peer is not self
+            and peer.is_running
+            and self.unreachable_peers.isdisjoint(("controllers", peer.name))
         ]
 
 

@@ -1,0 +1,11 @@
+# fleets-2: two outages of the controllers' own site bought a second fleet
+
+An independent model tester found this regression at bf54ba4, on real processes. 7 machines were launched for a healthy fleet of 6, which was then retired.
+
+**Cause.** The router shared the controllers' fault, so it confirmed the silence, and every replica was recorded as flapping.
+
+**Fix.** A silence is an outage of the replica only while other agents have been reporting for 5 s. The delay covers the agents' reconnection.
+
+**Test.** `test_two_outages_of_the_controllers_own_site_replace_no_replica` in tests/controller/test_floor_recovery.py.
+
+**Cost.** If the whole fleet is in one flapping region, an outage is recorded only once a successor elsewhere reports, after about 25 s.

@@ -1,0 +1,49 @@
+"""The single replicas to which no router has a link, in zones that routers reach. No I/O.
+
+Each replica is dialed by its home worker, so a missing link is evidence while every router is ready and reads
+the slot records. A link to the same zone, and one to the same revision, show that a successor can do better.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from spotmesh.controller.unreachable_zones import LINK_TIMEOUT_S, format_zone
+from spotmesh.protocol.control import AgentReport, DemandReport
+
+REPLICA_LINK_TIMEOUT_S = 2 * LINK_TIMEOUT_S
+"""Longer than a zone's, because one worker may have to be replaced, or to repeat a dial that timed out."""
+
+
+class UnreachableReplicas:
+    def __init__(self, router_names: Collection[str]) -> None:
+        self.durations_s: dict[str, float] = {}
+        """By slot ID, for how long each unreachable replica has been dialed without success."""
+        self._router_names = set(router_names)
+        self._unlinked_since: dict[str, float] = {}
+
+    def update_replicas(
+        self, agent_reports: Sequence[AgentReport], router_reports: Iterable[DemandReport], now: float
+    ) -> None:
+        """`agent_reports` are those of the ready replicas whose addresses are stored."""
+        dialing_names = {
+            item.router_name
+            for item in router_reports
+            if item.is_directory_current and not item.unready_reason
+        }
+        is_dialed = bool(dialing_names) and self._router_names <= dialing_names
+        linked = [item.identity for item in agent_reports if item.router_link_count != 0]
+        zones, revisions = {format_zone(item.offering) for item in linked}, {item.revision for item in linked}
+        unlinked = {
+            item.identity.slot_id: item.identity for item in agent_reports if item.router_link_count == 0
+        }
+        self._unlinked_since = {
+            slot_id: self._unlinked_since.get(slot_id, now)
+            for slot_id, identity in unlinked.items()
+            if is_dialed and format_zone(identity.offering) in zones and identity.revision in revisions
+        }
+        # Only a link shows a recovery.
+        self.durations_s = {
+            slot_id: item for slot_id, item in self.durations_s.items() if slot_id in unlinked
+        }
+        for slot_id, time in self._unlinked_since.items():
+            if now - time >= REPLICA_LINK_TIMEOUT_S:
+                self.durations_s[slot_id] = now - time
