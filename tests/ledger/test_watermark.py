@@ -129,12 +129,57 @@ def test_one_correct_worker_protects_a_recovery_on_a_slow_host_with_more_workers
     assert_protects_and_resumes(shard, lost_id)
 
 
-@pytest.mark.xfail(reason="mounts-4: most routers are slow, and the control store has no record", strict=True)
 def test_one_correct_router_protects_a_recovery_on_hosts_that_are_hours_behind(shard):
     lost_id = lose_commit(shard)
     recover_shard(shard, -3 * 3600)
     shard.commit(start_log(shard, -3 * 3600, [-3 * 3600, -3 * 3600, 0]), b"new", 5)
     assert shard.commit(shard.start_log(), lost_id, 2) is not Verdict.GRANTED
+
+
+def resume_on_slow_host(shard, skew_s):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, skew_s)
+    log = start_log(shard, skew_s, [skew_s])
+    assert shard.commit(log, b"new", 5) is Verdict.GRANTED
+    return log, lost_id
+
+
+@pytest.mark.parametrize("skew_s", [-300, -3 * 3600])
+def test_correct_router_that_links_after_a_recovery_protects_lost_ids_for_good(shard, skew_s):
+    _, lost_id = resume_on_slow_host(shard, skew_s)
+    log = start_log(shard, skew_s, [skew_s, 0])
+    for _ in range(600):
+        assert shard.commit(log, lost_id, 2) in (Verdict.DISPUTED, Verdict.EXPIRED)
+        shard.time.elapsed_s += 30
+    assert log.head.first_position > 2
+
+
+@pytest.mark.parametrize("skew_s", [-300, -3 * 3600])
+def test_clock_that_is_corrected_after_a_recovery_protects_lost_ids(shard, skew_s):
+    _, lost_id = resume_on_slow_host(shard, skew_s)
+    assert_protects_and_resumes(shard, lost_id)
+
+
+@pytest.mark.xfail(reason="mounts-4: no clock is right, and the control store has no record", strict=True)
+def test_lost_id_stays_refused_while_every_clock_stays_slow(shard):
+    log, lost_id = resume_on_slow_host(shard, -300)
+    shard.advance(log, 400, interval_s=100)
+    assert shard.commit(log, lost_id, 2) is not Verdict.GRANTED
+
+
+@pytest.mark.parametrize("router_skew_s", [0, 8 * 3600])
+def test_clock_that_jumps_ahead_after_a_recovery_leaves_no_trace(shard, router_skew_s):
+    recover_shard(shard)
+    shard.advance(shard.start_log(), 200, interval_s=100)
+    shard.advance(start_log(shard, 8 * 3600, [router_skew_s]), 200, interval_s=100)
+    assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
+
+
+def test_fast_clock_has_no_effect_once_the_recovery_is_trimmed(shard):
+    recover_shard(shard)
+    shard.advance(shard.start_log(), 3900, interval_s=100)
+    log = start_log(shard, 0, [0, 8 * 3600])
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
 
 
 def test_one_fast_router_of_two_gives_no_final_refusal_after_a_recovery(shard):

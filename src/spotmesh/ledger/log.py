@@ -16,7 +16,9 @@ they have expired.
 
 A UUIDv7 is too old only by both this server's clock and the routers' (clocks.py), and both must agree to trim
 it. It is never accepted ahead of this server's clock, because its time ends up in the watermark. Only a
-recovery stores a clock reading, and only a recovery lowers the watermark.
+recovery stores a clock reading, and only a recovery lowers the watermark. All clocks may have been slow at
+that moment, so while a recovery's batch is retained, its time is also derived from the latest clock and the
+log time that has passed.
 """
 
 import logging
@@ -112,6 +114,8 @@ class RequestLog:
         self._epoch = epoch
         self._first_undeleted_position = 0
         self._expired_end_position = 0
+        self._recovery_read_ms = 0
+        """The monotonic time at which this process applied the last recovery's batch."""
         self._log_time_offset_ms = -self._get_monotonic_ms()
 
     @property
@@ -153,12 +157,28 @@ class RequestLog:
         return ClockState.DISPUTED if self._has_seen_disputed_id else ClockState.BEHIND
 
     def get_watermark_ms(self) -> int:
-        if not self.is_watermark_provisional:
+        """Return the UUIDv7 time below which IDs are refused now. It may exceed the stored watermark."""
+        if self.is_watermark_provisional:
+            return halt_head(self.head, self._get_latest_clock_ms()).watermark_ms
+        if (recovery_log_time_ms := self.batches.get_recovery_log_time_ms()) is None:
             return self.head.watermark_ms
-        # A majority of the routers may share one slow clock, so a single router counts too.
-        clocks = self.wall_clocks
-        router_ms = clocks.get_latest_router_ms(clocks.get_latest_ms() + MAX_WATERMARK_LEAD_MS)
-        return halt_head(self.head, max(clocks.get_latest_ms(), router_ms)).watermark_ms
+        # Both are lower bounds of the time since the recovery.
+        age_ms = max(
+            self._get_log_time_ms() - recovery_log_time_ms, self._get_monotonic_ms() - self._recovery_read_ms
+        )
+        return max(self.head.watermark_ms, self._get_latest_clock_ms() - age_ms + MAX_ID_LEAD_MS)
+
+    def _get_latest_clock_ms(self) -> int:
+        """A majority of the routers may share one slow clock, so a single router counts too."""
+        latest_ms = self.wall_clocks.get_latest_ms()
+        return max(latest_ms, self.wall_clocks.get_latest_router_ms(latest_ms + MAX_WATERMARK_LEAD_MS))
+
+    def _get_expiry_log_time_ms(self) -> int:
+        """Keep a recovery's batch until the IDs that it lost are too old by the earliest clock too."""
+        if self.batches.get_recovery_log_time_ms() is None:
+            return self._get_log_time_ms()
+        skew_ms = self._get_latest_clock_ms() - self.wall_clocks.get_earliest_ms()
+        return self._get_log_time_ms() - (skew_ms if skew_ms > MAX_ID_LEAD_MS else 0)
 
     def is_watermark_ahead(self) -> bool:
         """Return whether it is further ahead than a recovery with a correct clock leaves it."""
@@ -261,7 +281,11 @@ class RequestLog:
             return False
         head, log_time_ms = self.head, self._get_log_time_ms()
         wall_time_ms = self.wall_clocks.get_earliest_ms()
-        first_position, watermark_ms = self.batches.plan_trim(log_time_ms, wall_time_ms, self._retention_ms)
+        first_position, watermark_ms = self.batches.plan_trim(
+            self._get_expiry_log_time_ms(), wall_time_ms, self._retention_ms
+        )
+        if self.is_watermark_provisional:
+            watermark_ms = max(watermark_ms, self.get_watermark_ms())
         if self.is_prefix_missing:
             watermark_ms = max(watermark_ms, self.batches.get_prefix_watermark_ms())
         header = replace(
@@ -273,7 +297,7 @@ class RequestLog:
             first_position=first_position,
             log_time_ms=log_time_ms,
             max_id_time_ms=int(records[:, TIME_MS].max(initial=head.max_id_time_ms)),
-            watermark_ms=max(self.get_watermark_ms(), watermark_ms),
+            watermark_ms=max(head.watermark_ms, watermark_ms),
         )
         header = add_checksum(header, records)
         writes: list[Put | Delete] = [
@@ -301,7 +325,7 @@ class RequestLog:
     async def _delete_expired_batches(self, compare: Compare) -> None:
         """Keep the last expired batch, which shows a reader that the deleted ones have expired."""
         count = self.batches.count_expired(
-            self._get_log_time_ms(), self.wall_clocks.get_earliest_ms(), self._retention_ms
+            self._get_expiry_log_time_ms(), self.wall_clocks.get_earliest_ms(), self._retention_ms
         )
         start = max(self._first_undeleted_position, self.batches.first_position)
         end = min(self.batches.first_position + count - 1, start + MAX_TRIMMED_BATCHES)
@@ -314,6 +338,8 @@ class RequestLog:
         self.batches.append(header)
         self.batches.drop_before(header.first_position)
         self.head = header
+        if self.is_watermark_provisional:
+            self._recovery_read_ms = self._get_monotonic_ms()
         if len(records):
             self.last_commit = header.get_checkpoint()
             if self.is_loaded:

@@ -28,6 +28,7 @@ class RetainedBatches:
         self._max_id_times_ms = array("Q")
         self._undated_end_position = 0
         """Earlier batches may be of 8852ef3, which left a quoted UUIDv7 out of max_id_time_ms."""
+        self._recovery_position = 0
 
     def __len__(self) -> int:
         return len(self._nonces)
@@ -40,7 +41,14 @@ class RetainedBatches:
         is_retained = self.first_position <= position < self.next_position
         return self._nonces[position - self.first_position] if is_retained else None
 
+    def get_recovery_log_time_ms(self) -> int | None:
+        """Return the log time of the last recovery's batch, if it is retained."""
+        index = self._recovery_position - self.first_position
+        return self._log_times_ms[index] if index >= 0 else None
+
     def append(self, header: Header) -> None:
+        if header.writer_id == 0:
+            self._recovery_position = self.next_position
         self._nonces.append(header.nonce)
         self._log_times_ms.append(header.log_time_ms)
         self._max_id_times_ms.append(header.max_id_time_ms)
