@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.member.lifecycle import Lifecycle
 from spotmesh.store.member.messages import (
-    TERMS_PER_GENERATION,
     ClusterMember,
     ClusterView,
     DiskReport,
     EtcdStatus,
     LogEntry,
     LogPosition,
+    get_first_term,
 )
 from spotmesh.store.member.peers import CALL_TIMEOUT_S
 
@@ -315,9 +315,8 @@ class FakeNode:
         if is_forced:
             log.recovery_ids += (self._world.random.getrandbits(63),)
         log.entries += [entry.data for entry in copied_entries]
-        log.entries.append(
-            (generation * TERMS_PER_GENERATION, "seed", ClusterMember(member_id, self._name, False))
-        )
+        term = get_first_term(generation, log.recovery_ids[-1] if is_forced else None)
+        log.entries.append((term, "seed", ClusterMember(member_id, self._name, False)))
         await self._start_process(member_id)
         self._process.apply_entries(len(log.entries))
         return self._process.get_view()

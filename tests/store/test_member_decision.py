@@ -1,3 +1,5 @@
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +12,7 @@ from spotmesh.store.member.messages import (
     EtcdStatus,
     LogPosition,
     Report,
+    get_first_term,
 )
 
 NAMES = ["a", "b", "c"]
@@ -89,12 +92,24 @@ def test_member_names_a_leader_that_has_left_the_configuration():
 
 
 def test_disk_without_recovery_ids_adopts_none_from_another_generation_or_from_two_recoveries():
-    disk, recovered = create_disk(10**6, 2, 20), replace(create_disk(10**6, 1, 9), recovery_ids=(7,))
+    term = get_first_term(0, recovery_id=7)
+    disk, recovered = (
+        create_disk(10**6, term + 2, 20),
+        replace(create_disk(10**6, term + 1, 9), recovery_ids=(7,)),
+    )
+    same_term_id = next(item for item in itertools.count(8) if get_first_term(0, item) == term)
     for disks, expected in (
         ([disk, recovered, recovered], (7,)),
-        ([disk, recovered, replace(recovered, recovery_ids=(8,))], None),
+        ([disk, recovered, replace(recovered, recovery_ids=(same_term_id,))], None),
+        ([disk, replace(recovered, recovery_ids=(8,))], None),
         ([disk, replace(recovered, cluster_id=2)], None),
-        ([create_disk(10**6 + 1, 2, 20), replace(create_disk(10**6 + 1, 1, 9), recovery_ids=(7,))], None),
+        (
+            [
+                create_disk(10**6 + 1, term + 2, 20),
+                replace(create_disk(10**6 + 1, term + 1, 9), recovery_ids=(7,)),
+            ],
+            None,
+        ),
     ):
         reports = {name: Report(name, item) for name, item in zip(NAMES, disks, strict=False)}
         assert find_missing_recovery_ids(disks[0], reports) == expected

@@ -20,6 +20,7 @@ from spotmesh.store.member.messages import (
     Invitation,
     LogEntry,
     LogPosition,
+    get_first_term,
 )
 from tests.support.etcd import EtcdCluster
 
@@ -87,6 +88,13 @@ def test_previous_log_is_reported_until_the_new_one_is_more_advanced(disk):
     assert disk.read_report() == DiskReport(2, seed_log.cluster_id, position)
     append_entry(directory, view.term)
     assert disk.read_report().position == LogPosition(view.term, 2)
+
+
+def test_term_of_a_forced_seed_identifies_its_recovery(disk):
+    disk.prepare_seed(1, "member", "http://127.0.0.1:1", is_forced=True)
+    report = disk.read_report()
+    assert report.position.term == get_first_term(1, *report.recovery_ids) > get_first_term(1)
+    assert report.position.generation == 1
 
 
 def test_only_a_marked_disk_is_original(disk):

@@ -131,11 +131,18 @@ def test_member_that_returns_after_a_recovery_does_not_undo_it(restart_count):
     run_world(0, operate)
 
 
-def test_disks_of_two_recoveries_from_one_backup_wait_for_the_operator():
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("old_indexes", [[], [0], [1, 2]])
+def test_disks_of_two_recoveries_from_one_backup_wait_for_the_operator(seed, old_indexes):
+    """The members with old_indexes store no recovery IDs, as under ce442ee."""
+
     async def operate(world):
         backups = copy.deepcopy(world.disks)
         await restore_backups(world, backups, world.names[:2])
         writes = await restore_backups(world, backups, world.names[1:])
+        for index in old_indexes:
+            for log in world.disks[world.names[index]].logs.values():
+                log.recovery_ids = ()
         await world.start_and_settle(world.names)
         assert not world.processes
         peers = FakePeers(world, "operator")
@@ -147,7 +154,7 @@ def test_disks_of_two_recoveries_from_one_backup_wait_for_the_operator():
         await world.start_and_settle(world.names)
         assert all(world.holds_writes(name, writes) for name in world.names)
 
-    run_world(0, operate)
+    run_world(seed, operate)
 
 
 @pytest.mark.parametrize("do_members_restart", [False, True])

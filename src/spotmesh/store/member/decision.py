@@ -21,6 +21,8 @@ from msgspec.structs import replace
 
 from spotmesh.store.member.messages import (
     GENERATIONS_PER_RECOVERY,
+    TERMS_PER_GENERATION,
+    TERMS_PER_RECOVERY,
     ClusterMember,
     ClusterView,
     DiskReport,
@@ -28,6 +30,7 @@ from spotmesh.store.member.messages import (
     Invitation,
     LogPosition,
     Report,
+    get_first_term,
 )
 from spotmesh.store.member.verification import check_applied_index, find_disk_faults
 
@@ -111,26 +114,43 @@ def find_history_conflict(disks: Mapping[str, DiskReport]) -> str | None:
     if len({disk.cluster_id for disk in disks.values() if disk.position}) > 1:
         return "the members' disks belong to different clusters"
     newest_name = find_most_advanced(disks)
+    newest = disks[newest_name]
     for name, disk in sorted(disks.items()):
-        if disks[newest_name].recovery_ids[: len(disk.recovery_ids)] != disk.recovery_ids:
+        if newest.recovery_ids[: len(disk.recovery_ids)] != disk.recovery_ids or (
+            _share_recovery_generation(disk, newest) and merge_recovery_ids(disk, newest) is None
+        ):
             return f"the disks of {name} and {newest_name} come from different recoveries"
     return None
 
 
-def merge_recovery_ids(disk: DiskReport, other: DiskReport | ClusterView) -> tuple[int, ...] | None:
-    """Return the longer list if both are in the generation that one recovery started, and one lacks its ID.
+def _get_term(history: DiskReport | ClusterView) -> int:
+    return history.term if isinstance(history, ClusterView) else get_position(history).term
 
-    A member that joined under ce442ee stores no IDs. Two recoveries would each have added their own.
-    """
+
+def _share_recovery_generation(disk: DiskReport, other: DiskReport | ClusterView) -> bool:
     generation = get_position(disk).generation
-    other_generation = other.generation if isinstance(other, ClusterView) else get_position(other).generation
-    shorter, longer = sorted([disk.recovery_ids, other.recovery_ids], key=len)
-    is_same_recovery = (
-        (disk.cluster_id, generation) == (other.cluster_id, other_generation)
+    return (
+        (disk.cluster_id, generation) == (other.cluster_id, _get_term(other) // TERMS_PER_GENERATION)
         and generation > 0
         and generation % GENERATIONS_PER_RECOVERY == 0
     )
-    return longer if is_same_recovery and longer[: len(shorter)] == shorter else None
+
+
+def merge_recovery_ids(disk: DiskReport, other: DiskReport | ClusterView) -> tuple[int, ...] | None:
+    """Return the longer list if both are in the generation that one recovery started.
+
+    A member that joined under ce442ee stores no IDs, so only its term shows which recovery it joined.
+    """
+    histories: list[DiskReport | ClusterView] = [disk, other]
+    shorter, longer = sorted(histories, key=lambda history: len(history.recovery_ids))
+    recovery_ids = longer.recovery_ids
+    if not _share_recovery_generation(disk, other):
+        return None
+    if shorter.recovery_ids == recovery_ids:
+        return recovery_ids
+    is_prefix = recovery_ids[: len(shorter.recovery_ids)] == shorter.recovery_ids
+    term_offset = _get_term(shorter) - get_first_term(get_position(disk).generation, recovery_ids[-1])
+    return recovery_ids if is_prefix and 0 <= term_offset < TERMS_PER_RECOVERY else None
 
 
 def find_missing_recovery_ids(disk: DiskReport, reports: Reports) -> tuple[int, ...] | None:

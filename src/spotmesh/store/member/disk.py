@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from spotmesh.store.etcd_endpoint import GATE_ALARM_ID
 from spotmesh.store.member import wal
 from spotmesh.store.member.database import DamagedDatabaseError, read_database
-from spotmesh.store.member.messages import TERMS_PER_GENERATION, DiskReport, Invitation, LogEntry, LogPosition
+from spotmesh.store.member.messages import DiskReport, Invitation, LogEntry, LogPosition, get_first_term
 from spotmesh.store.member.process import SNAPSHOT_ENTRY_COUNT
 
 logger = logging.getLogger(__name__)
@@ -223,11 +223,13 @@ class DataDirectory:
         them. So the whole log is marked as committed first.
         """
         log = self._best_log or self._create_member(secrets.randbits(63) + 1, secrets.randbits(63) + 1)
-        if is_forced:
-            recovery_ids = (*self.read_recovery_ids(log.member_id), secrets.randbits(63))
+        recovery_id = secrets.randbits(63) if is_forced else None
+        term = get_first_term(generation, recovery_id)
+        if recovery_id is not None:
+            recovery_ids = (*self.read_recovery_ids(log.member_id), recovery_id)
             _save_recovery_ids(self.get_etcd_directory(log.member_id), recovery_ids)
         if self._applied_index > log.position.index:
-            log = self._pad_log(log, generation * TERMS_PER_GENERATION)
+            log = self._pad_log(log, term)
         elif copied_entries:
             log = wal.append_entries(log, copied_entries)
         member = {"id": log.member_id, "name": name, "peerURLs": [peer_url]}
@@ -247,7 +249,7 @@ class DataDirectory:
             data = msgspec.json.encode(context)
             change = wal.ConfChange(request_id=1, type=change_type, member_id=log.member_id, data=data)
             entries.append((wal.CONF_CHANGE_ENTRY, change))
-        wal.commit_entries(log, generation * TERMS_PER_GENERATION, entries)
+        wal.commit_entries(log, term, entries)
         return log
 
     def delete_other_members(self, member_id: int) -> None:

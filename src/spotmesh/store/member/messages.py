@@ -6,6 +6,15 @@ TERMS_PER_GENERATION = 10**9
 """Generation g starts at Raft term g times this, so that (term, index) orders logs across recoveries."""
 GENERATIONS_PER_RECOVERY = 10**6
 """`recover-store` starts at the next multiple of this, above the generations of the members that it lacks."""
+TERMS_PER_RECOVERY = 10**4
+"""A recovery starts at a multiple of this within its generation, which depends on the recovery's ID."""
+
+
+def get_first_term(generation: int, recovery_id: int | None = None) -> int:
+    """The term identifies the recovery also in the log of a member of ce442ee, which stores no IDs."""
+    range_count = TERMS_PER_GENERATION // TERMS_PER_RECOVERY // 2
+    offset = 0 if recovery_id is None else (1 + recovery_id % range_count) * TERMS_PER_RECOVERY
+    return generation * TERMS_PER_GENERATION + offset
 
 
 class LogPosition(msgspec.Struct, frozen=True, order=True):
