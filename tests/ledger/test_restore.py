@@ -19,15 +19,17 @@ from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import recover_log
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
 from spotmesh.store import factory
-from tests.ledger.deployment import FaultyStore
+from tests.ledger.deployment import FaultyStore, wait_for_availability
+from tests.support.etcd import create_etcd_config
 from tests.support.ledger_cluster import complete_id
 from tests.support.ledger_model import format_uuid7, make_key, make_records
 from tests.support.store_members import wait_until
 
 
 @pytest.fixture
-def control_store(monkeypatch):
-    """After their first read, servers access it only when they must."""
+def control_store(deployment, tmp_path, monkeypatch):
+    """Stands in for etcd. After their first read, servers access it only when they stop."""
+    deployment.config = replace(deployment.config, control_store=create_etcd_config(tmp_path, 1))
     store = FaultyStore()
     monkeypatch.setattr(server_module, "open_witness_store", lambda _: store)
     monkeypatch.setattr(witness_module, "INTERVAL_S", 3600)
@@ -72,32 +74,51 @@ async def test_server_records_the_last_commit_of_a_killed_predecessor(deployment
     await assert_retry_halts_server(deployment, deployment.launch_client())
 
 
+async def restart_without_control_store(deployment, control_store, monkeypatch):
+    """Return a new worker that has its checkpoint from the new servers."""
+    monkeypatch.setattr(witness_module, "INTERVAL_S", 0.05)
+    monkeypatch.setattr(service_module, "CHECKPOINT_TIMEOUT_S", 0)
+    control_store.is_down = True
+    deployment.start_servers("s0-0", "s0-1")
+    client = deployment.launch_client()
+    await wait_until(
+        lambda: asyncio.sleep(0, client.is_available or "control store" in client.unavailable_reason)
+    )
+    await asyncio.sleep(1.5)  # The worker sends its checkpoint on each link once a second.
+    assert not client.is_available
+    return client
+
+
 async def test_control_store_that_returns_after_the_shards_store_still_shows_a_rollback(
-    deployment, control_store
+    deployment, control_store, monkeypatch
 ):
     deployment.stores[0].values = await commit_and_stop(deployment, b"id")
-    control_store.is_down = True
-    deployment.start_servers("s0-0")
-    client = await deployment.start_client()
+    client = await restart_without_control_store(deployment, control_store, monkeypatch)
     control_store.is_down = False
     await assert_retry_halts_server(deployment, client)
 
 
-async def test_silent_control_store_delays_only_the_first_commit(deployment, control_store, monkeypatch):
-    reads = []
+@pytest.mark.parametrize("remedy", ["control store", "recovery"])
+async def test_shard_resumes_after_a_full_stop(deployment, control_store, monkeypatch, remedy):
+    await commit_and_stop(deployment, b"id")
+    client = await restart_without_control_store(deployment, control_store, monkeypatch)
+    if remedy == "recovery":
+        await recover_log(deployment.stores[0], 0, 1, wall_time_ms=1)
+    else:
+        control_store.is_down = False
+    await wait_for_availability(client, True)
+    assert await complete_id(client, b"id") is Verdict.COMPLETED
 
-    async def read_without_reply(*arguments):
-        reads.append(arguments)
-        await asyncio.Event().wait()
 
-    monkeypatch.setattr(control_store, "read_range", read_without_reply)
-    monkeypatch.setattr(service_module, "CHECKPOINT_TIMEOUT_S", 0.05)
+async def test_servers_and_routers_restart_in_turn_without_the_control_store(deployment, control_store):
     deployment.start_servers("s0-0")
     client = await deployment.start_client()
-    for _ in range(2):
-        assert await complete_id(client, format_uuid7(1e9)) is Verdict.EXPIRED
+    control_store.is_down = True
+    await deployment.stop("s0-0")
+    deployment.start_servers("s0-1")
     assert await complete_id(client, b"id") is Verdict.GRANTED
-    assert len(reads) == 2
+    await deployment.stop(client)
+    assert await complete_id(await deployment.start_client(), b"id") is Verdict.COMPLETED
 
 
 async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_are_all_slow(

@@ -72,7 +72,7 @@ class _ServerLink(Link[Status | Verdicts]):
         elif request.checkpoint == self._shard.checkpoint:
             request.stalled_ms = int(self._shard.stalled_s * 1000)
         request.wall_time_ms = int(time.time() * 1000)
-        request.router_name = self._shard.router_name
+        request.router_name, request.is_cold = self._shard.router_name, self._shard.is_cold
         self.send(request)
 
     def describe_state(self) -> str:
@@ -102,6 +102,7 @@ class _ShardClient:
         self.links: dict[str, _ServerLink | None] = dict.fromkeys(self.servers)
         self.checkpoint = Checkpoint()
         self.is_available = False
+        self.is_cold = True
         self.is_layout_confirmed = False
         """A server with this worker's layout has found that layout in its store."""
         self.is_in_use = False
@@ -211,7 +212,7 @@ class _ShardClient:
             not is_stalled or self._tick_count - self._last_tick_without_alternative > STALL_TOLERANCE_TICKS
         )
         if active_links := [link for link in links if link.state is ServerState.ACTIVE]:
-            self.is_available = True
+            self.is_available, self.is_cold = True, False
             self._last_active_tick = self._tick_count
             selected = max(active_links, key=lambda link: link.checkpoint)
         elif standby_links and may_leave:

@@ -11,7 +11,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import ServiceConfig
-from spotmesh.config.store import StoreConfig
+from spotmesh.config.store import EtcdConfig, StoreConfig
 from spotmesh.ledger.format import RECORD_BYTES, LogFormatError
 from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
 from spotmesh.ledger.metrics import collect_metrics
@@ -44,7 +44,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     store = create_store(shard.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES)
     log = RequestLog(store, shard_index, len(config.ledger.shards), config.ledger.retention_s)
     witness_store = open_witness_store(config)
-    witness = Witness(witness_store, log)
+    witness = Witness(witness_store, log, is_required=isinstance(config.control_store, EtcdConfig))
     service = LedgerService(log, witness, sum(router.worker_count for router in config.routers.values()))
 
     async def get_status(_: web.Request) -> web.Response:

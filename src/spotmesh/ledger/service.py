@@ -81,6 +81,8 @@ class LedgerService:
     def __init__(self, log: RequestLog, witness: Witness, worker_count: int) -> None:
         self.log = log
         self._witness = witness
+        self._needs_witness = witness.is_required
+        """Nothing has shown yet that the store was not rolled back while all processes were stopped."""
         self.state = ServerState.LOADING
         self.sessions: set[Session] = set()
         self.claim_owners: dict[bytes, int] = {}
@@ -164,10 +166,6 @@ class LedgerService:
             self._update_state()
 
     async def _run_store_step(self) -> bool:
-        # After a power loss the control store may return later than this shard's store. A router that has
-        # restarted needs it to find a replica, so it is back before that router's first commit.
-        if self.log.commit_time_s == -math.inf and any(self._list_pending_commits()):
-            await self._witness.repeat_read(CHECKPOINT_TIMEOUT_S)
         start_time = time.monotonic()
         self._store_wait_start_time = self._store_wait_start_time or start_time
         self._update_router_clocks()
@@ -179,6 +177,11 @@ class LedgerService:
             for item in source
             if not log.contains(item)
         ]
+        self._needs_witness = (
+            self._needs_witness
+            and not (self._witness.is_read or log.is_watermark_provisional)
+            and not any(session.checkpoints and not session.is_cold for session in self.sessions)
+        )
         for session in self.sessions:
             log.add_idle_time(*session.stall)
         is_append = not unverified and log.is_current and self._has_pending_write()
@@ -233,10 +236,15 @@ class LedgerService:
                 f"the server's clock and that of the routers differ by over {MAX_ID_LEAD_MS // 1000} s; "
                 "a recovered shard resumes once they agree"
             )
+        if self._needs_witness and self._witness.has_failed:
+            return (
+                "the control store is unavailable, and no router has stayed up, so a rollback would "
+                f"go unnoticed; this server resumes with the control store, or after `{RECOVERY_COMMAND}`"
+            )
         return None
 
     def _has_pending_write(self) -> bool:
-        if self._find_append_obstacle():
+        if self._needs_witness or self._find_append_obstacle():
             return False
         if self._failed_append_head:
             return True

@@ -27,6 +27,7 @@ class Session(Link[Request]):
         """The last Request.checkpoint and Request.stalled_ms."""
         self.request_count = 0
         self.is_selected = False
+        self.is_cold = True
         self.router_name = ""
         self.clock_offset_s: float | None = None
         """The worker's wall clock less this process's monotonic clock. A delayed message lowers it."""
@@ -45,7 +46,7 @@ class Session(Link[Request]):
         self.stall = (message.checkpoint, message.stalled_ms)
         self.request_count += 1
         self.is_selected = message.is_selected
-        self.router_name = message.router_name
+        self.router_name, self.is_cold = message.router_name, message.is_cold
         if message.wall_time_ms:
             self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
         if message.is_selected:

@@ -1,6 +1,6 @@
 """A copy of the shard's checkpoint in the control store, which shows a rollback after all processes stopped.
 
-The shard never depends on it: without the control store, only running processes can show a rollback.
+The shard depends on it only when no server and no router has stayed up.
 """
 
 import asyncio
@@ -73,7 +73,9 @@ async def read_max_id_time_ms(config: ServiceConfig, shard_index: int) -> int:
 
 
 class Witness:
-    def __init__(self, store: Store, log: RequestLog) -> None:
+    def __init__(self, store: Store, log: RequestLog, is_required: bool) -> None:
+        self.is_required = is_required
+        """An etcd store can return later than the shard's. A SQLite file that fails to open will not."""
         self.checkpoints: list[Checkpoint] = []
         """The stored checkpoint, if there is one and it has been read."""
         self.is_pending = True
@@ -82,20 +84,20 @@ class Witness:
         self._log = log
         self._layout = (log.head.shard_index, log.head.shard_count)
         self._stored: Checkpoint | None = None
-        self._has_repeated_read = False
+
+    @property
+    def is_read(self) -> bool:
+        return self._stored is not None
+
+    @property
+    def has_failed(self) -> bool:
+        return not (self.is_pending or self.is_read)
 
     async def run(self) -> None:
         """Read the checkpoint once, then advance it after commits of IDs, until cancelled."""
         while True:
             await (self._try_read() if self._stored is None else self._try_write())
             await asyncio.sleep(INTERVAL_S)
-
-    async def repeat_read(self, timeout_s: float) -> None:
-        """Try now, unless a read has succeeded or this method has been called before."""
-        if self._stored is None and not self._has_repeated_read:
-            self._has_repeated_read = True
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._try_read(), timeout_s)
 
     async def flush(self) -> None:
         """Record the last commits before the server exits."""

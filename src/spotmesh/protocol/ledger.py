@@ -125,6 +125,8 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     """For how long the worker has seen a server stalled at checkpoint. A full store cannot record that."""
     router_name: str = ""
     """The workers of one router share a clock. Empty up to ce442ee."""
+    is_cold: bool = False
+    """The worker has never seen an active server, so checkpoint may come from a rolled-back store."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
