@@ -241,22 +241,47 @@ def test_store_that_was_recovered_during_the_upgrade_restarts_unattended(seed, d
     run_world(seed, operate)
 
 
-@pytest.mark.xfail(reason="mounts-7", raises=RecoveryError, strict=True)
-def test_recovery_passes_over_a_member_whose_disk_hangs(monkeypatch):
-    read_disk = FakeNode.read_disk
+async def restart_with_hung_disk(world, monkeypatch, method_name):
+    """The last member's calls of method_name wait for the returned event."""
+    method, is_disk_responsive = getattr(FakeNode, method_name), asyncio.Event()
 
+    async def wait_and_call(node, *arguments):
+        if node._name == world.names[2]:
+            await is_disk_responsive.wait()
+        return await method(node, *arguments)
+
+    monkeypatch.setattr(FakeNode, method_name, wait_and_call)
+    await world.start_and_settle(world.names)
+    assert not world.processes
+    return is_disk_responsive
+
+
+@pytest.mark.parametrize("method_name", ["read_disk", "save_generation"])
+def test_recovery_passes_over_a_member_whose_disk_hangs(monkeypatch, method_name):
     async def operate(world):
         await world.kill_all_members()
-        hung_name = world.names[2]
-        monkeypatch.setattr(
-            FakeNode,
-            "read_disk",
-            lambda node: asyncio.sleep(3600) if node._name == hung_name else read_disk(node),
-        )
-        await world.start_and_settle(world.names)
-        peers = FakePeers(world, "operator")
-        assert "stop it" in describe_reports(world.names, await peers.collect_reports(world.names))[2]
-        await recover_store(peers, world.names, None)
+        writes, peers = list(world.acknowledged), FakePeers(world, "operator")
+        is_disk_responsive = await restart_with_hung_disk(world, monkeypatch, method_name)
+        if method_name == "read_disk":
+            assert "stop it" in describe_reports(world.names, await peers.collect_reports(world.names))[2]
+            assert "the disk of member-2" in world.lifecycles[world.names[0]].get_unready_reason()
+        await wait_for_seed(peers, await recover_store(peers, world.names, None))
+        is_disk_responsive.set()
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in world.names)
+        assert world.violation is None
+
+    run_world(0, operate)
+
+
+def test_recovery_names_a_slow_member_that_may_hold_the_only_copy_of_a_write(monkeypatch):
+    async def operate(world):
+        await world.kill_all_members()
+        world.disks[world.names[0]] = Disk()
+        await restart_with_hung_disk(world, monkeypatch, "read_disk")
+        with pytest.raises(RecoveryError, match="the disk of member-2 did not answer"):
+            await recover_store(FakePeers(world, "operator"), world.names, None)
+        assert not world.processes
 
     run_world(0, operate)
 

@@ -233,6 +233,10 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
                 f"no leader reports; read the /readyz of {', '.join(running)}, and if their leader has "
                 "left `members`, stop it"
             )
+        if all(reports[key].is_accessing_disk for key in running):
+            return Wait(
+                f"waiting for the disk of {', '.join(running)}; if it hangs, run `spotmesh recover-store`"
+            )
         return Wait(f"waiting for {', '.join(running)} to elect a leader or stop")
     if conflict := find_history_conflict(disks):
         return Wait(conflict, True)

@@ -46,19 +46,20 @@ OPERATOR_HOLD_PASSES = 100
 RECOVERY_ADVICE = "if that is permanent, run `spotmesh recover-store --config FILE --name {name}`"
 
 
-async def collect_promises(
+async def list_missing_promises(
     peers: Peers,
     reports: decision.Reports,
     generation: int,
     is_first_start: bool = False,
     source_name: str | None = None,
-) -> bool:
-    """Return whether every member promised the generation, and so has stayed stopped since its report."""
+) -> list[str]:
+    """Ask for the generation. A member that promises it has stayed stopped since its report."""
     proposals = {
         name: Proposal(report.incarnation, generation, is_first_start, source_name)
         for name, report in reports.items()
     }
-    return all(await asyncio.gather(*(peers.request_promise(*item) for item in proposals.items())))
+    promises = await asyncio.gather(*(peers.request_promise(*item) for item in proposals.items()))
+    return [name for name, has_promised in zip(proposals, promises, strict=True) if not has_promised]
 
 
 class _SeedOrder(NamedTuple):
@@ -275,7 +276,9 @@ class Lifecycle:
                 return
             entries += page
             position = page[-1].position
-        if await collect_promises(self._peers, reports, seed.generation, decision.is_first_start(disks)):
+        if not await list_missing_promises(
+            self._peers, reports, seed.generation, decision.is_first_start(disks)
+        ):
             for name, fault in describe_disk_faults(disks).items():
                 logger.warning("%s: %s", name, fault)
             await self._accept_seed_order(self.report.incarnation, _SeedOrder(seed.generation, entries))

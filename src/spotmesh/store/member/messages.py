@@ -135,6 +135,11 @@ class Report(msgspec.Struct, frozen=True):
     def is_leader(self) -> bool:
         return self.status is not None and self.status.is_leader
 
+    @property
+    def is_accessing_disk(self) -> bool:
+        """Whether etcd is stopped, and the supervisor is reading or preparing its data_directory."""
+        return self.disk is None and self.member_id is None
+
 
 class Proposal(msgspec.Struct, frozen=True):
     """Applies only if the receiver has stayed stopped since it reported this incarnation."""

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Collection
 
 from spotmesh.store.member import decision
-from spotmesh.store.member.lifecycle import POLL_INTERVAL_S, collect_promises
+from spotmesh.store.member.lifecycle import POLL_INTERVAL_S, list_missing_promises
 from spotmesh.store.member.messages import GENERATIONS_PER_RECOVERY, Proposal
 from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.verification import describe_disk_faults, find_suspect_databases
@@ -18,6 +18,15 @@ class RecoveryError(Exception):
     """The store does not accept writes yet. The message names the cause."""
 
 
+class _HungDiskError(RecoveryError):
+    def __init__(self, names: Collection[str]) -> None:
+        super().__init__(
+            f"the disk of {', '.join(names)} did not answer within {RECOVERY_TIMEOUT_S} s, and may hold "
+            "writes that the others lack; repeat the command later, or stop that member to recover without it"
+        )
+        self.names = names
+
+
 def describe_reports(names: Collection[str], reports: decision.Reports) -> list[str]:
     faults = {name: f"; {fault}" for name, fault in describe_disk_faults(decision.get_disks(reports)).items()}
     return [f"{name}: {_describe_member(name, reports)}{faults.get(name, '')}" for name in names]
@@ -27,7 +36,7 @@ def _describe_member(name: str, reports: decision.Reports) -> str:
     if name not in reports:
         return "unreachable"
     disk = reports[name].disk
-    if disk is None and reports[name].member_id is None:
+    if reports[name].is_accessing_disk:
         return "starting or reading its disk; if that hangs, stop it"
     if disk is None:
         return "running as the leader" if reports[name].is_leader else "running"
@@ -43,20 +52,42 @@ async def recover_store(peers: Peers, names: Collection[str], source_name: str |
     the unreachable members are not serving clients.
     """
     try:
+        return await _order_seed(peers, names, source_name, ())
+    except _HungDiskError as error:
+        reports = await peers.collect_reports([name for name in names if name not in error.names])
+        # Such a member may only be slow, so it is left out only if each write also reached another disk.
+        disks = decision.get_disks(reports)
+        log_count = sum(disk.position is not None and not disk.is_damaged for disk in disks.values())
+        if source_name in error.names or log_count < decision.get_quorum_size(len(names)):
+            raise
+        return await _order_seed(peers, names, source_name, error.names)
+
+
+async def _order_seed(
+    peers: Peers, names: Collection[str], source_name: str | None, excluded_names: Collection[str]
+) -> decision.Seed:
+    hung_names: list[str] = []
+    try:
         async with asyncio.timeout(RECOVERY_TIMEOUT_S):
             while True:
-                reports = await peers.collect_reports(names)
+                reports = await peers.collect_reports([name for name in names if name not in excluded_names])
                 check_recovery_is_possible(names, reports)
                 # Stopped members too: one whose etcd fails to start keeps seeding by itself.
                 is_stop_confirmed = all(await asyncio.gather(*map(peers.request_stop, reports)))
                 if is_stop_confirmed and len(decision.get_disks(reports)) == len(reports):
                     seed = _select_source(reports, source_name)
-                    if await collect_promises(peers, reports, seed.generation, source_name=source_name):
-                        proposal = Proposal(reports[seed.name].incarnation, seed.generation)
-                        if await peers.request_seed(seed.name, proposal):
-                            return seed
+                    hung_names = await list_missing_promises(
+                        peers, reports, seed.generation, source_name=source_name
+                    )
+                    proposal = Proposal(reports[seed.name].incarnation, seed.generation)
+                    if not hung_names and await peers.request_seed(seed.name, proposal):
+                        return seed
+                else:
+                    hung_names = [name for name, report in reports.items() if report.is_accessing_disk]
                 await asyncio.sleep(POLL_INTERVAL_S)
     except TimeoutError:
+        if hung_names:
+            raise _HungDiskError(hung_names) from None
         raise RecoveryError(
             f"the members did not confirm the stop request and stay stopped within {RECOVERY_TIMEOUT_S} s"
         ) from None
