@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import itertools
 import time
 
 import pytest
@@ -9,11 +11,15 @@ from spotmesh.cli.main import create_app
 from spotmesh.config.base import ConfigError
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.store import SqliteConfig
+from spotmesh.ledger import recovery
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
+from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.factory import open_store
+from spotmesh.store.sqlite import SqliteStore
 from tests.support.ledger_cluster import create_security, create_service_config, create_shard_config
 from tests.support.ledger_model import format_uuid7, make_records
+from tests.support.store_members import wait_until
 
 ARGUMENTS = [*RECOVERY_COMMAND.split()[1:], "--config", "service.yaml"]
 LOST_CHECKPOINT = Checkpoint(epoch=0, position=5, nonce=1)
@@ -63,3 +69,37 @@ async def test_discarding_the_old_shard_also_protects_an_added_one(config, tmp_p
     config.ledger.shards.append(create_shard_config(SqliteConfig(str(tmp_path / "added.db")), 1, "added"))
     await ledger_commands.recover_shard(config, 0, discards_log=True)
     assert [await commit_id(shard_index, 2) for shard_index in range(2)] == [Verdict.EXPIRED] * 2
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+async def test_recovery_preempts_a_server_that_appends_within_each_round_trip(
+    tmp_path, monkeypatch, is_interrupted
+):
+    monkeypatch.setattr(recovery, "PENDING_TTL_S", 0.2 if is_interrupted else 600, raising=False)
+    store, operator_store = (SqliteStore(str(tmp_path / "ledger.db")) for _ in range(2))
+    log, tokens = RequestLog(store, 0, 1, retention_s=3600), itertools.count(1)
+    commit, granted_ids, transactions = operator_store.commit, [], []
+
+    async def try_append():
+        token = next(tokens)
+        (verdict,) = await log.commit_records(make_records([(b"%d" % token, token)]))
+        granted_ids.extend([b"%d" % token] * int(verdict == Verdict.GRANTED))
+        return verdict == Verdict.GRANTED
+
+    async def commit_after_append(compares, writes):
+        transactions.append(writes)
+        assert len(transactions) <= 3
+        if is_interrupted and len(transactions) == 3:
+            raise StoreUnavailableError("interrupted")
+        await try_append()
+        return await commit(compares, writes)
+
+    monkeypatch.setattr(operator_store, "commit", commit_after_append)
+    with pytest.raises(StoreUnavailableError) if is_interrupted else contextlib.nullcontext():
+        await recovery.recover_log(operator_store, 0, 1, wall_time_ms=1)
+    await wait_until(try_append)
+    assert log.head.epoch == (0 if is_interrupted else 1)
+    assert set(await log.commit_records(make_records([(item, 10**6) for item in granted_ids]))) == {
+        Verdict.COMPLETED
+    }
+    await asyncio.gather(store.close(), operator_store.close())

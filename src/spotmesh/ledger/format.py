@@ -18,6 +18,8 @@ FORMAT_VERSION = 1
 HEAD_KEY = "ledger/head"
 TRIMS_RECORDED_KEY = "ledger/trims-recorded"
 """A full store accepts only deletions, so deleting this key is how a trim that the head lacks is recorded."""
+RECOVERY_PENDING_KEY = "ledger/recovery-pending"
+"""Servers do not append while it exists, so a distant recovery can compare the head. It has a lease."""
 
 Records = NDArray[np.uint64]
 """One row per ID, with these columns. The log stores all but TIME_MS."""

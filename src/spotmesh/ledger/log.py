@@ -35,6 +35,7 @@ from spotmesh.ledger.clocks import SYSTEM_CLOCK, Clock, WallClocks
 from spotmesh.ledger.format import (
     DIGEST_HIGH,
     HEAD_KEY,
+    RECOVERY_PENDING_KEY,
     TIME_MS,
     TOKEN,
     TRIMS_RECORDED_KEY,
@@ -311,7 +312,7 @@ class RequestLog:
         compare = Compare(HEAD_KEY, encode_header(head) if head.position else None)
         self.is_current = False
         try:
-            revision = await self._store.commit([compare], writes)
+            revision = await self._store.commit([compare, Compare(RECOVERY_PENDING_KEY, None)], writes)
         except StoreFullError:
             await self._delete_expired_batches(compare)
             raise

@@ -5,7 +5,14 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from spotmesh.ledger.format import HEAD_KEY, Header, decode_header, encode_header, get_batch_key
+from spotmesh.ledger.format import (
+    HEAD_KEY,
+    RECOVERY_PENDING_KEY,
+    Header,
+    decode_header,
+    encode_header,
+    get_batch_key,
+)
 from spotmesh.ledger.log import (
     MAX_WATERMARK_LEAD_MS,
     check_layout,
@@ -14,6 +21,9 @@ from spotmesh.ledger.log import (
     halt_head,
 )
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
+
+PENDING_TTL_S = 3.0
+"""An interrupted recovery delays commits by this long."""
 
 
 def can_reset_watermark(head: Header, wall_time_ms: int) -> bool:
@@ -65,6 +75,7 @@ async def recover_log(
             Put(HEAD_KEY, encoded_header),
             Put(get_batch_key(position), encoded_header),
             Delete(get_batch_key(position + 1), HEAD_KEY),
+            Delete(RECOVERY_PENDING_KEY),
         ]
         discards = [Delete(get_batch_key(0), get_batch_key(position))] if discards_log else []
         compares = [Compare(HEAD_KEY, value)]
@@ -75,6 +86,7 @@ async def recover_log(
             if discards:
                 await delete_batches(store, compares[0], head.first_position, position)
             raise
+        await store.commit([], [Put(RECOVERY_PENDING_KEY, b"", await store.grant_lease(PENDING_TTL_S))])
 
 
 async def recover_added_shards(stores: Sequence[Store], shard_index: int, wall_time_ms: int) -> list[int]:
