@@ -12,7 +12,7 @@ checkpoint to the control store every second while IDs are committed, and a star
 restored or emptied ledger store halts the shard even after every process has stopped.
 
 **What no fix can cover.** If the control store is rolled back too, the state equals that of an ordinary restart at the
-earlier time, so no check can tell them apart. Waiting without a limit for the control store or a worker would make their
+earlier time, so no check can tell them apart. Waiting without a limit for every worker would make any router's
 outage the ledger's. Refusing all earlier UUIDv7 IDs after each full restart was rejected: it would refuse valid IDs, and
 protect no others. Remembering other IDs forever, or after their record is lost, needs unbounded or lost data.
 
@@ -22,9 +22,22 @@ protect no others. Remembering other IDs forever, or after their record is lost,
 
 **Costs and limits.** While a router or the control store is down, a restarted ledger takes over up to 2 s later. One
 small write per second and shard. Replacing a ledger's store by an empty one now needs `recover-ledger`. Commits of the last
-second before the stop can be missing from the copy.
+second before a kill can be missing from the copy.
 
 **A second cause.** That test also showed that a late worker did not halt the shard at all. It adopted the head of the
 longer, forked log, and its next request overwrote the checkpoint before the server had verified it. A session now
 keeps its first checkpoint too. `test_late_worker_halts_a_rolled_back_log_that_has_grown_past_its_checkpoint` fails
 without that.
+
+**Three more causes**, from an independent model tester's leads. The first two completed IDs twice on real processes.
+
+1. A server did not record its last commits on SIGTERM. It now does.
+2. After a power loss the control store can return later than the 2 s. The first attempt read it once more before the first
+   commit, assuming that a restarted router needs the control store to find a replica. On real processes 10 of 10 IDs still
+   completed twice, because such a router asks a controller. Now a server waits for an etcd control store without a limit, unless
+   a worker that has seen an active server sends its checkpoint, or the head is a recovery's. The cost: if all of a shard's
+   servers and all routers restart while the control store is down, IDs are refused until it returns or `recover-ledger` runs.
+   A SQLite file that fails to open does not block, because it is not merely late.
+3. A restarted server recorded nothing until the next ID. It now records the last ID in the log.
+
+The tests are in `tests/ledger/test_restore.py`.

@@ -15,7 +15,16 @@ that starts after a recovery now waits up to 10 s for all workers, instead of 2.
 **Test.** In `tests/ledger/test_watermark.py`, `test_one_fast_router_of_two_gives_no_final_refusal_after_a_recovery` and
 `test_one_correct_worker_protects_a_recovery_on_a_slow_host_with_more_workers`.
 
-**Costs and limits.** Any fast worker lengthens a recovery's refusals by up to 15 minutes. A host that is further behind, and
-runs the command, the ledger and most workers, still wins: a worker does not tell the ledger its router, and without the limit
-one wrong clock could stop a shard for years. `test_one_correct_worker_protects_a_recovery_on_a_host_that_is_hours_behind` is
-expected to fail.
+**Second fix (mounts-4).** A host more than 15 minutes behind still won with most workers. A worker now names its router,
+and each router has one vote. That was not enough if the correct router connected late ([operators-2](bug-operators-2-late-correct-clock.md)),
+or if there was none. So the control store's record also holds the latest completed UUIDv7 time, and `recover-ledger` sets the
+watermark above it. This needs no clock. On real processes, with every clock 3 hours behind, 10 of 10 IDs completed twice
+before, and 0 of 10 after.
+
+**Tests.** In `tests/ledger/test_restore.py`, `test_workers_of_a_slow_router_do_not_outvote_another_router` and
+`test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_are_all_slow`.
+
+**Costs and limits.** Any fast router lengthens a recovery's refusals by up to 15 minutes. Workers of ce442ee send no name, and
+keep a vote each. `--discard-log` ignores the record, so that IDs dated far ahead can still be forgotten. If the record is lost
+too and every clock stays slow, nothing that is left shows the error: `test_lost_id_stays_refused_while_every_clock_stays_slow`
+is expected to fail.

@@ -18,5 +18,11 @@ looks the same, and could then undo a later recovery (storage-2).
 
 **Costs and limits.** If a member of ce442ee restarts the recovered store, its generation is no longer the recovery's, and
 the upgraded member waits until its directory is emptied.
-`test_store_that_an_earlier_release_restarted_after_a_recovery_restarts_unattended` is expected to fail. Of two separate
-recoveries that chose one generation, one that only disks of ce442ee hold is not told apart, as in that release.
+`test_store_that_an_earlier_release_restarted_after_a_recovery_restarts_unattended` is expected to fail.
+
+**A loss that this fix allowed**, from an independent model tester's lead. Two recoveries of one backup choose the same
+generation. A disk without IDs from the abandoned one adopted the ID of the other, and could win by its position. A recovery
+now starts at one of 50,000 terms within its generation, selected by its ID. A disk adopts an ID only if its own term is less
+than 10,000 above that one. Any other disk of the generation is a conflict, which waits for the operator. The cases of
+`test_disks_of_two_recoveries_from_one_backup_wait_for_the_operator` with old members fail without that. Two recoveries
+that members of ce442ee both seeded are still not told apart, as in that release.
