@@ -61,6 +61,14 @@ def test_one_silent_router_is_a_warning(start_world):
     assert (status.health, status.warnings) == ("healthy", ["no report from router second"])
 
 
+def test_warning_of_routers_is_a_warning_of_the_service(start_world):
+    world = start_world(build_config())
+    world.routers = {"router": {"warnings": ["keys, line 1: expected a key"]}}
+    world.run_for(3)
+    status = world.leader.get_status()
+    assert (status.health, status.warnings) == ("healthy", ["router router: keys, line 1: expected a key"])
+
+
 def test_status_names_the_router_that_refuses_or_is_late(start_world, capsys):
     world = start_world(build_config())
     world.routers = {

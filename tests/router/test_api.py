@@ -193,7 +193,7 @@ async def test_connections_without_a_key_give_way_and_the_others_are_limited(tmp
 async def test_removed_api_key_stops_working_and_its_open_stream_finishes(tmp_path):
     async with start_data_plane(tmp_path) as plane:
         stream = await plane.open_stream(max_tokens=50)
-        plane.supervisor.send(ApiKeys(frozenset([OTHER_API_KEY.encode()])))
+        plane.supervisor.send(ApiKeys(frozenset(), removed_keys=frozenset([API_KEY.encode()])))
         assert await read_text(stream) == get_expected_text("hello", 50)
         with pytest.raises(openai.AuthenticationError):
             await plane.open_stream()

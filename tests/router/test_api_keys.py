@@ -1,14 +1,21 @@
 import asyncio
 import base64
+import itertools
 import random
 import uuid
+from unittest.mock import Mock, patch
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from spotmesh.config.base import ConfigError
-from spotmesh.router import api_keys
-from spotmesh.router.api_keys import KeysFile, describe_key, load_api_keys, read_keys_file
+from spotmesh.router import api_keys, key_grants
+from spotmesh.router.api_keys import KeysFile, load_api_keys, read_keys_file
+from spotmesh.router.key_grants import KeyGrants
+from spotmesh.router.messages import ApiKeys
 from spotmesh.runtime.credentials import read_secrets
+from tests.support.data_plane import wait_until
 
 OLD, NEW = "old-api-key-for-tests", "new-api-key-for#tests"
 
@@ -33,7 +40,7 @@ def test_file_grants_exactly_its_valid_lines(tmp_path, content, expected_keys, e
         path.write_bytes(content)
     keys_file = read_keys_file(str(path))
     assert [secret.decode() for secret in keys_file.keys] == expected_keys
-    assert OLD not in repr(keys_file) and NEW not in repr(keys_file)
+    assert not any(secret in repr((keys_file, keys_file.errors)) for secret in (OLD, NEW))
     if error is None:
         assert load_api_keys(str(path)) == keys_file.keys
     else:
@@ -85,11 +92,55 @@ def test_random_keys_are_not_headings(tmp_path):
     ],
 )
 async def test_key_changes_once_two_reads_agree_about_it(monkeypatch, reads, expected_keys):
-    def create_file(text):
-        return KeysFile({secret: describe_key(secret) for secret in text.encode().split()})
+    def format_file(text):
+        return b"\n".join(name.encode() * 20 for name in text.split())
 
-    files = map(create_file, reads)
-    monkeypatch.setattr(api_keys, "RELOAD_INTERVAL_S", 0)
-    monkeypatch.setattr(api_keys, "read_keys_file", lambda _: next(files))
-    changes = api_keys.watch_keys_file("keys", create_file("a b"))
-    assert await asyncio.wait_for(anext(changes), 30) == create_file(expected_keys)
+    contents = map(format_file, itertools.chain(["a b"], reads, itertools.repeat(reads[-1])))
+    monkeypatch.setattr(key_grants, "RELOAD_INTERVAL_S", 0)
+    monkeypatch.setattr(api_keys, "Path", lambda _: Mock(read_bytes=lambda: next(contents)))
+    grants, snapshots = KeyGrants("keys"), []
+    task = asyncio.create_task(grants.follow_file(lambda _: snapshots.extend(grants.build_snapshot())))
+    await wait_until(lambda: snapshots)
+    task.cancel()
+    assert snapshots[0].keys == set(format_file(expected_keys).split())
+
+
+LINES = [
+    *(name * 16 + option for name in (b"a", b"b", b"c", b"d", b"e") for option in (b"", b" flex")),
+    *(b"", b"# \xc3\xa9", b"invalid line", b"a" * 17, b"b" * 16 + b"\r"),
+]
+
+
+@settings(max_examples=500)
+@given(
+    st.lists(st.tuples(st.integers(0, 8), st.integers(0, 2), st.lists(st.sampled_from(LINES), max_size=4))),
+    st.integers(1, 40),
+)
+def test_reload_after_any_edits_equals_a_first_read(edits, block_size):
+    lines, keys_file = [], KeysFile("keys")
+    with (
+        patch.object(api_keys, "_COMPARED_BLOCK_BYTES", block_size),
+        patch.object(api_keys, "Path", lambda _: Mock(read_bytes=lambda: b"\n".join(lines))),
+    ):
+        for index, removed_count, added_lines in edits:
+            lines[index : index + removed_count] = added_lines
+            earlier_keys = dict(keys_file.keys)
+            changed_secrets, expected = keys_file.reload(), read_keys_file("keys")
+            assert (keys_file.keys, keys_file.errors) == (expected.keys, expected.errors)
+            assert changed_secrets == {secret for secret, _ in earlier_keys.items() ^ expected.keys.items()}
+
+
+async def test_edit_of_a_large_file_parses_and_sends_little(tmp_path, monkeypatch):
+    path, secrets = tmp_path / "keys", [b"sk-%048d" % index for index in range(20_000)]
+    path.write_bytes(b"\n".join(secrets))
+    grants, messages = KeyGrants(str(path)), []
+    snapshot = [message.keys for message in grants.build_snapshot()]
+    assert set().union(*snapshot) == set(secrets) and max(map(len, snapshot)) <= 2000
+    removed_secret = secrets.pop(10_000)
+    path.write_bytes(b"\n".join(secrets))
+    monkeypatch.setattr(api_keys, "split_line", split_line := Mock(wraps=api_keys.split_line))
+    task = asyncio.create_task(grants.follow_file(messages.append))
+    await wait_until(lambda: messages)
+    task.cancel()
+    assert messages == [ApiKeys(frozenset(), removed_keys=frozenset([removed_secret]))]
+    assert split_line.call_count < 2000

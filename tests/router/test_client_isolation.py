@@ -135,7 +135,7 @@ async def test_key_that_is_removed_during_an_upload_starts_no_generation(tmp_pat
         reader, writer = await plane.connect()
         writer.write(request[:-1])
         await wait_until(lambda: plane.worker._api.memory.uploads.used_bytes)
-        plane.worker._api.set_keys(ApiKeys(frozenset([OTHER_API_KEY.encode()])))
+        plane.worker._api.set_keys(ApiKeys(frozenset(), removed_keys=frozenset([API_KEY.encode()])))
         writer.write(request[-1:])
         assert list_statuses(await reader.read()) == [401]
         writer.close()

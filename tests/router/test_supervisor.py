@@ -14,6 +14,10 @@ import aiohttp
 import msgspec
 import psutil
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.protocol.control import ControllerInput
@@ -23,7 +27,6 @@ from spotmesh.router.summary import DRAINING_REASON, STARTING_REASON
 from spotmesh.router.supervisor import REPORT_INTERVAL_S, Supervisor, serve_router
 from spotmesh.router.worker_pool import _WorkerLink
 from spotmesh.runtime.admin import AdminError, call_admin
-from spotmesh.runtime.certificates import create_authority
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
 from tests.support.data_plane import API_KEY, MODEL, OTHER_API_KEY, create_config, format_request, wait_until
@@ -76,21 +79,38 @@ async def test_paused_worker_causes_a_gap_in_the_demand_reports(tmp_path):
                 await router
 
 
-@pytest.mark.parametrize("expired_name", [None, "router", "chain"])
+def create_chain(directory, chain):
+    """Return a client port's tls section. chain has each certificate's subject, issuer and remaining days."""
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
+    with open(directory / "chain.crt", "wb") as file:
+        for subject, issuer, day_count in chain:
+            names = [x509.Name.from_rfc4514_string(f"CN={name}") for name in (issuer, subject)]
+            times = [now + datetime.timedelta(count) for count in (-100, day_count)]
+            builder = x509.CertificateBuilder(*names, key.public_key(), x509.random_serial_number(), *times)
+            file.write(builder.sign(key, hashes.SHA256()).public_bytes(Encoding.PEM))
+    (directory / "chain.key").write_bytes(
+        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    )
+    return {"certificate_file": str(directory / "chain.crt"), "key_file": str(directory / "chain.key")}
+
+
+@pytest.mark.parametrize(
+    ("chain", "is_expired", "has_warning"),
+    [
+        ([("leaf", "issuer", 1), ("issuer", "root", 1)], False, False),
+        ([("leaf", "issuer", -1), ("issuer", "root", 1)], True, False),
+        ([("leaf", "issuer", 1), ("issuer", "root", -1)], True, False),
+        ([("leaf", "issuer", 1), ("issuer", "root", 1), ("root", "old root", -1)], False, True),
+        ([("leaf", "issuer", 1), ("issuer", "old root", -1), ("issuer", "root", 1)], False, True),
+    ],
+)
 async def test_expired_client_port_certificate_reaches_status_and_controllers(
-    tmp_path, monkeypatch, expired_name
+    tmp_path, chain, is_expired, has_warning
 ):
-    authority, address, reports = create_authority(tmp_path / "tls"), reserve_address(), []
-    for name in ("chain", "router"):
-        lifetime = datetime.timedelta(seconds=-1 if name == expired_name else 3600)
-        monkeypatch.setattr("spotmesh.runtime.certificates.CERTIFICATE_LIFETIME", lifetime)
-        certificate = authority.issue_server_certificate(name, ["127.0.0.1"])
-    with open(certificate.certificate_file, "a") as file:
-        file.write((tmp_path / "tls/chain.crt").read_text())
-    is_expired = expired_name is not None
+    address, reports = reserve_address(), []
     config = create_config(
         tmp_path,
-        router={"tls": msgspec.to_builtins(certificate)},
+        router={"tls": create_chain(tmp_path, chain)},
         controllers={"controller": {"address": address, "admin_address": reserve_address()}},
     )
     async with await accept_links(address, load_credentials(config.security), lambda: ControllerEnd(reports)):
@@ -99,6 +119,7 @@ async def test_expired_client_port_certificate_reaches_status_and_controllers(
             await wait_until(lambda: reports)
             assert "expired" not in reports[0].unready_reason
             assert bool(reports[0].certificate_error) == is_expired
+            assert bool(reports[0].warnings) == has_warning
             window = TrafficWindow()
             window.add_report(msgspec.structs.replace(reports[0], unready_reason=None), 0)
             assert build_router_status("r", [window]).state == ("unready" if is_expired else "ready")
@@ -159,6 +180,19 @@ async def test_every_edit_of_the_keys_file_revokes_the_keys_that_it_removes(tmp_
             await poll_until(lambda: get_status_code(config), 401)
             assert await get_status_code(config, OTHER_API_KEY) == (503 if OTHER_API_KEY in content else 401)
         assert "line 2" in await fetch_admin_text(config, "/status")
+
+
+async def test_router_starts_with_an_invalid_line_in_the_keys_file_and_reports_it(tmp_path):
+    address, reports = reserve_address(), []
+    controllers = {"controller": {"address": address, "admin_address": reserve_address()}}
+    config = create_config(tmp_path, controllers=controllers)
+    (tmp_path / "keys").write_text(f"Team Alpha\n{API_KEY}\n")
+    async with (
+        await accept_links(address, load_credentials(config.security), lambda: ControllerEnd(reports)),
+        run_router(config),
+    ):
+        (warning,) = (await wait_until(lambda: reports))[0].warnings
+    assert "line 1" in warning
 
 
 async def test_outage_reaches_the_log_status_controllers_and_load_balancer(tmp_path, caplog):

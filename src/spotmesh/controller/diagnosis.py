@@ -46,6 +46,8 @@ def list_traffic_reasons(status: ServiceStatus) -> list[str]:
 
 def list_traffic_warnings(status: ServiceStatus) -> list[str]:
     warnings = list(_describe_unready_routers(status.routers)) if _has_ready_router(status) else []
+    router_warnings = {name: "; ".join(router.warnings) or None for name, router in status.routers.items()}
+    warnings += [f"{_name_routers(names)}: {text}" for text, names in _group_names(router_warnings).items()]
     warnings += _describe_errors(status, is_service_wide=False)
     target_s = status.ttft_target_s
     ttfts = {name: router.traffic.ttft_p99_s or 0.0 for name, router in status.routers.items()}

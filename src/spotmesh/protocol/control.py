@@ -101,6 +101,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """False while the router gets the slot records from neither the store nor a controller."""
     certificate_error: str | None = None
     """Why clients that verify the router cannot connect. Others still may, so the router stays ready."""
+    warnings: list[str] = []
+    """For status: faults that need not keep the router from serving."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

@@ -108,6 +108,7 @@ class RouterStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: Literal["ready", "unready", "silent"]
     unready_reason: str | None = None
     ledger_error: str | None = None
+    warnings: list[str] = []
     traffic: TrafficStatus = TrafficStatus()
 
 

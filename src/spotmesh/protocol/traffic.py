@@ -54,6 +54,7 @@ def build_router_status(region: str, windows: Sequence[TrafficWindow]) -> Router
         state="unready" if reason else "ready",
         unready_reason=reason,
         ledger_error=report.ledger_error,
+        warnings=report.warnings,
         traffic=summarize_traffic(windows),
     )
 

@@ -42,9 +42,8 @@ class Api:
         self.is_draining = False
         self._keyless_connections: dict[HttpConnection, None] = {}
         """Oldest first."""
-        self._keys: dict[bytes, ApiKey] = {}
-        self._secrets_by_header: dict[bytes, bytes] = {}
-        """The common spelling of Authorization needs no parsing."""
+        self._keys: dict[bytes, bool] = {}
+        """Whether each secret is a flex key. There may be millions, so its ID is computed when it is used."""
         self._id_headers = [
             b"idempotency-key",
             *(name.lower().encode() for name in self.limits.request_id_headers),
@@ -58,10 +57,9 @@ class Api:
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
 
     def set_keys(self, message: ApiKeys) -> None:
-        self._keys = {
-            secret: describe_key(secret, is_flex=secret in message.flex_keys) for secret in message.keys
-        }
-        self._secrets_by_header = {b"Bearer " + secret: secret for secret in message.keys}
+        self._keys.update({secret: secret in message.flex_keys for secret in message.keys})
+        for secret in message.removed_keys:
+            self._keys.pop(secret, None)
 
     def get_unready_reason(self) -> str | None:
         """A ledger outage is not a reason: requests without an ID are still served."""
@@ -97,12 +95,10 @@ class Api:
             path = routes.normalize_path(path)
             endpoint = routes.ENDPOINTS.get(path, "")
         request.path, request.endpoint = path, endpoint
-        secret = self._secrets_by_header.get(headers.get(b"authorization", b"")) or next(
-            filter(self._keys.__contains__, routes.get_secrets(headers)), None
-        )
+        secret = next(filter(self._keys.__contains__, routes.get_secrets(headers)), None)
         request.budget = self.memory.keyless_requests
         if secret is not None:
-            request.secret, request.api_key = secret, self._keys[secret]
+            request.secret, request.api_key = secret, describe_key(secret, is_flex=self._keys[secret])
             request.budget = self.memory.uploads_by_key_id[request.api_key.id]
             self._keyless_connections.pop(connection, None)
         elif method != b"OPTIONS" and path not in routes.PROBE_PATHS:
@@ -121,8 +117,8 @@ class Api:
         headers, serial_number = request.headers, next(self._serial_numbers)
         error, client_id = request.error, None
         # The keys may have changed while the body arrived, or while the request was pipelined.
-        if api_key := self._keys.get(request.secret):
-            request.api_key = api_key
+        if (is_flex := self._keys.get(request.secret)) is not None:
+            request.api_key = ApiKey(request.api_key.id, is_flex)
         elif request.secret and request.path not in routes.PROBE_PATHS:
             error = _create_key_error()
         elif connection.unsent and connection in self._keyless_connections:

@@ -1,9 +1,8 @@
 """The API keys file. Each line is `KEY` or `KEY flex`, and `#` at the start of a word begins a comment."""
 
-import asyncio
+import codecs
 import hashlib
 import itertools
-from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -12,13 +11,7 @@ from spotmesh.protocol.openai import ApiKey
 from spotmesh.runtime.credentials import MIN_SECRET_LENGTH, is_heading
 
 FLEX_OPTION = "flex"
-RELOAD_INTERVAL_S = 0.3
-
-
-@dataclass
-class KeysFile:
-    keys: dict[bytes, ApiKey] = field(default_factory=dict, repr=False)
-    errors: list[str] = field(default_factory=list)
+_COMPARED_BLOCK_BYTES = 16 << 10
 
 
 def split_line(line: str) -> list[str]:
@@ -31,31 +24,103 @@ def describe_key(secret: bytes, *, is_flex: bool = False) -> ApiKey:
     return ApiKey(int.from_bytes(digest) >> 1, is_flex)
 
 
-def read_keys_file(path: str) -> KeysFile:
-    """Return exactly the keys that the file grants now, so that no error keeps a revoked key valid."""
-    try:
-        text = Path(path).read_text(encoding="utf-8-sig", errors="replace")
-    except OSError as error:
-        return KeysFile(errors=[f"{path}: {error.strerror}"])
-    if "\0" in text:
-        return KeysFile(errors=[f"{path}: the file is not UTF-8"])
-    result = KeysFile()
-    for line_number, line in enumerate(text.splitlines(), start=1):
+@dataclass
+class _Lines:
+    keys: dict[bytes, ApiKey] = field(default_factory=dict, repr=False)
+    repeated_secrets: set[bytes] = field(default_factory=set, repr=False)
+    invalid_line_numbers: list[int] = field(default_factory=list)
+
+
+def _parse_lines(content: bytes) -> _Lines:
+    result = _Lines()
+    for line_number, line in enumerate(content.decode(errors="replace").splitlines(), start=1):
         if not (words := split_line(line)):
             continue
-        secret, *options = words
-        if is_heading(secret) and options in ([], [FLEX_OPTION]):
+        word, *options = words
+        has_valid_options = options in ([], [FLEX_OPTION])
+        if has_valid_options and is_heading(word):
             continue
-        if len(secret) >= MIN_SECRET_LENGTH and secret.isascii() and options in ([], [FLEX_OPTION]):
-            result.keys[secret.encode()] = describe_key(secret.encode(), is_flex=bool(options))
+        if has_valid_options and len(word) >= MIN_SECRET_LENGTH and word.isascii():
+            if (secret := word.encode()) in result.keys:
+                result.repeated_secrets.add(secret)
+            result.keys[secret] = describe_key(secret, is_flex=bool(options))
         else:
-            result.errors.append(
-                f"{path}, line {line_number}: expected a key of {MIN_SECRET_LENGTH} or more ASCII characters "
-                f"without spaces, optionally followed by {FLEX_OPTION!r}"
-            )
-    if not result.keys and not result.errors:
-        result.errors.append(f"{path}: the file contains no key")
+            result.invalid_line_numbers.append(line_number)
     return result
+
+
+def _trim_common_lines(old: bytes, new: bytes) -> tuple[bytes, bytes]:
+    """Remove from both the lines at their start and end that they share, except for about one block."""
+    size, step = min(len(old), len(new)), _COMPARED_BLOCK_BYTES
+    start = end_size = 0
+    while start + step <= size and old.startswith(new[start : start + step], start):
+        start += step
+    while start + end_size + step <= size and old.endswith(
+        new[len(new) - end_size - step : len(new) - end_size], 0, len(old) - end_size
+    ):
+        end_size += step
+    start = new.rfind(b"\n", 0, start) + 1
+    newline_index = new.find(b"\n", len(new) - end_size)
+    end_size = len(new) - newline_index if newline_index >= 0 else 0
+    return old[start : len(old) - end_size], new[start : len(new) - end_size]
+
+
+class KeysFile:
+    """Has exactly the keys that the file granted at the last read, so that no error keeps a revoked one."""
+
+    def __init__(self, path: str) -> None:
+        self.errors: list[str] = []
+        self._path = path
+        self._content = b""
+        self._lines = _Lines()
+
+    @property
+    def keys(self) -> dict[bytes, ApiKey]:
+        return self._lines.keys
+
+    def reload(self) -> set[bytes]:
+        """Read the file, and return the secrets that it has added, removed or moved to another tier."""
+        path = self._path
+        try:
+            content = Path(path).read_bytes().removeprefix(codecs.BOM_UTF8)
+            problem = "the file contains no key"
+        except OSError as error:
+            content, problem = b"", str(error.strerror)
+        if b"\0" in content:
+            content, problem = b"", "the file is not UTF-8"
+        changed_secrets = set() if content == self._content else self._apply_content(content)
+        self.errors = [
+            f"{path}, line {line_number}: expected a key of {MIN_SECRET_LENGTH} or more ASCII characters "
+            f"without spaces, optionally followed by {FLEX_OPTION!r}"
+            for line_number in self._lines.invalid_line_numbers
+        ] or ([] if self.keys else [f"{path}: {problem}"])
+        return changed_secrets
+
+    def _apply_content(self, content: bytes) -> set[bytes]:
+        """Parse only the edited lines if their effect depends on no other. A million lines take seconds."""
+        old, new = map(_parse_lines, _trim_common_lines(self._content, content))
+        lines, self._content = self._lines, content
+        if (
+            lines.invalid_line_numbers
+            or new.invalid_line_numbers
+            or not lines.repeated_secrets.isdisjoint(old.keys)
+            or any(secret in lines.keys and secret not in old.keys for secret in new.keys)
+        ):
+            old, new = lines, _parse_lines(content)
+            self._lines = new
+        else:
+            for secret in old.keys:
+                del lines.keys[secret]
+            lines.keys.update(new.keys)
+            lines.repeated_secrets |= new.repeated_secrets
+        secrets = itertools.chain(old.keys, new.keys)
+        return {secret for secret in secrets if old.keys.get(secret) != new.keys.get(secret)}
+
+
+def read_keys_file(path: str) -> KeysFile:
+    keys_file = KeysFile(path)
+    keys_file.reload()
+    return keys_file
 
 
 def load_api_keys(path: str) -> dict[bytes, ApiKey]:
@@ -64,22 +129,3 @@ def load_api_keys(path: str) -> dict[bytes, ApiKey]:
     if keys_file.errors:
         raise ConfigError(keys_file.errors[0])
     return keys_file.keys
-
-
-async def watch_keys_file(path: str, current: KeysFile) -> AsyncIterator[KeysFile]:
-    """Yield each change. A key is granted or revoked once two consecutive reads agree about that key.
-
-    So a rewrite in place is not seen, and changes of other lines delay nothing.
-    """
-    latest = current
-    while True:
-        await asyncio.sleep(RELOAD_INTERVAL_S)
-        previous, latest = latest, read_keys_file(path)
-        keys = {
-            secret: key
-            for secret, key in (previous.keys | latest.keys).items()
-            if secret in current.keys or (secret in previous.keys and secret in latest.keys)
-        }
-        confirmed = KeysFile(keys, latest.errors if latest.errors == previous.errors else current.errors)
-        if confirmed != current:
-            yield (current := confirmed)

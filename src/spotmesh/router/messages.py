@@ -7,8 +7,11 @@ from spotmesh.router.directory import DirectoryUpdate
 
 
 class ApiKeys(msgspec.Struct, tag=True):
+    """A change of the granted keys. Those that it does not name stay as they are."""
+
     keys: frozenset[bytes]
     flex_keys: frozenset[bytes] = frozenset()
+    removed_keys: frozenset[bytes] = frozenset()
 
 
 class WorkerReport(msgspec.Struct):

@@ -20,16 +20,16 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.replicas import REPLICAS_PATH
 from spotmesh.protocol.status import RouterStatus
 from spotmesh.protocol.traffic import TrafficWindow, build_router_status
-from spotmesh.router.api_keys import KeysFile, load_api_keys, watch_keys_file
 from spotmesh.router.counters import Counters
 from spotmesh.router.directory import Directory
-from spotmesh.router.messages import ApiKeys, SupervisorMessage, WorkerReport
+from spotmesh.router.key_grants import KeyGrants
+from spotmesh.router.messages import SupervisorMessage, WorkerReport
 from spotmesh.router.metrics import collect_router_metrics
 from spotmesh.router.request_log import RequestLog
 from spotmesh.router.siblings import claim_address
 from spotmesh.router.summary import DRAINING_REASON, RouterSummary
 from spotmesh.router.worker_pool import WorkerPool
-from spotmesh.runtime.admin import read_expiry_times, serve_admin
+from spotmesh.runtime.admin import read_chain_expiry_time, read_expiry_times, serve_admin
 from spotmesh.runtime.credentials import create_tls_context, load_credentials
 from spotmesh.runtime.link import Link, TrackedLink, maintain_link
 from spotmesh.runtime.process import LoopFactory
@@ -39,6 +39,7 @@ from spotmesh.store.factory import open_store
 REPORT_INTERVAL_S = 1.0
 SUCCESSOR_POLL_INTERVAL_S = 0.2
 EXPIRED_REASON = "a certificate of the client port has expired; replace it and restart the router"
+EXPIRED_ANCESTOR_WARNING = "the client port's chain has an expired certificate, which some clients may need"
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +63,7 @@ class Supervisor:
         self._name = name
         self._router = config.routers[name]
         self._credentials = load_credentials(config.security)
-        self._keys_file = KeysFile(load_api_keys(config.security.api_keys_file))
+        self._key_grants = KeyGrants(config.security.api_keys_file)
         self._draining = asyncio.Event()
         self._pool = WorkerPool(
             config, name, self._credentials, loop_factory, self._get_initial_messages, self._add_report
@@ -75,7 +76,8 @@ class Supervisor:
         self._instance_id = secrets.token_hex(8)
         self._traffic = TrafficWindow()
         self._request_log = RequestLog(name)
-        self._certificate_expires_at = math.inf
+        self._certificate_expires_at = self._first_expiry_at = math.inf
+        """When verifying clients fail, and when any certificate in the client port's file expires."""
 
     async def run(self) -> None:
         """Serve until cancelled, then wait for the workers to finish their streams."""
@@ -89,7 +91,7 @@ class Supervisor:
             background = [tasks.create_task(self._directory.follow_store())]
             background.append(tasks.create_task(self._follow_peers()))
             background.append(tasks.create_task(self._report_demand()))
-            background.append(tasks.create_task(self._reload_api_keys()))
+            background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
             for controller in self._config.controllers.values():
                 link = maintain_link(
                     controller.address, self._credentials, lambda: _ControllerLink(self._controller_links)
@@ -179,7 +181,8 @@ class Supervisor:
         """Fail here, with the cause, instead of in every worker."""
         if self._router.tls:
             create_tls_context(self._router.tls, is_server=True)
-            self._certificate_expires_at = min(read_expiry_times(self._router.tls.certificate_file))
+            self._certificate_expires_at = read_chain_expiry_time(self._router.tls.certificate_file)
+            self._first_expiry_at = min(read_expiry_times(self._router.tls.certificate_file))
         service_id = hmac.digest(self._credentials.cluster_token, self._config.name.encode(), "sha256")[
             :4
         ].hex()
@@ -200,10 +203,11 @@ class Supervisor:
                 raise ConfigError(f"routers.{self._name}.worker_cpus: CPU {cpu} is not available") from None
             os.sched_setaffinity(0, own_cpus)
 
-    def _get_initial_messages(self) -> list[SupervisorMessage]:
-        if not self._directory.is_loaded:
-            return [self._build_keys_message()]
-        return [self._build_keys_message(), self._directory.build_snapshot()]
+    def _get_initial_messages(self) -> Iterator[SupervisorMessage]:
+        """A worker listens only after the directory has arrived, and so has all keys by then."""
+        yield from self._key_grants.build_snapshot()
+        if self._directory.is_loaded:
+            yield self._directory.build_snapshot()
 
     def _add_report(self, report: WorkerReport) -> None:
         self._all_counters.add(report.counters)
@@ -211,18 +215,6 @@ class Supervisor:
         self._recent_counters.sampled_ids += report.counters.sampled_ids
         counters = report.counters
         self._request_log.write_events(counters.events, counters.dropped_event_count, time.monotonic())
-
-    def _build_keys_message(self) -> ApiKeys:
-        keys = self._keys_file.keys
-        return ApiKeys(frozenset(keys), frozenset(secret for secret, key in keys.items() if key.is_flex))
-
-    async def _reload_api_keys(self) -> None:
-        async for keys_file in watch_keys_file(self._config.security.api_keys_file, self._keys_file):
-            self._keys_file = keys_file
-            self._pool.broadcast(self._build_keys_message())
-            for error in self._keys_file.errors:
-                logger.error("%s", error)
-            logger.info("loaded %d API keys", len(self._keys_file.keys))
 
     async def _wait_for_worker_reports(self) -> None:
         """Wait for REPORT_INTERVAL_S, and longer while any worker has not reported since the call.
@@ -242,8 +234,10 @@ class Supervisor:
             report = self._summarize().build_demand_report(
                 counters, time.monotonic() - started_at, self._instance_id, self._directory.has_recent_entries
             )
-            if self._is_certificate_expired():
-                report = msgspec.structs.replace(report, certificate_error=EXPIRED_REASON)
+            certificate_error = EXPIRED_REASON if self._is_certificate_expired() else None
+            report = msgspec.structs.replace(
+                report, certificate_error=certificate_error, warnings=self._list_warnings()
+            )
             self._traffic.add_report(report, time.monotonic())
             for link in self._controller_links:
                 link.send(report)
@@ -257,6 +251,10 @@ class Supervisor:
         """This does not fail /readyz: a balancer that verifies no certificate would drop every router."""
         return time.time() > self._certificate_expires_at
 
+    def _list_warnings(self) -> list[str]:
+        has_expired_ancestor = self._first_expiry_at < time.time() <= self._certificate_expires_at
+        return [*self._key_grants.errors[:1], *[EXPIRED_ANCESTOR_WARNING] * has_expired_ancestor]
+
     def _get_unready_reason(self) -> str | None:
         return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
 
@@ -264,7 +262,7 @@ class Supervisor:
         return build_router_status(self._router.region, [self._traffic])
 
     def _get_degraded_reasons(self) -> list[str]:
-        errors = [*self._keys_file.errors[:1], *[EXPIRED_REASON] * self._is_certificate_expired()]
+        errors = [*self._key_grants.errors[:1], *[EXPIRED_REASON] * self._is_certificate_expired()]
         reasons = self._summarize().get_degraded_reasons(self._build_router_status().traffic)
         return reasons + [f"router {self._name}: {error}" for error in errors]
 

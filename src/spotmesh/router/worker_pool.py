@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import multiprocessing
 import os
 import socket
@@ -33,6 +34,8 @@ logger = logging.getLogger(__name__)
 class _WorkerLink(Link[WorkerReport]):
     decoder = msgspec.msgpack.Decoder(WorkerReport)
     max_silent_intervals = 60
+    max_write_buffer_bytes = math.inf
+    """A new worker gets all API keys at once. One that stops reading is silent too."""
 
     def __init__(self, pool: "WorkerPool", index: int) -> None:
         super().__init__()

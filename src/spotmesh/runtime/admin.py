@@ -6,7 +6,7 @@ import hmac
 import logging
 from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import aiohttp
 from aiohttp import web
@@ -26,6 +26,9 @@ from spotmesh.config.security import CertificateConfig, SecurityConfig
 from spotmesh.runtime.credentials import STORE_ACCESS_NAME, create_tls_context, read_secrets
 from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.sockets import explain_listen_error
+
+if TYPE_CHECKING:
+    from cryptography import x509
 
 PROBE_PATHS = ("/healthz", "/readyz")
 
@@ -69,13 +72,27 @@ def _extract_token(request: web.Request) -> bytes:
     return b""
 
 
-def read_expiry_times(certificate_file: str) -> list[float]:
-    """Return a timestamp for each certificate in the file."""
+def _read_certificates(certificate_file: str) -> "list[x509.Certificate]":
     # cryptography adds about 10 MB, which a process without TLS does not need.
     from cryptography import x509
 
-    certificates = x509.load_pem_x509_certificates(Path(certificate_file).read_bytes())
-    return [item.not_valid_after_utc.timestamp() for item in certificates]
+    return x509.load_pem_x509_certificates(Path(certificate_file).read_bytes())
+
+
+def read_expiry_times(certificate_file: str) -> list[float]:
+    """Return a timestamp for each certificate in the file."""
+    return [item.not_valid_after_utc.timestamp() for item in _read_certificates(certificate_file)]
+
+
+def read_chain_expiry_time(certificate_file: str) -> float:
+    """Return when the leaf expires, or the last intermediate certificate of its issuer if that is earlier.
+
+    A client may not need those above the issuer, such as a cross-certificate of a root that it trusts.
+    """
+    leaf, *others = _read_certificates(certificate_file)
+    issuers = [item for item in others if item.subject == leaf.issuer != item.issuer]
+    issuer_expiry = max(item.not_valid_after_utc for item in issuers or [leaf])
+    return min(leaf.not_valid_after_utc, issuer_expiry).timestamp()
 
 
 def _register_certificate_expiry(registry: CollectorRegistry, certificate_files: Iterable[str]) -> None:

@@ -57,6 +57,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
     heartbeat_interval_s = 1.0
     max_silent_intervals = 4
     """Silence is counted in timer ticks, not seconds, so that a paused process does not blame its peers."""
+    max_write_buffer_bytes: float = MAX_WRITE_BUFFER_BYTES
     accepts_replicas = False
     """Whether the peer may have a replica's certificate."""
 
@@ -199,7 +200,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         self.silent_interval_count += 1
         if (
             self.silent_interval_count > self.max_silent_intervals
-            or self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
+            or self._transport.get_write_buffer_size() > self.max_write_buffer_bytes
         ):
             self.close()
             return
