@@ -179,6 +179,12 @@ def issue_certificate(directory, kind, *options, authority="ca"):
     return MutualTlsConfig(*(str(output_directory / file) for file in files))
 
 
+@pytest.mark.parametrize("host", ["name:443", "https://name", "two names", "[::1]"])
+def test_certificate_host_must_be_a_bare_name_or_address(tmp_path, host):
+    with pytest.raises(ConfigError, match="neither an IP address nor"):
+        issue_certificate(tmp_path, "server", "--host", host)
+
+
 def perform_handshake(client_config, server_config, server_name=INTERNAL_SERVER_NAME):
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     client_context = create_tls_context(client_config, is_server=False)

@@ -17,7 +17,7 @@ from spotmesh.policy.base import Snapshot
 from spotmesh.policy.factory import create_policy
 from spotmesh.providers.base import load_provider_module
 from spotmesh.router.api_keys import load_api_keys
-from spotmesh.runtime.admin import read_expiry_times
+from spotmesh.runtime.admin import read_chain_expiry_time
 from spotmesh.runtime.credentials import (
     INTERNAL_SERVER_NAME,
     Credentials,
@@ -55,7 +55,7 @@ def _check_client_port_certificates(config: ServiceConfig) -> None:
     for name, router in config.routers.items():
         if router.tls and os.access(router.tls.key_file, os.R_OK):
             create_tls_context(router.tls, is_server=True)
-            if read_expiry_times(router.tls.certificate_file)[0] < time.time():
+            if read_chain_expiry_time(router.tls.certificate_file) < time.time():
                 raise ConfigError(f"routers.{name}.tls.certificate_file has expired")
 
 

@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -37,7 +38,7 @@ def _parse_host(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
-        if not host or not host.isascii():
+        if not re.fullmatch(r"[\w.*-]+", host, re.ASCII):
             raise ConfigError(f"host {host!r} is neither an IP address nor an ASCII DNS name") from None
         return x509.DNSName(host)
 
