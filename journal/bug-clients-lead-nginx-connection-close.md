@@ -11,7 +11,12 @@ request, neither SDK raised when the worker was killed. It also repeated behind 
 Anthropic's (0.39, 0.60, 1.25) then raised behind both proxies, with a reload or the client's header (one run each). Before, the five that use
 `fetch` were silent. nginx's HTTP proxy remains unsafe for them.
 
-**Test.** `test_fetch_of_node_sees_the_cut_of_a_stream` in `tests/deploy/test_proxy_endings.py`.
+**Open.** The remaining fault is in the client, and [undici has fixed it](https://github.com/nodejs/undici/pull/5273). Against a response with `Connection: close` and no last chunk,
+undici 6.26.0, 7.26.0 and 8.3.0 raise, and 6.25.0, 7.25.0 and 8.2.0 do not. Node 26.10 raises; 20.20, 22.22 and 24.16 do not. A dead router can send nothing, and the
+proxy chooses the framing, so only the bytes sent before the failure could help an older client. Those attempts are below.
+
+**Test.** `test_fetch_of_node_sees_the_cut_of_a_stream` in `tests/deploy/test_proxy_endings.py`. The test after it runs nginx's HTTP proxy, and is expected to fail
+with an older Node. It passes with Node 26.10.
 
 **Cost.** nginx balances connections instead of requests, and the routers terminate TLS.
 
@@ -22,5 +27,6 @@ Anthropic's (0.39, 0.60, 1.25) then raised behind both proxies, with a reload or
 - Ending every write with an unfinished `event: error` and a byte order mark, which the next write discards. The SDKs read it as an
   event at the end of the body. It worked behind nginx's HTTP proxy for Anthropic's SDKs and OpenAI's 6.0. But 7.83 ignores an event without
   data, and by its source 5.0 would misread the next event. A `data` field cannot be discarded, and would break relays that split on blank lines.
+- A `Content-Length`, whose shortfall every undici reports: the length is not known when the head is sent.
 - TLS termination in nginx's TCP proxy: `close_notify` became a half-close, so a client that had hung up kept its request running.
 - HAProxy's `option http-pretend-keepalive`, and setting `Connection: keep-alive`: it still sent `close`.

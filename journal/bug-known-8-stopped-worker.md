@@ -15,6 +15,7 @@ tick of 1 s ends the worker. Its first limit, 6 s, would need a kill within 5 s,
 
 **Open.** A connection that reaches a frozen router waits in the accept queue, which the main process holds. Killing that process too would
 leave the router down without a service manager. The freezer of cgroup v1 also delays SIGKILL.
+`test_connection_to_a_frozen_router_ends` is expected to fail.
 
 **Not kept.** HAProxy's `shutdown-sessions`, which would also end a draining router's streams. `setitimer`: a stopped process
 does not act on SIGALRM.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the first certificate of the file was checked.
 
-**Fix.** The whole chain counts.
+**Fix.** The leaf's issuer counts too.
 
 **Test.** `test_expired_client_port_certificate_reaches_status_and_controllers` in tests/router/test_supervisor.py.
 
-**Cost.** An expired intermediate that clients do not need also makes status degraded.
+**Cost.** The first version counted the whole file, which caused [operators-3](bug-operators-3-expired-cross-certificate.md).

@@ -10,7 +10,7 @@ verify nothing were still served (mounts-5). It also ignored intermediates (moun
 
 **Test.** `test_expired_client_port_certificate_reaches_status_and_controllers` in `tests/router/test_supervisor.py`.
 
-**Cost.** An expired intermediate that clients do not need also makes status degraded. 0.2.0's controllers ignore the new field.
+**Cost.** 0.2.0's controllers ignore the new field.
 
 **Not kept.** Failing `/readyz`: behind a balancer that verifies no certificate, that would turn a working service into an outage.
 

@@ -29,6 +29,8 @@ from tests.support.store_members import REPOSITORY_DIRECTORY
 
 HAPROXY_CONFIG = (REPOSITORY_DIRECTORY / "deploy/haproxy.cfg").read_text()
 NGINX_STREAM_MODULE = Path("/usr/lib/nginx/modules/ngx_stream_module.so")
+TCP_ESTABLISHED, KEEP_ALIVE_TIMER = "01", "02"
+"""As /proc/net/tcp shows them."""
 FETCH_SCRIPT = """
 console.log("started");
 await new Promise((resolve) => process.stdin.once("data", resolve));
@@ -46,16 +48,32 @@ def prepare_haproxy(text, directory, address, router_address):
     return ["haproxy", "-n", "100", "-f", str(directory / "haproxy.cfg")]
 
 
+def format_nginx_command(directory, text):
+    (directory / "nginx.conf").write_text(
+        f"load_module {NGINX_STREAM_MODULE}; daemon off; pid nginx.pid; events {{}} {text}"
+    )
+    return ["nginx", "-e", "stderr", "-p", str(directory), "-c", "nginx.conf"]
+
+
+def prepare_nginx_http(directory, address, router_address):
+    """Not a documented set-up. keepalive_timeout adds "Connection: close", as every reload does."""
+    temp_paths = [f"{name}_temp_path temp;" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")]
+    text = f"""
+        http {{ access_log off; {" ".join(temp_paths)} server {{
+            listen {address} ssl; ssl_certificate server.crt; ssl_certificate_key server.key;
+            keepalive_timeout 0;
+            location / {{ proxy_pass http://{router_address}; proxy_http_version 1.1; proxy_buffering off; }}
+        }} }}"""
+    return format_nginx_command(directory, text)
+
+
 def prepare_nginx(directory, address, router_address, second_address=None):
     guide = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
     text = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1]
     text = text.replace("listen 443", f"listen {address}")
     text = text.replace("router-1.example.com:8400", router_address)
     text = text.replace("router-2.example.com:8400", second_address or router_address)
-    (directory / "nginx.conf").write_text(
-        f"load_module {NGINX_STREAM_MODULE}; daemon off; pid nginx.pid; events {{}} {text}"
-    )
-    return ["nginx", "-e", "stderr", "-p", str(directory), "-c", "nginx.conf"]
+    return format_nginx_command(directory, text)
 
 
 @pytest.fixture
@@ -66,12 +84,16 @@ def haproxy_config():
 @pytest.fixture(params=[pytest.param(name, marks=pytest.mark.external) for name in ("haproxy", "nginx")])
 async def proxy(request, tmp_path, haproxy_config):
     """Yield the data plane, a session for the proxy, and the proxy's URL and process."""
-    if request.param == "nginx" and not NGINX_STREAM_MODULE.exists():
+    if "nginx" in request.param and not NGINX_STREAM_MODULE.exists():
         pytest.skip("requires nginx with its stream module")
     authority, address = create_authority(tmp_path), reserve_address()
     authority.issue_server_certificate("server", ["127.0.0.1"])
     (tmp_path / "api.pem").write_text("".join((tmp_path / f"server.{x}").read_text() for x in ("crt", "key")))
-    prepare_proxy = prepare_nginx if request.param == "nginx" else partial(prepare_haproxy, haproxy_config)
+    prepare_proxy = {
+        "haproxy": partial(prepare_haproxy, haproxy_config),
+        "nginx": prepare_nginx,
+        "nginx_http": prepare_nginx_http,
+    }[request.param]
     tls = {"certificate_file": str(tmp_path / "server.crt"), "key_file": str(tmp_path / "server.key")}
     router = {"tls": tls} if request.param == "nginx" else {}
     url, headers = f"https://{address}", {"Authorization": f"Bearer {API_KEY}"}
@@ -175,14 +197,14 @@ async def reload_before_head(proxy):
     start_request()
 
 
-@pytest.mark.parametrize("trigger", ["reload", "connection_close"])
-async def test_fetch_of_node_sees_the_cut_of_a_stream(tmp_path, proxy, trigger):
+async def cut_stream_of_fetch(tmp_path, proxy, trigger):
+    """Return what FETCH_SCRIPT prints about the stream's end."""
     plane, _, url, _ = proxy
     if not shutil.which("node"):
         pytest.skip("requires node")
     body = json.dumps({"model": MODEL, "prompt": "a", "max_tokens": 30_000, "stream": True})
     headers = {"Authorization": f"Bearer {API_KEY}"} | (
-        {} if trigger == "reload" else {"Connection": "close"}
+        {"Connection": "close"} if trigger == "connection_close" else {}
     )
     node = await asyncio.create_subprocess_exec(
         *("node", "--input-type=module", "--eval", FETCH_SCRIPT, f"{url}/v1/completions"),
@@ -197,7 +219,36 @@ async def test_fetch_of_node_sees_the_cut_of_a_stream(tmp_path, proxy, trigger):
     assert await node.stdout.readline() == b"200\n"
     for connection in list(plane.worker._api.connections):
         connection.close()
-    assert (await node.communicate())[0] == b"raised\n"
+    return (await node.communicate())[0]
+
+
+@pytest.mark.parametrize("trigger", ["reload", "connection_close"])
+async def test_fetch_of_node_sees_the_cut_of_a_stream(tmp_path, proxy, trigger):
+    assert await cut_stream_of_fetch(tmp_path, proxy, trigger) == b"raised\n"
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("proxy", ["nginx_http"], indirect=True)
+async def test_fetch_of_node_sees_the_cut_behind_a_proxy_that_adds_connection_close(request, tmp_path, proxy):
+    output = await cut_stream_of_fetch(tmp_path, proxy, None)
+    # Not strict: a Node with undici 6.26, 7.26, 8.3 or later passes.
+    request.applymarker(
+        pytest.mark.xfail(reason="clients-lead-nginx: older fetch ignores a missing last chunk")
+    )
+    assert output == b"raised\n"
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("proxy", ["nginx"], indirect=True)
+async def test_nginx_probes_its_connections_to_a_router(proxy):
+    """Otherwise it would never notice that a router's machine has vanished."""
+
+    def list_timers():
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+        return [row[5][:2] for row in rows if row[2] == router_address and row[3] == TCP_ESTABLISHED]
+
+    router_address = f"0100007F:{split_address(proxy[0].address)[1]:04X}"
+    await wait_until(lambda: KEEP_ALIVE_TIMER in list_timers(), 10)
 
 
 @pytest.mark.external
@@ -262,6 +313,10 @@ async def test_nginx_uses_a_restarted_router_when_the_other_stops(tmp_path):
         for router_address in router_addresses:
             async with await asyncio.start_server(greet_client, *split_address(router_address)):
                 assert [await read_greeting() for _ in range(4)] == [b"hello"] * 4
+
+
+def test_haproxy_notices_a_restarted_router_before_the_next_one_can_be_stopped():
+    assert re.search(r"default-server .* downinter \d\dms .* rise 1 ", HAPROXY_CONFIG)
 
 
 def test_haproxy_waits_for_four_attempts_at_the_longest_answer():

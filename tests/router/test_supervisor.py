@@ -7,6 +7,7 @@ import os
 import select
 import signal
 import socket
+import time
 from functools import partial
 from unittest.mock import Mock
 
@@ -316,6 +317,24 @@ async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, is_mai
                 os.kill(pid, signal.SIGCONT)
 
 
+@pytest.mark.xfail(
+    reason="known-8: the main process holds the accept queue", raises=AssertionError, strict=True
+)
+async def test_connection_to_a_frozen_router_ends(tmp_path, monkeypatch):
+    """The main process runs in this event loop, so the blocking calls stop it."""
+    monkeypatch.setattr("spotmesh.router.worker_pool.WATCHDOG_TIMEOUT_S", 3)
+    config = create_config(tmp_path)
+    async with run_router(config):
+        worker = psutil.Process(await wait_for_worker_pid(config))
+        worker.suspend()
+        while worker.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE):
+            time.sleep(0.01)
+        with socket.create_connection(split_address(config.routers["router"].address)) as client:
+            while worker.status() != psutil.STATUS_ZOMBIE:
+                time.sleep(0.01)
+            assert block_until_readable(client, 0.5)
+
+
 @pytest.mark.parametrize("key", ["address", "admin_address"])
 async def test_router_of_another_service_cannot_share_a_port(tmp_path, key):
     config = create_config(tmp_path)
@@ -332,6 +351,14 @@ async def test_streams_of_a_replaced_worker_count_until_they_end(tmp_path):
     link.handle_message(Mock(unready_reason=DRAINING_REASON, stream_count=20, counters=Counters()))
     summary = supervisor._summarize()
     assert (summary.open_stream_count, summary.get_unready_reason()) == (20, STARTING_REASON)
+    await supervisor._store.close()
+
+
+async def test_router_that_does_not_listen_yet_leaves_its_exclusion_to_the_health_check(tmp_path):
+    """HAProxy polls the weight less often, and would keep a "drain" after the router has become ready."""
+    supervisor, writer = Supervisor(create_config(tmp_path), "router", None), Mock()
+    supervisor._write_weight(None, writer)
+    writer.write.assert_called_once_with(b"ready up 1%\n")
     await supervisor._store.close()
 
 

@@ -170,11 +170,15 @@ class Supervisor:
         return await _is_listening(*split_address(self._router.address))
 
     def _write_weight(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """Answer HAProxy's agent-check."""
-        if self._draining.is_set() or self._summarize().get_outage_reason():
+        """Answer HAProxy's agent-check.
+
+        Until a worker listens, the health check excludes this router. A "drain" would outlast its start.
+        """
+        weight = self._pool.get_weight()
+        if self._draining.is_set() or (weight and self._summarize().get_outage_reason()):
             writer.write(b"drain\n")
         else:
-            writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))
+            writer.write(b"ready up %d%%\n" % max(1, round(100 * weight)))
         writer.close()
 
     def _check_listener(self, stack: contextlib.ExitStack) -> None:

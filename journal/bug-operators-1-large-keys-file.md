@@ -1,0 +1,15 @@
+# A large API keys file delayed revocations, stalled streams and ended workers
+
+**Found.** An independent model tester found it. With 100,000 keys a change took 2.3 s and stalled all streams for 0.6 s. With 2 million,
+every worker exited at its start.
+
+**Cause.** The main process parsed the whole file every 0.3 s on its event loop, and sent all keys in one frame. Each worker hashed them all again.
+
+**Fix.** A thread compares the file with its last content, and parses only the lines between the common start and end. Workers get differences of
+at most 2,000 keys per frame, and hash a key when it is used.
+
+**Test.** `test_edit_of_a_large_file_parses_and_sends_little` and `test_reload_after_any_edits_equals_a_first_read` in `tests/router/test_api_keys.py`.
+
+**Cost.** A request hashes its key. A change of a key's tier takes two reads, as its removal does.
+
+**Open.** The whole file is still parsed when it has an invalid line, when a key near the edit is listed twice, or when both of its ends change.
