@@ -13,7 +13,7 @@ but after 45 s give way to a rollout, a cordon or a successor that needs the slo
 blocks the routers would be replaced until `max_replicas`. Both have an answer. Each replica has a home worker that always dials it, so a missing link is
 evidence while every router is ready and reads the slot records. And a replica is judged only while another of its zone, and one of its revision, have
 links. After 20 s of that it no longer counts. It gives way after 45 s like an unreachable zone, and otherwise ends after `silent_replica_timeout_s` plus a load time.
-While a configured router is down, such a replica still counts, and status warns of it.
+While a configured router is down, such a replica of a large fleet still counts (fleets-6), and status warns of it.
 
 **Tests.** tests/controller/test_unreachable_zones.py.
 On real processes with one replica's port blocked, routers stayed at 5 of a floor of 6, and now regain it within 70 s, also at `max_replicas`.

@@ -511,3 +511,52 @@ def test_revision_that_boots_in_one_cloud_keeps_the_reserve_for_its_loss(start_w
     world.markets["r1"].reclaim_machine(world.markets["r1"].machines[0], 0)
     world.run_for(1)
     world.run_until(has_reserve, 70)
+
+
+def build_two_cloud_config(**options):
+    """r0 and r1 share a cloud."""
+    config = build_config(1, min_ready_replicas=4, max_replicas=40, **options)
+    regions = config.regions | {"r1": config.regions["r0"]}
+    return replace(config, regions={name: replace(item, zones=["a", "b"]) for name, item in regions.items()})
+
+
+@pytest.mark.parametrize("policy", ["risk", "on-demand"])
+@pytest.mark.parametrize("lacks_demand", [False, True])
+def test_two_failed_boots_suspend_a_rollout_only_briefly_during_a_stockout(start_world, policy, lacks_demand):
+    def break_machine(machine):
+        if sum(item.identity.revision == "2" for item in world.list_machines()) in (3, 4):
+            machine.ready_at, machine.engine_error = math.inf, "exit code 1"
+
+    world = start_world(build_two_cloud_config(policy=policy), is_converged=False)
+    set_capacity(world, "r2", 0)
+    for region in ("r0", "r1"):
+        world.markets[region].on_launch = break_machine
+        set_capacity(world, region, 2)
+    world.run_for(60)
+    world.change_settings(revision="2")
+    world.run_until(lambda: sum(item.ready_at == math.inf for item in world.list_machines()) == 2, 100)
+    if lacks_demand:
+        world.demand_replicas = 12
+    world.run_for(100)
+    world.demand_replicas = 1
+    world.run_until(lambda: list_revisions(world) == {"2"}, 300)
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("seed", range(2))
+def test_replicas_of_a_sold_out_cloud_block_no_rollout_or_cordon_in_another(start_world, policy, seed):
+    def list_machines(*regions):
+        return [item for item in world.list_running_machines() if item.identity.offering.region in regions]
+
+    world = start_world(build_two_cloud_config(policy=policy), seed=seed)
+    for machine in list_machines("r0", "r1"):
+        world.markets[machine.identity.offering.region].reclaim_machine(machine, 0)
+    world.run_for(40)
+    set_capacity(world, "r2", 0)
+    world.change_settings(revision="2")
+    world.run_until(lambda: {item.identity.revision for item in list_machines("r0", "r1")} == {"2"}, 200)
+    world.change_settings(cordon_region="r0")
+    world.run_until(lambda: not list_machines("r0"), 100)
+    assert len(list_machines("r1")) >= 4 and len(list_machines("r2")) == 4
+    set_capacity(world, "r2", 100)
+    world.run_until(lambda: list_revisions(world) == {"2"}, 200)

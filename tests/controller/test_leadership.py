@@ -222,6 +222,21 @@ def test_two_isolated_controllers_leave_the_lease_to_a_third(start_world, seed, 
     assert count_terms(world) <= 3
 
 
+@pytest.mark.parametrize(("restart_after_s", "expected_term_count"), [(1, 1), (12, 2)])
+def test_isolated_controller_that_has_yielded_keeps_no_later_term(
+    start_world, restart_after_s, expected_term_count
+):
+    controllers = {f"controller-{index}": ControllerConfig("", "") for index in range(2)}
+    world = start_world(build_config(controllers=controllers))
+    isolated = world.leader
+    isolated.unreachable_peers |= {"controllers", *world.markets}
+    world.run_for(40)
+    world.leader.crash(restart_after_s)
+    world.run_for(40)
+    assert world.leader not in (None, isolated)
+    assert isolated.candidate.counters.term_count == expected_term_count
+
+
 def test_last_controller_terminates_silent_machines_although_it_offers_its_lease(start_world):
     controllers = {f"controller-{index}": ControllerConfig("", "") for index in range(2)}
     world = start_world(

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.router import RouterConfig
+from spotmesh.router.subset import MIN_LINK_COUNT
 from tests.support.control_plane.world import build_config
 from tests.support.policy import POLICY_NAMES
 
@@ -67,15 +68,21 @@ def test_unreachable_replicas_block_no_rollout_or_cordon(start_world, change):
     world.run_until(lambda: not any(machine.is_running for machine in machines), 30)
 
 
-@pytest.mark.parametrize("is_router_stopped", [False, True])
-def test_zone_without_links_is_unreachable_only_while_every_router_serves(start_world, is_router_stopped):
+@pytest.mark.parametrize(
+    ("replica_count", "is_router_stopped", "expected_count"),
+    [(6, False, 7), (6, True, 7), (42, False, 49), (42, True, 42)],
+)
+def test_zone_without_links_is_unreachable_only_while_a_worker_must_dial_it(
+    start_world, replica_count, is_router_stopped, expected_count
+):
     routers = {"second": RouterConfig(region="r0", address="", admin_address="")}
-    world = start_world(build_floor_config(routers=routers))
+    config = build_floor_config(routers=routers, initial_replicas=replica_count, max_replicas=100)
+    world = start_world(config)
     if not is_router_stopped:
         world.routers["second"] = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0}
     set_link_count(world, "r0", 0, zone="a")
     world.run_for(60)
-    assert len(world.list_machines()) == (6 if is_router_stopped else 7)
+    assert len(world.list_machines()) == expected_count
 
 
 def test_no_replica_is_unreachable_while_no_router_serves(start_world):
@@ -202,14 +209,18 @@ def test_single_unreachable_replica_is_not_counted_and_ends(start_world, max_rep
 
 
 @pytest.mark.parametrize("changes", [None, {"unready_reason": "draining"}, {"is_directory_current": False}])
-def test_replica_without_a_link_counts_while_its_home_worker_may_not_dial(start_world, changes):
+@pytest.mark.parametrize(("replica_count", "successor_count"), [(MIN_LINK_COUNT, 1), (MIN_LINK_COUNT + 1, 0)])
+def test_replica_without_a_link_counts_while_no_worker_must_dial_it(
+    start_world, changes, replica_count, successor_count
+):
     routers = {"second": RouterConfig(region="r0", address="", admin_address="")}
-    world = start_world(build_config(3, 1, routers=routers))
+    world = start_world(build_config(replica_count, 1, routers=routers))
     if changes:
         world.routers["second"] = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0} | changes
     world.list_machines()[0].router_link_count = 0
-    world.run_for(100)
-    assert world.leader.get_status().ready_replicas == len(world.list_machines()) == 3
+    world.run_for(40)
+    assert world.leader.get_status().ready_replicas == replica_count
+    assert len(world.list_machines()) == replica_count + successor_count
 
 
 def test_revision_that_blocks_the_routers_is_not_launched_repeatedly(start_world):
@@ -271,3 +282,11 @@ def test_two_short_outages_delay_no_rollout_or_cordon(start_world, is_silent, ch
     world.change_settings(mode="running", **change)
     world.run_until(lambda: not any(item.is_running for item in machines) or not world.holds_floor(), 70)
     assert world.holds_floor()
+
+
+@pytest.mark.xfail(reason="records-3: the stopped router may have the replica's home worker", strict=True)
+def test_unreachable_replica_of_a_large_fleet_gets_a_successor_while_a_router_is_stopped(start_world):
+    routers = {"stopped": RouterConfig(region="r0", address="", admin_address="")}
+    world = start_world(build_config(40, 1, routers=routers))
+    world.list_machines()[0].router_link_count = 0
+    world.run_until(lambda: count_usable_machines(world) >= 40, 70)

@@ -141,12 +141,17 @@ class BootFailures:
     ) -> Offering | None:
         """Return where to try a failing revision now: in the zone where it has failed least, on spot."""
         revision_streak = self._streaks.get((revision, None))
-        if (
-            not revision_streak
-            or self._is_delayed(revision_streak)
-            or self._list_booting_slots(revision, records)
+        if (revision_streak and self._is_delayed(revision_streak)) or self._list_booting_slots(
+            revision, records
         ):
             return None
+        if revision_streak is None:
+            # The revision has booted elsewhere, so only a success where it failed ends the suspension.
+            offerings = {
+                offering
+                for offering in offerings
+                if (streak := self._streaks.get((revision, offering))) and not self._is_delayed(streak)
+            }
 
         def get_rank(offering: Offering) -> tuple[int, bool, Offering]:
             streak = self._streaks.get((revision, offering))
@@ -201,7 +206,9 @@ class BootFailures:
             f"machines of revision {launch_revision} fail to become ready in {', '.join(zones)}: {cause}"
             for cause, zones in zones_by_cause.items()
         ]
-        if revision != launch_revision and (streak := self._streaks.get((revision, None))):
+        streaks = [item for item in self._streaks.values() if item.revision == revision]
+        if revision != launch_revision and streaks:
+            streak = self._streaks.get((revision, None)) or max(streaks, key=lambda item: item.failed_at)
             warnings.append(
                 f"the rollout is suspended and revision {launch_revision} is launched instead, because "
                 f"{streak.machine_count} machines of revision {revision} failed: {streak.cause}"

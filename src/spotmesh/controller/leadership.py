@@ -14,8 +14,8 @@ from spotmesh.controller.table import FencedOutError
 from spotmesh.controller.term import LeaderCounters, Term
 from spotmesh.policy.factory import create_policy
 from spotmesh.protocol.status import ServiceStatus
-from spotmesh.store.base import Store, StoreUnavailableError
-from spotmesh.store.election import MAX_POLL_INTERVAL_S, Election, Leadership
+from spotmesh.store.base import Store, StoreUnavailableError, read_value
+from spotmesh.store.election import MAX_POLL_INTERVAL_S, Election, Leadership, parse_leader_name
 
 CONNECTIVITY_CHECK_INTERVAL_S = 2.0
 MIN_CONNECTIVITY = 0.5
@@ -77,16 +77,19 @@ class Candidate:
 
         Otherwise two isolated controllers could accept each other's offers, beside a healthy third.
         """
-        observer = self._observer
-        held_at = observer.get_time()
+        get_time = self._observer.get_time
+        held_at, delay_s = get_time(), OFFER_DURATION_S
         while self._next_offer_at > -math.inf and self._measure_connectivity() <= MIN_CONNECTIVITY:
-            if observer.mirror.leader_name is not None:
-                held_at = observer.get_time()
-            elif observer.get_time() - held_at >= OFFER_DURATION_S:
-                with contextlib.suppress(StoreUnavailableError):
-                    if leadership := await election.try_acquire():
-                        return leadership
+            with contextlib.suppress(StoreUnavailableError):
+                if (value := await read_value(self._store, LEADER_KEY)) is not None:
+                    held_at = get_time()
+                    if parse_leader_name(value) != self.name:
+                        # A peer can lead, so the next offer is due. That peer goes first after its own offer.
+                        self._next_offer_at, delay_s = held_at, 2 * OFFER_DURATION_S
+                elif get_time() - held_at >= delay_s and (leadership := await election.try_acquire()):
+                    return leadership
             await asyncio.sleep(MAX_POLL_INTERVAL_S)
+        self._next_offer_at, self._offer_interval_s = -math.inf, MIN_OFFER_INTERVAL_S
         return await election.campaign()
 
     async def _merge_peer_settings(self) -> None:

@@ -168,7 +168,9 @@ class Reconciler:
         other_offerings = selling_offerings - restrictions.closed_offerings - restrictions.probed_offerings
         self._restrict_disconnected_offerings(assessment, other_offerings, restrictions)
         other_offerings -= restrictions.closed_offerings
-        replicas = self._list_replicas(assessment, proven_ids, restrictions, reachable_regions)
+        replicas = self._list_replicas(
+            assessment, proven_ids, restrictions, reachable_regions, selling_offerings
+        )
         is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
         self.offerings_in_backoff = (
             self._launcher.backoff.get_unavailable(now, is_below_floor) | restrictions.closed_offerings
@@ -276,6 +278,7 @@ class Reconciler:
         proven_ids: set[str],
         restrictions: Restrictions,
         reachable_regions: set[str],
+        selling_offerings: set[Offering],
     ) -> list[Replica]:
         cordoned_regions, revision = self._observer.mirror.settings.cordoned_regions, self._observer.revision
         is_rollout_suspended = revision != self._launch_revision
@@ -316,12 +319,30 @@ class Reconciler:
                 # A revision that has never served may not boot, so its successors do not wait for their turn.
                 if state != "ready" and record.revision != self._boot_failures.fallback_revision:
                     replica.needs_replacement |= has_never_loaded(record)
+        ranks = self._rank_regions_for_replacement(selling_offerings)
         # The order is stable, so the same replicas stay selected until they are retired.
-        outdated_replicas.sort(key=lambda replica: (replica.state == "ready", replica.slot_id))
+        outdated_replicas.sort(
+            key=lambda item: (item.state == "ready", ranks[item.offering.region], item.slot_id)
+        )
         fleet_size = self.plan.target_replicas if self.plan else len(replicas)
         for replica in outdated_replicas[: max(1, math.ceil(ROLLOUT_SURGE_SHARE * fleet_size))]:
             replica.needs_replacement = True
-        return replicas
+        # The policy buys successors in this order.
+        return sorted(replicas, key=lambda item: ranks[item.offering.region] if item.needs_replacement else 0)
+
+    def _rank_regions_for_replacement(self, selling_offerings: set[Offering]) -> dict[str, int]:
+        """The floor may need a successor in the same region or cloud, so those that sell nothing go last."""
+        regions, cordoned_regions = self._config.regions, self._observer.mirror.settings.cordoned_regions
+        selling_regions = {offering.region for offering in selling_offerings}
+        selling_clouds = {regions[name].cloud for name in selling_regions}
+        return {
+            name: 0
+            if name in selling_regions or name in cordoned_regions
+            else 1
+            if region.cloud in selling_clouds
+            else 2
+            for name, region in regions.items()
+        }
 
     def _apply_launches(self, launches: list[Launch], snapshot: Snapshot, restrictions: Restrictions) -> None:
         remaining_count = min(snapshot.launch_limit, self._count_free_slots(snapshot.now))
@@ -459,8 +480,13 @@ class Reconciler:
         )
         needed_count = self.plan.needed_replicas if self.plan else 0
         cordoned_regions = self._observer.mirror.settings.cordoned_regions
-        if len({item.cloud for name, item in config.regions.items() if name not in cordoned_regions}) > 1:
-            needed_count = max(needed_count, config.min_ready_replicas + max(counts.values(), default=0))
+        clouds = {name: item.cloud for name, item in config.regions.items() if name not in cordoned_regions}
+        offerings = self._boot_failures.list_fallback_offerings(self._observer.revision)
+        failing_clouds = {clouds[item.region] for item in offerings if item.region in clouds}
+        # The fallback can add to the reserve for a cloud's loss only in another cloud.
+        for cloud in set(clouds.values()):
+            if failing_clouds - {cloud}:
+                needed_count = max(needed_count, config.min_ready_replicas + counts[cloud])
         return counts.total() < max(min(needed_count, max_count), config.min_ready_replicas)
 
     def _holds_floor(self, ready_counts: Counter[str]) -> bool:

@@ -1,12 +1,12 @@
 """The single replicas to which no router has a link, in zones that routers reach. No I/O.
 
-Each replica is dialed by its home worker, so a missing link is evidence while every router is ready and reads
-the slot records. A link to the same zone, and one to the same revision, show that a successor can do better.
+A missing link is evidence while a router that is ready and reads the slot records must be dialing the
+replica. A link to the same zone, and one to the same revision, show that a successor can do better.
 """
 
 from collections.abc import Collection, Iterable, Sequence
 
-from spotmesh.controller.unreachable_zones import LINK_TIMEOUT_S, format_zone
+from spotmesh.controller.unreachable_zones import LINK_TIMEOUT_S, format_zone, is_every_replica_dialed
 from spotmesh.protocol.control import AgentReport, DemandReport
 
 REPLICA_LINK_TIMEOUT_S = 2 * LINK_TIMEOUT_S
@@ -29,7 +29,7 @@ class UnreachableReplicas:
             for item in router_reports
             if item.is_directory_current and not item.unready_reason
         }
-        is_dialed = bool(dialing_names) and self._router_names <= dialing_names
+        is_dialed = is_every_replica_dialed(agent_reports, dialing_names, self._router_names)
         linked = [item.identity for item in agent_reports if item.router_link_count != 0]
         zones, revisions = {format_zone(item.offering) for item in linked}, {item.revision for item in linked}
         unlinked = {

@@ -4,10 +4,10 @@ A worker links to a subset of the replicas, so a missing link alone proves nothi
 dials one replica in every region, and each replica is dialed by a home worker, which may be in any router.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence, Set
 
 from spotmesh.controller.outages import RETENTION_S, OutageHistory
-from spotmesh.protocol.control import NO_REPLICA_REASON, AgentReport, DemandReport
+from spotmesh.protocol.control import MIN_LINK_COUNT, NO_REPLICA_REASON, AgentReport, DemandReport
 from spotmesh.protocol.slots import Offering
 
 LINK_TIMEOUT_S = 10.0
@@ -20,6 +20,14 @@ def format_zone(offering: Offering) -> str:
 def _is_dialing(report: DemandReport) -> bool:
     reason = report.unready_reason
     return not reason or (reason == NO_REPLICA_REASON and report.is_directory_current)
+
+
+def is_every_replica_dialed(
+    agent_reports: Sequence[AgentReport], dialing_names: Set[str], router_names: Set[str]
+) -> bool:
+    """Whether each replica is dialed by its home worker, or by a worker that has too few links."""
+    linked_count = sum(item.router_link_count != 0 for item in agent_reports)
+    return bool(dialing_names) and (router_names <= dialing_names or linked_count < MIN_LINK_COUNT)
 
 
 class UnreachableZones:
@@ -46,10 +54,9 @@ class UnreachableZones:
             format_zone(item.identity.offering) for item in agent_reports if item.router_link_count != 0
         }
         linked_regions, unlinked = {regions[zone] for zone in linked}, regions.keys() - linked
+        is_dialed = is_every_replica_dialed(agent_reports, dialing_names, self._router_names)
         dialed = {
-            zone
-            for zone in unlinked
-            if dialing_names and (self._router_names <= dialing_names or regions[zone] not in linked_regions)
+            zone for zone in unlinked if is_dialed or (dialing_names and regions[zone] not in linked_regions)
         }
         self._linked_at |= dict.fromkeys(linked, now)
         self._unlinked_since = {zone: self._unlinked_since.get(zone, now) for zone in dialed}

@@ -12,6 +12,8 @@ TTFT_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0, 1.5, 2.5, 5.0, 1
 ID_SAMPLE_PERIOD = 16
 HUNG_SPEED = 0.1
 """A replica whose speed is below this cannot generate, and does not count as ready."""
+MIN_LINK_COUNT = 32
+"""A router's worker dials further replicas until it has at least this many links."""
 NO_REPLICA_REASON = "no ready replica is reachable"
 """The unready_reason of a router that would serve if it had a link."""
 
