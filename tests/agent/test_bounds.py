@@ -11,8 +11,15 @@ from spotmesh.protocol.frames import Cut, Start
 from spotmesh.protocol.load import Workload
 from tests.support.data_plane import FakeMachine, create_config
 from tests.support.scripted_engine import ScriptedEngine
+from tests.support.stepping_clock import use_stepping_clock
 
 BODY = b'{"model": "m", "prompt": "hello"}'
+
+
+@pytest.fixture(autouse=True)
+def stepping_clock(monkeypatch):
+    """The agent's estimate of its prefill queue changes with time."""
+    use_stepping_clock(monkeypatch)
 
 
 def create_replica(tmp_path, **rated):

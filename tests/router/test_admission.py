@@ -15,6 +15,7 @@ from spotmesh.router.admission import Admission
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.shedding import Tenant
 from tests.support.data_plane import create_config
+from tests.support.stepping_clock import use_stepping_clock
 
 HEAVY_TENANT, LIGHT_TENANT = Tenant(0, "heavy"), Tenant(0, "1")
 IDLE_TENANT = Tenant(0, "no open stream")
@@ -22,8 +23,9 @@ LINK = object()
 
 
 @pytest.fixture
-async def admission(tmp_path):
+async def admission(tmp_path, monkeypatch):
     """It has 400 open streams, of which 15 are the heavy tenant's. The test sets its capacity."""
+    use_stepping_clock(monkeypatch)
     balancer = SimpleNamespace(
         links=[LINK],
         assign_key=lambda _: False,

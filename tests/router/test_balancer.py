@@ -17,6 +17,7 @@ from spotmesh.router.cells import CellPlan
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.replica_load import ReplicaLoad
 from tests.support.data_plane import MODEL, create_config
+from tests.support.stepping_clock import use_stepping_clock
 
 LONGEST_ROUND_TRIP_S = 0.23
 SYSTEM_PROMPT = "You are a careful assistant. " * 20
@@ -80,7 +81,8 @@ class Fleet:
 
 
 @pytest.fixture
-def fleet(tmp_path):
+def fleet(tmp_path, monkeypatch):
+    use_stepping_clock(monkeypatch)
     random.seed(1)
     return Fleet(tmp_path)
 
