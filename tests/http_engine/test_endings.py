@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 
 from spotmesh.agent.http_engine import endings
-from tests.http_engine.fidelity import PATHS, build_body, run_attempts
+from tests.http_engine.fidelity import PATHS, build_body, open_server, run_attempts
 from tests.http_engine.harness import attach_engine
 from tests.support.parsing_server import ParsingServer
 
@@ -48,3 +48,19 @@ async def test_only_new_tokens_of_every_engine_confirm_an_ending(
             generation = await run_attempts(engine, "responses", build_body("responses"), 1)
     assert generation.outcome.result() == expected_outcome
     assert (server.sample_count < MAX_SAMPLE_COUNT) == (expected_outcome == "finished")
+
+
+@pytest.mark.xfail(reason="answers-8", strict=True)
+@pytest.mark.parametrize("stream", [False, True])
+async def test_abort_that_is_reported_as_end_turn_is_never_complete(stream):
+    async with open_server(is_vllm=True, is_sglang=True, script="So it is and was") as (server, engine):
+        create_answer = server.create_answer
+
+        def abort_once(path, fields):
+            server.abort_count, server.create_answer = 2, create_answer
+            answer, server.abort_count = create_answer(path, fields), None
+            return answer
+
+        server.create_answer = abort_once
+        generation = await run_attempts(engine, "messages", build_body("messages", stream=stream), 1)
+    assert generation.outcome.result() == "engine_failure"

@@ -29,6 +29,9 @@ RANDOM_SEED = 2**32 - 1
         ("chat", {"default_penalties": {"presence_penalty": 1}}, {"presence_penalty": 0}),
         ("chat", {}, {"thinking_token_budget": 500, "temperature": 0}),
         ("chat", {}, {"frequency_penalty": 1, "seed": 1}),
+        ("chat", {"default_repetition_penalty": 1.05}, {}),
+        ("chat", {"default_repetition_penalty": 1.05}, {"frequency_penalty": 1, "repetition_penalty": 1}),
+        ("chat", {"is_sglang": True}, {"repetition_penalty": 1}),
     ],
 )
 async def test_continuation_keeps_the_samplers_state_without_a_replay(endpoint, options, fields):
@@ -50,6 +53,9 @@ LOST_STATES = [
     ({}, {"presence_penalty": 1}),
     ({"default_penalties": {"presence_penalty": 1}}, {}),
     ({}, {"frequency_penalty": 1, "repetition_penalty": 1.2}),
+    ({"default_repetition_penalty": 1.01}, {"frequency_penalty": 1}),
+    ({"default_repetition_penalty": 0.99}, {"frequency_penalty": 1}),
+    ({"is_sglang": True}, {"repetition_penalty": 1.2}),
     ({}, {"bad_words": ["it was"]}),
 ]
 REJECTED_BIAS = ({"accepts_logit_bias": False}, {"frequency_penalty": 1})
@@ -94,6 +100,13 @@ async def test_replay_that_differs_is_an_error_if_a_continuation_would_lose_stat
 async def test_sampled_stream_with_a_presence_penalty_resumes():
     async with open_server(is_vllm=True, script="So it is") as (server, engine):
         await check_every_cut(server, engine, "chat", build_body("chat", presence_penalty=1, temperature=1))
+
+
+@pytest.mark.xfail(reason="known-13", strict=True)
+async def test_default_repetition_penalty_that_counts_only_output_does_not_start_again():
+    options = {"is_sglang": True, "default_repetition_penalty": 1.05}
+    async with open_server(is_vllm=True, script="So it is", **options) as (server, engine):
+        await check_every_cut(server, engine, "chat", build_body("chat", seed=1))
 
 
 @pytest.mark.xfail(reason="answers-3", strict=True)

@@ -58,7 +58,10 @@ class ParsingServer:
     default_seed: int | None = None
     """Served at /props."""
     default_penalties: dict = field(default_factory=dict)
+    default_repetition_penalty: float = 1
     accepts_logit_bias: bool = True
+    is_sglang: bool = False
+    """With is_vllm. repetition_penalty counts only output, and /v1/messages reports an abort as end_turn."""
     abort_count: int | None = None
     """The server shuts down after this many tokens, and aborts all later requests."""
     requests: list = field(default_factory=list)
@@ -92,6 +95,8 @@ class ParsingServer:
         if not path.endswith("/completions"):
             chat_fields = convert_typed_request(fields, self.reasoning_label)
             events = self._create_events(chat_fields)
+            if self.is_sglang and (choice := events[-2]["choices"][0])["finish_reason"] == "abort":
+                choice["finish_reason"] = "stop"
             answer = format_typed_answer(path, events, fields.get("stream"), reports_limit=self.is_vllm)
             if path == "/v1/responses" and fields.get("stream"):
                 answer[-1]["response"] |= self.default_penalties
@@ -117,7 +122,8 @@ class ParsingServer:
 
     async def _handle_request(self, request):
         if request.path == "/v1/models":
-            return web.json_response({"data": [{"max_model_len": self.max_model_len}]})
+            owner = "sglang" if self.is_sglang else None
+            return web.json_response({"data": [{"max_model_len": self.max_model_len, "owned_by": owner}]})
         if request.path == "/props" and self.default_seed is not None:
             return web.json_response({"default_generation_settings": {"params": {"seed": self.default_seed}}})
         if request.path not in (*self.paths, "/tokenize", "/detokenize"):
@@ -164,12 +170,21 @@ class ParsingServer:
         if not (given_ids and self.is_vllm):
             return True
         fields = self.default_penalties | fields
+        repetition_penalty = fields.get("repetition_penalty", self.default_repetition_penalty)
+        if self.is_sglang and repetition_penalty != 1:
+            return False
         penalty, biases = fields.get("frequency_penalty", 0), fields.get("logit_bias", {})
         return not (fields.get("presence_penalty") or fields.get("bad_words")) and all(
-            biases.get(str(token_id), 0) * fields.get("repetition_penalty", 1)
-            == -penalty * given_ids.count(token_id)
+            biases.get(str(token_id), 0) * repetition_penalty == -penalty * given_ids.count(token_id)
             for token_id in given_ids
         )
+
+    def _choose_biased_token(self, prompt_ids, fields):
+        """Return the greedy choice among the tokens of logit_bias. Each has an arbitrary positive logit."""
+        penalty = fields.get("repetition_penalty", self.default_repetition_penalty)
+        logits = {int(key): int(key) * 2.7 % 20 + bias for key, bias in fields["logit_bias"].items()}
+        penalized_ids = () if self.is_sglang else prompt_ids
+        return max(logits, key=lambda key: logits[key] / (penalty if key in penalized_ids else 1))
 
     def _generate_ids(self, prompt_ids, fields):
         """Return the answer's tokens in the prompt, and those that follow."""
@@ -177,6 +192,8 @@ class ParsingServer:
         head, separator, _ = prompt.rpartition(HEADER if "messages" in fields else QUESTION)
         given_ids = prompt_ids[len(self.encode_text(head + separator)) :]
         if QUESTION not in prompt:
+            if fields.get("logit_bias") and self.accepts_logit_bias:
+                return given_ids, [self._choose_biased_token(prompt_ids, fields)]
             return given_ids, self.encode_text(self.filler)
         if self.sampled_scripts and not given_ids and fields.get("max_tokens") != 1:
             index = fields.get("seed", len(self.requests))

@@ -1,7 +1,7 @@
 """What an engine's sampler remembers of the tokens that it generated, and how a continuation restores it.
 
-A continuation's prefix is part of its prompt. Thinking budgets and repetition_penalty count the prompt too,
-as do all of llama.cpp's penalties, so they need nothing.
+A continuation's prefix is part of its prompt. Thinking budgets, vLLM's repetition_penalty and all of
+llama.cpp's penalties count the prompt too, so they need nothing.
 """
 
 import zlib
@@ -35,9 +35,13 @@ def loses_sampler_state(fields: JsonObject, traits: EngineTraits) -> bool:
     """
     if any(map(fields.get, _STATEFUL_FIELDS)) or get_output_penalty(fields, traits, "presence_penalty"):
         return True
+    repetition = fields.get("repetition_penalty")
+    has_repetition_penalty = traits.has_repetition_penalty if repetition is None else repetition != 1
+    if has_repetition_penalty and traits.penalizes_only_output:
+        return True
     penalty = get_output_penalty(fields, traits, "frequency_penalty")
     # repetition_penalty would scale the bias, which vLLM adds first.
-    has_exact_bias = traits.has_tokenizer and fields.get("repetition_penalty") in (None, 1)
+    has_exact_bias = traits.has_tokenizer and not has_repetition_penalty
     return bool(penalty) and not (has_exact_bias and isinstance(penalty, int | float))
 
 

@@ -37,6 +37,10 @@ class EngineTraits:
     """It ignores continuous_usage_stats, but can put counts and prefill progress in events (llama.cpp)."""
     default_penalties: dict[str, float] = field(default_factory=dict)
     """The non-zero penalties of a request that sets none, as far as /v1/responses reports them."""
+    has_repetition_penalty: bool = False
+    """It applies a repetition_penalty to a request that sets none, and that scales logit_bias (vLLM)."""
+    penalizes_only_output: bool = False
+    """Its repetition_penalty does not count the prompt (SGLang)."""
     has_random_seed: bool = False
     """It draws a seed for a request without one, and repeats its sample if given that seed (llama.cpp)."""
     reasons_by_default: bool = False

@@ -123,6 +123,12 @@ class ServerClient:
         usages = [parse_reply(payload)[1].usage for payload in payloads]
         return max((usage.prompt_tokens for usage in usages if usage), default=0)
 
+    async def fetch_first_token_ids(self, fields: JsonObject) -> list[int]:
+        """Return the ID of a completion's first token, or none if the server does not report it."""
+        payloads = await self._generate_one_token(COMPLETIONS_PATH, fields | {"return_token_ids": True})
+        choices = [choice for payload in payloads for choice in parse_reply(payload)[1].choices or ()]
+        return [token_id for choice in choices for token_id in choice.token_ids or ()]
+
     async def fetch_token_text(self, token_ids: list[int]) -> str:
         body = await self.fetch_body("/detokenize", {"model": self.model, "tokens": token_ids})
         try:

@@ -20,6 +20,7 @@ from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject, 
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
+from spotmesh.agent.http_engine.penalty_probe import probe_default_repetition_penalty
 from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
 from spotmesh.agent.http_engine.replies import Choice, parse_reply
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
@@ -82,6 +83,7 @@ class _ModelMeta(msgspec.Struct):
 
 class _Model(msgspec.Struct):
     id: str = ""
+    owned_by: object = None
     max_model_len: int | None = None
     meta: _ModelMeta | None = None
 
@@ -141,14 +143,19 @@ async def probe_server(client: ServerClient) -> EngineTraits:
     counted = await _try_generating(
         client, prompt_fields | SHORT_ANSWER_FIELDS | {"stream_options": COUNTING_OPTIONS}
     )
-    return replace(
+    traits = replace(
         await _probe_stop_strings(client, traits),
         has_timings=plain.has_timings,
         lacks_running_counts=counted.has_uncounted_output and not plain.has_timings,
         has_tokenizer=await _probe_tokenizer(client),
         has_random_seed=await _probe_random_seed(client),
         reasons_by_default=not counted.message.keys().isdisjoint(REASONING_LABELS),
+        penalizes_only_output=(await _fetch_model(client)).owned_by == "sglang",
     )
+    if traits.has_tokenizer and not traits.has_timings:
+        with _ignore_refusal():
+            return replace(traits, has_repetition_penalty=await probe_default_repetition_penalty(client))
+    return traits
 
 
 async def _probe_random_seed(client: ServerClient) -> bool:
@@ -237,9 +244,11 @@ async def _probe_token_ids(client: ServerClient) -> bool:
             token_ids += choice.token_ids or ()
             output = choice.get_output()
             if "".join(map(str, output.values())).strip() and output.keys() == following.get_output().keys():
-                rest = await _generate(
-                    client, fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}
-                )
+                continued_fields = fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}
+                rest = await _generate(client, continued_fields)
+                has_header = len(token_ids) > len(prompt_ids) + len(choice.token_ids or ())
+                if has_header and CONTENT in output and await _probe_held_output(client, continued_fields):
+                    return False
                 is_continued = (
                     rest.prompt_token_count == len(token_ids) and rest.message.keys() == output.keys()
                 )
@@ -247,14 +256,25 @@ async def _probe_token_ids(client: ServerClient) -> bool:
     return False
 
 
-async def fetch_max_model_len(client: ServerClient) -> int | None:
-    """Return the most tokens that a prompt and its answer may have, if the server lists that."""
+async def _probe_held_output(client: ServerClient, fields: JsonObject) -> bool:
+    """vLLM's Harmony parser takes a continuation for a header, and sends it as raw content at its end."""
+    result = await _try_generating(client, fields | SHORT_ANSWER_FIELDS | {"return_token_ids": True})
+    has_early_token = any(choice.token_ids and not choice.finish_reason for choice in result.choices)
+    return has_early_token and not result.has_early_output
+
+
+async def _fetch_model(client: ServerClient) -> _Model:
     with _ignore_refusal(), contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
         models = msgspec.json.decode(await client.fetch_body("/v1/models"), type=_ModelList).data
         # llama.cpp lists its one model under the file's name.
-        for model in sorted(models, key=lambda model: model.id != client.model)[:1]:
-            return model.max_model_len or (model.meta.n_ctx if model.meta else None)
-    return None
+        return min(models, key=lambda model: model.id != client.model, default=_Model())
+    return _Model()
+
+
+async def fetch_max_model_len(client: ServerClient) -> int | None:
+    """Return the most tokens that a prompt and its answer may have, if the server lists that."""
+    model = await _fetch_model(client)
+    return model.max_model_len or (model.meta.n_ctx if model.meta else None)
 
 
 async def measure_prefill_rate(client: ServerClient) -> float:
