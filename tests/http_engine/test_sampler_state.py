@@ -170,6 +170,18 @@ async def test_each_continuation_draws_other_random_numbers(endpoint, default_se
     assert len({request.get("seed", default_seed) for request in server.requests}) == 3
 
 
+@pytest.mark.parametrize(
+    ("default_seed", "fields", "is_sealed"),
+    [(42, {}, True), (42, {"seed": 7}, True), (42, {"temperature": 0}, False), (RANDOM_SEED, {}, False)],
+)
+async def test_message_whose_continuation_would_repeat_random_draws_is_sealed(
+    default_seed, fields, is_sealed
+):
+    async with open_server(is_vllm=False, script="So it is", default_seed=default_seed) as (_, engine):
+        generation = await run_attempts(engine, "messages", build_body("messages", **fields))
+    assert generation.is_sealed == is_sealed
+
+
 @pytest.mark.parametrize("fields", [{}, {"presence_penalty": 1, "seed": 1}, {"frequency_penalty": 1}])
 async def test_stream_whose_resume_may_fail_is_pinned(fields):
     async with open_server(is_vllm=True, script="So it is") as (_, engine):

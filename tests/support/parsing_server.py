@@ -14,7 +14,7 @@ from aiohttp import web
 
 from tests.support.typed_events import convert_typed_request, format_typed_answer
 
-GENERATED_TOKEN = r'</?think>|</?call>| <<| ?\w+|:\n| ?\{?"|(?s:.)'
+GENERATED_TOKEN = r'</?think>|</?call>| <<|[ >]<(?!\|)| ?\w+|:\n| ?\{?"|(?s:.)'
 PROMPT_TOKEN = r"<\|\w+\|>|" + GENERATED_TOKEN
 TAGS = ("<think>", "</think>", "<call>", "</call>")
 QUESTION = "SCRIPTED."

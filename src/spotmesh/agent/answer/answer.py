@@ -189,7 +189,7 @@ class Answer:
         self._reset(self.prefix)
 
     def plan_from_token_ids(self, prompt_ids: list[int], detokenized_text: str) -> JsonObject | None:
-        """Return None if the token IDs do not end where the client's text does."""
+        """Return None if the token IDs do not end within the client's text."""
         self._check_prefix()
         continuation = continue_from_token_ids(self.request, self.prefix, prompt_ids, detokenized_text)
         return self._adopt_continuation(continuation) if continuation else None

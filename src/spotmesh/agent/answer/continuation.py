@@ -11,13 +11,14 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
 
 CONTINUATION_FIELDS = {"continue_final_message": True, "add_generation_prompt": False, "echo": False}
+_MAX_TOKEN_LENGTH = 64
 _REASONING_END = re.compile(r"\s*(</[\w:]+>|\[/\w+\])\s*\Z")
 
 
 class Continuation(NamedTuple):
     fields: JsonObject
     echoed_text: str = ""
-    """The engine repeats this first, without generating it."""
+    """The engine must repeat this end of the prefix first."""
     prompt_tokens: int | None = None
     """The exact count that the engine must report, if it is known."""
     is_inside_reasoning: bool = False
@@ -93,19 +94,25 @@ def has_token_ids(request: AnswerRequest, prefix: Prefix) -> bool:
 def continue_from_token_ids(
     request: AnswerRequest, prefix: Prefix, prompt_ids: list[int], detokenized_text: str
 ) -> Continuation | None:
-    """Return None unless prefix.token_ids, whose text is detokenized_text, end where the client's text does.
+    """Return None unless prefix.token_ids, whose text is detokenized_text, end within the client's text.
 
-    A tool-call parser withholds text that might open a call, but reports its token ID at once.
+    A parser withholds text that might open a tag, but reports its token ID at once. That text may be only
+    part of a token, as in ` <`. The engine must then generate a token that begins with the client's part.
     """
-    _, text, remainder = detokenized_text.rpartition(prefix.texts[prefix.last_label].lstrip())
+    client_text, echoed_text = prefix.texts[prefix.last_label].lstrip(), ""
+    _, text, remainder = detokenized_text.rpartition(client_text)
     is_reasoning = prefix.last_label != CONTENT
     # An event of several tokens may hold the end of the reasoning and its closing tag.
-    if not (prompt_ids and text) or (remainder and not (is_reasoning and _REASONING_END.match(remainder))):
+    if not text or (remainder and not (is_reasoning and _REASONING_END.match(remainder))):
+        offsets = range(len(client_text) - 1, 0, -1)[:_MAX_TOKEN_LENGTH]
+        offset = next((offset for offset in offsets if detokenized_text.endswith(client_text[:offset])), 0)
+        text, echoed_text, remainder = client_text[:offset], client_text[offset:], ""
+    if not (prompt_ids and text):
         return None
     token_ids = prompt_ids + prefix.token_ids
     fields = _reduce_token_limits(request.fields, prefix.token_count)
     fields["kv_transfer_params"] = {"prompt_token_ids": token_ids}
-    return Continuation(fields, "", len(token_ids), is_reasoning and not remainder)
+    return Continuation(fields, echoed_text, len(token_ids), is_reasoning and not remainder)
 
 
 def _get_prefill_text(content: object) -> str:

@@ -43,5 +43,7 @@ class EngineTraits:
     """Its repetition_penalty does not count the prompt (SGLang)."""
     has_random_seed: bool = False
     """It draws a seed for a request without one, and repeats its sample if given that seed (llama.cpp)."""
+    has_fixed_seed: bool = False
+    """It has one seed for every request without one. On /v1/messages, no request can set one (llama.cpp)."""
     reasons_by_default: bool = False
     """Its answer to a plain question begins with reasoning."""

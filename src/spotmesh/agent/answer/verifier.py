@@ -18,6 +18,7 @@ class ContinuationVerifier:
         self._prefix = prefix
         self._adds_message = request.is_chat and not request.has_prefill
         self._echoed_text = continuation.echoed_text
+        self._echoed_label = prefix.last_label if continuation.is_inside_reasoning else CONTENT
         self._unconfirmed_prompt_tokens = continuation.prompt_tokens
         self._needs_closing_token = continuation.is_inside_reasoning
 
@@ -41,13 +42,13 @@ class ContinuationVerifier:
             raise NotResumableError("the engine labels the rest of the reasoning as content")
         self._needs_closing_token &= not token_count
         if self._echoed_text and delta:
-            text = delta.pop(CONTENT, "")
+            text = delta.pop(self._echoed_label, "")
             length = min(len(text), len(self._echoed_text))
             if not length or text[:length] != self._echoed_text[:length]:
                 raise NotResumableError("the echo differs from the prefix")
             self._echoed_text = self._echoed_text[length:]
             if text[length:]:
-                delta[CONTENT] = text[length:]
+                delta[self._echoed_label] = text[length:]
 
     def check_end(self) -> None:
         if self._echoed_text:

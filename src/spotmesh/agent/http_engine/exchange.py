@@ -142,15 +142,20 @@ class Exchange:
             return None
         prompt_ids = await self._client.fetch_prompt_ids(self._request.fields)
         self._generation.record_activity()
-        token_ids = answer.prefix.token_ids
+        token_ids, candidates = answer.prefix.token_ids, []
         # The last tokens of an event may be part of a character, or markup that a parser still holds.
-        for count in range(len(token_ids), 0, -1)[: 1 + MAX_HIDDEN_TOKENS * answer.prefix.may_hide_tokens]:
+        for count in range(len(token_ids), 0, -1)[: 2 + MAX_HIDDEN_TOKENS * answer.prefix.may_hide_tokens]:
             text = await self._client.fetch_token_text(token_ids[:count])
-            if continue_from_token_ids(self._request, answer.prefix, prompt_ids, text):
-                answer.correct_token_count(count)
-                del token_ids[count:]
-                return answer.plan_from_token_ids(prompt_ids, text)
-        return None
+            if continuation := continue_from_token_ids(self._request, answer.prefix, prompt_ids, text):
+                candidates.append((len(continuation.echoed_text), count, text))
+                if not continuation.echoed_text:
+                    break
+        if not candidates:
+            return None
+        _, count, text = min(candidates, key=lambda candidate: candidate[0])
+        answer.correct_token_count(count)
+        del token_ids[count:]
+        return answer.plan_from_token_ids(prompt_ids, text)
 
     async def _plan_from_text(self) -> JsonObject | None:
         """Return None if the prefix turns out to have reached the token limit."""

@@ -143,12 +143,14 @@ async def probe_server(client: ServerClient) -> EngineTraits:
     counted = await _try_generating(
         client, prompt_fields | SHORT_ANSWER_FIELDS | {"stream_options": COUNTING_OPTIONS}
     )
+    default_seed = await _fetch_default_seed(client)
     traits = replace(
         await _probe_stop_strings(client, traits),
         has_timings=plain.has_timings,
         lacks_running_counts=counted.has_uncounted_output and not plain.has_timings,
         has_tokenizer=await _probe_tokenizer(client),
-        has_random_seed=await _probe_random_seed(client),
+        has_random_seed=default_seed == RANDOM_SEED,
+        has_fixed_seed=default_seed not in (None, RANDOM_SEED),
         reasons_by_default=not counted.message.keys().isdisjoint(REASONING_LABELS),
         penalizes_only_output=(await _fetch_model(client)).owned_by == "sglang",
     )
@@ -158,12 +160,12 @@ async def probe_server(client: ServerClient) -> EngineTraits:
     return traits
 
 
-async def _probe_random_seed(client: ServerClient) -> bool:
+async def _fetch_default_seed(client: ServerClient) -> int | None:
     with _ignore_refusal(), contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
         match msgspec.json.decode(await client.fetch_body("/props")):
             case {"default_generation_settings": {"params": {"seed": int(seed)}}}:
-                return seed == RANDOM_SEED
-    return False
+                return seed
+    return None
 
 
 async def _probe_stop_strings(client: ServerClient, traits: EngineTraits) -> EngineTraits:

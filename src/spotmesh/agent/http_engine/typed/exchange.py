@@ -51,6 +51,8 @@ def can_continue(endpoint: Endpoint, fields: JsonObject, traits: EngineTraits) -
         last_item.get("role") == "assistant"
         or last_item.get("type") == "reasoning"
         or (get_stop_strings(endpoint, fields.get) and traits.delays_text_for_stop)
+        # A continuation would repeat the random draws of the answer's start.
+        or (endpoint == "messages" and traits.has_fixed_seed and fields.get("temperature") != 0)
         or loses_sampler_state(fields, traits)
         or get_output_penalty(fields, traits, "frequency_penalty")
     )

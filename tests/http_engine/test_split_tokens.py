@@ -1,0 +1,32 @@
+"""A parser may send the start of a token, and hold its end because that could open a tag."""
+
+import itertools
+
+import pytest
+
+from tests.http_engine.fidelity import build_body, check_answer, get_early_bytes, open_server, run_attempts
+
+TEXT = "#include <stdio> and<li><b> or <c"
+FIELDS = {"tools": [{"type": "function"}]}
+
+
+@pytest.mark.parametrize("group_size", [1, 2, 3])
+@pytest.mark.parametrize("fields", [{}, {"stream": False}, {"frequency_penalty": 1}, {"limit": 10}])
+@pytest.mark.parametrize("script", [TEXT, f"<think>{TEXT}\n</think>or <b"])
+async def test_cut_inside_a_token_is_continued_from_the_token_before(script, fields, group_size):
+    body = build_body("chat", **FIELDS, **fields)
+    async with open_server(is_vllm=True, script=script, group_sizes=[group_size]) as (server, engine):
+        for cut_counts in itertools.product(range(18 // group_size), [1, 100]):
+            server.cut_counts = list(cut_counts)
+            check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+
+
+async def test_continuation_that_does_not_repeat_the_start_of_the_token_is_an_error():
+    body = build_body("chat", **FIELDS)
+    async with open_server(is_vllm=True, script=TEXT, group_sizes=[2]) as (server, engine):
+        server.cut_counts = [2]
+        cut = await run_attempts(engine, "chat", body, 1)
+        server.script = "#include(stdio)"
+        resumed = await run_attempts(engine, "chat", body, after=cut)
+    assert cut.text == "#include "
+    assert (resumed.outcome.result(), get_early_bytes(resumed)) == ("not_resumable", get_early_bytes(cut))
