@@ -17,6 +17,7 @@ from dataclasses import dataclass
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.control import MIN_LINK_COUNT
 from spotmesh.protocol.geography_demand import GeographyDemand
 from spotmesh.router.cells import Cell
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
@@ -27,7 +28,6 @@ from spotmesh.router.shedding import normalize_to_range
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import open_link
 
-MIN_LINK_COUNT = 32
 MIN_LINKS_PER_REPLICA = 3
 MAX_LINKS_PER_REPLICA = 5
 SHORTAGE_UTILIZATION_RANGE = (0.91, 0.99)
