@@ -159,6 +159,18 @@ def test_replica_that_reports_the_machine_id_of_another_cannot_have_it_terminate
     assert other.is_running and world.is_consistent()
 
 
+@pytest.mark.parametrize("region", ["r0", "unknown"])
+def test_invented_replica_is_not_counted(start_world, region):
+    world = start_world(build_config(2, 2))
+    world.run_for(35)
+    report = world.list_ready_machines()[0].build_report(world.now)
+    offering = msgspec.structs.replace(report.identity.offering, region=region)
+    identity = msgspec.structs.replace(report.identity, slot_id="f" * 32, machine_id="m", offering=offering)
+    for controller in world.controllers.values():
+        controller.observer.record_agent_report(Mock(), msgspec.structs.replace(report, identity=identity))
+        assert controller.get_status().ready_replicas == 2
+
+
 def test_machine_that_an_incomplete_listing_omits_is_adopted_from_its_report(start_world):
     def fail_listing(_):
         raise IncompleteListingError("cannot list a", [])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from unittest.mock import MagicMock
 
 import msgspec
@@ -27,6 +28,7 @@ class Dialer(Link):
         pass
 
 
+@functools.cache
 def create_security_configs(directory, kind):
     """Return those of a node, and of a peer with a certificate of the given kind."""
     (token_file := directory / "token").write_text("cluster-token-for-tests")
@@ -84,7 +86,16 @@ async def test_replica_on_the_address_of_a_node_is_not_taken_for_it(tmp_path, ki
             await call_admin(admin_address, own, "/metrics", timeout_s=30)
 
 
-@pytest.mark.xfail(reason="known-4: all replicas share one certificate", strict=True)
-async def test_replica_cannot_report_for_two_machines(tmp_path):
+async def test_link_cannot_report_for_two_machines(tmp_path):
     reports = MagicMock(AgentReport), MagicMock(AgentReport)
+    assert await is_accepted(tmp_path, ReportLink(MagicMock()), "replica", reports[0], reports[0])
     assert not await is_accepted(tmp_path, ReportLink(MagicMock()), "replica", *reports)
+
+
+@pytest.mark.xfail(reason="known-4: all replicas share one certificate", raises=AssertionError, strict=True)
+async def test_certificate_cannot_report_for_two_machines(tmp_path):
+    links = ReportLink(MagicMock()), ReportLink(MagicMock())
+    assert [await is_accepted(tmp_path, link, "replica", MagicMock(AgentReport)) for link in links] == [
+        True,
+        False,
+    ]

@@ -18,6 +18,9 @@ class ReportLink(Link[ControllerInput]):
 
     def handle_message(self, message: ControllerInput) -> None:
         if isinstance(message, AgentReport):
+            if self._identity not in (None, message.identity):
+                self._reject_peer("it has reported as two machines")
+                return
             self._identity = message.identity
             self._observer.record_agent_report(self, message)
         elif self.is_replica_peer:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.demand import DemandEstimator, compute_stream_slowdown
-from spotmesh.controller.markets import Market
+from spotmesh.controller.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
 from spotmesh.controller.mirror import StoreMirror
 from spotmesh.controller.record_times import RecordTimes
 from spotmesh.controller.settings_backup import SettingsSigner
@@ -89,6 +89,39 @@ class Observer:
         slot_id = machine.identity.slot_id
         return self.slot_ids.is_foreign(slot_id) and slot_id not in self.mirror.records
 
+    def is_recent_listing(self, listing: Listing, now: float) -> bool:
+        """A slow API has no newer listing, but a stall of this process may have delayed the reply."""
+        has_stalled = listing.requested_at < self.get_observation_start()
+        return now - (listing.requested_at if has_stalled else listing.received_at) <= MAX_LISTING_AGE_S
+
+    def is_contradicted(self, identity: MachineIdentity) -> bool:
+        """Any replica can send any identity. Only a slot ID is secret, so a machine ID proves nothing."""
+        market = self.markets.get(identity.offering.region)
+        listing = market.listing if market else None
+        if listing is None or not listing.is_complete or not self.is_recent_listing(listing, self.get_time()):
+            return False
+        slot_ids = {
+            item.identity.slot_id
+            for item in listing.machines
+            if item.identity.machine_id == identity.machine_id
+        }
+        if slot_ids:
+            return identity.slot_id not in slot_ids
+        # A listing omits recent launches. This process saw those in the store, unless it started after them.
+        observation = self.record_times.observations.get(identity.slot_id)
+        return not (
+            listing.requested_at <= self.started_at + MAX_LISTING_DELAY_S
+            or self.closed_slots.has_machine(identity.slot_id, identity.machine_id)
+            or (observation is not None and observation.record.machine_id == identity.machine_id)
+        )
+
+    def _is_invented(self, identity: MachineIdentity) -> bool:
+        """Whether the current records lack the machine, and no leader would adopt it."""
+        record = self.mirror.records.get(identity.slot_id)
+        if not self.mirror.is_current or (record and record.machine_id in (None, identity.machine_id)):
+            return False
+        return identity.offering.region not in self.markets or self.is_contradicted(identity)
+
     def count_ready_replicas(self) -> Counter[str]:
         """Count by region those that routers can use. The count needs neither the store nor a market."""
         identities = (report.identity for report in self._list_ready_reports())
@@ -154,7 +187,8 @@ class Observer:
         self.closed_slots.add_record(record)
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
-        self.registry.record_report(connection, report)
+        if not self._is_invented(report.identity):
+            self.registry.record_report(connection, report)
         if settings := self._signer.read_backup(report.settings_backup):
             self.mirror.apply_settings(settings)
         self.registry.settings_backup = self._signer.sign_settings(self.mirror.settings)

@@ -8,7 +8,7 @@ from spotmesh.controller.agents import Agent
 from spotmesh.controller.boot_failures import BootFailures
 from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.launcher import Launcher
-from spotmesh.controller.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing
+from spotmesh.controller.markets import Listing
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
@@ -57,49 +57,20 @@ class Sweeper:
             if listing is None or listing is self._applied_listings.get(region):
                 continue
             self._applied_listings[region] = listing
+            is_recent = self._observer.is_recent_listing(listing, now)
             for machine in listing.machines:
                 # A machine stays gone, but an old listing is no evidence that one still runs.
                 if machine.is_terminated:
                     self._apply_terminated_machine(machine)
-                elif self._is_recent(listing, now) and not self._observer.is_foreign_machine(machine):
+                elif is_recent and not self._observer.is_foreign_machine(machine):
                     self._apply_running_machine(machine, now)
-
-    def _is_recent(self, listing: Listing, now: float) -> bool:
-        """A slow API has no newer listing, but a stall of this process may have delayed the reply."""
-        has_stalled = listing.requested_at < self._observer.get_observation_start()
-        return now - (listing.requested_at if has_stalled else listing.received_at) <= MAX_LISTING_AGE_S
-
-    def _is_contradicted(self, identity: MachineIdentity) -> bool:
-        """Any replica can send any identity. Only a slot ID is secret, so a machine ID proves nothing."""
-        market = self._observer.markets.get(identity.offering.region)
-        listing = market.listing if market else None
-        if (
-            listing is None
-            or not listing.is_complete
-            or not self._is_recent(listing, self._observer.get_time())
-        ):
-            return False
-        slot_ids = {
-            item.identity.slot_id
-            for item in listing.machines
-            if item.identity.machine_id == identity.machine_id
-        }
-        if slot_ids:
-            return identity.slot_id not in slot_ids
-        # A listing omits recent launches. This process saw those in the store, unless it started after them.
-        observer = self._observer
-        observation = observer.record_times.observations.get(identity.slot_id)
-        return not (
-            listing.requested_at <= observer.started_at + MAX_LISTING_DELAY_S
-            or observer.closed_slots.has_machine(identity.slot_id, identity.machine_id)
-            or (observation is not None and observation.record.machine_id == identity.machine_id)
-        )
 
     def _apply_report(self, agent: Agent) -> None:
         report = agent.report
         record = self._table.records.get(report.identity.slot_id)
         if record is None or record.machine_id != report.identity.machine_id:
-            if (record is None or record.state != "launching") and self._is_contradicted(report.identity):
+            is_launching = record is not None and record.state == "launching"
+            if not is_launching and self._observer.is_contradicted(report.identity):
                 return
             launched_at = agent.reported_at
             if report.state != "loading":
