@@ -308,3 +308,16 @@ def test_floor_and_cap_hold_against_a_faulty_policy(start_world, monkeypatch):
         world.run_for(0.25)
         assert len(world.list_ready_machines()) >= 4
         assert len(world.list_running_machines()) <= 8
+
+
+@pytest.mark.parametrize(
+    ("hang_s", "period_s", "expected_count"), [(4, 5, 14), (2, 5, 14), (3, 30, 12), (1, 8, 12)]
+)
+def test_engine_that_keeps_hanging_briefly_gets_a_successor(start_world, hang_s, period_s, expected_count):
+    world = start_world(build_config(12, load_time_s=60))
+    world.run_for(15)
+    faulty_machines = world.markets["r0"].machines[:2]
+    for second in range(300):
+        set_fault(faulty_machines, "hang", is_faulty=second % period_s < hang_s)
+        world.run_for(1)
+        assert second < 30 or len(world.list_machines()) == expected_count

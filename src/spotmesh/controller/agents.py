@@ -12,6 +12,7 @@ from spotmesh.protocol.slots import SlotRecord
 REPORT_TIMEOUT_S = 3.0
 """Three missed reports. It leaves 2 of the 5 s within which status must show a missed floor."""
 SPEED_SMOOTHING_S = 4.0
+HUNG_SHARE_SMOOTHING_S = 20.0
 MIN_FULL_SPEED = 0.85
 """A healthy engine's smoothed speed stays above this, so the noise of the measurement buys no machines."""
 RETENTION_S = 600.0
@@ -37,6 +38,8 @@ class Agent:
     closed_by_peer_at: float | None = None
     """When the agent's end closed the connection. Its process may have ended, or a proxy reset the link."""
     smoothed_speed: float = 1.0
+    hung_share: float = 0.0
+    """The smoothed share of time for which the engine has been hung. smoothed_speed omits that time."""
     state_since: float = -math.inf
     """When report.state last changed, if this process saw the change."""
     linked_at: float = -math.inf
@@ -101,7 +104,10 @@ class AgentRegistry:
             if report.state != "loading":
                 self.reconnected_at = now
             agent.connection, agent.directive, agent.closed_by_peer_at = connection, None, None
-        weight = -math.expm1(-min(now - agent.reported_at, REPORT_TIMEOUT_S) / SPEED_SMOOTHING_S)
+        interval_s = min(now - agent.reported_at, REPORT_TIMEOUT_S)
+        weight = -math.expm1(-interval_s / SPEED_SMOOTHING_S)
+        hung_weight = -math.expm1(-interval_s / HUNG_SHARE_SMOOTHING_S)
+        agent.hung_share += hung_weight * (agent.is_hung - agent.hung_share)
         agent.report, agent.reported_at = report, now
         if report.router_link_count != 0:
             agent.linked_at = now
@@ -116,7 +122,7 @@ class AgentRegistry:
         elif report.state == "loading" and report.engine_error not in (None, previous.engine_error):
             agent.has_failed_start = True
         if report.state == "loading":
-            agent.working_at, agent.smoothed_speed = now, 1.0
+            agent.working_at, agent.smoothed_speed, agent.hung_share = now, 1.0, 0.0
         elif agent.is_hung:
             agent.hung_at = now
         else:

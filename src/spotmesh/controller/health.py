@@ -151,6 +151,7 @@ class HealthMonitor:
         serving = []
         for record, agent in suspects:
             is_recovering = record.slot_id in hung_since and now - agent.hung_at < HANG_RECOVERY_S
+            is_failing = now - agent.working_at >= LOSS_TIMEOUT_S or 1 - agent.hung_share < SLOW_SPEED_SHARE
             if agent.failure_count:
                 self._assess_engine_failures(record, agent, is_fleet_full, assessment, now)
             if record.state == "loading":
@@ -158,7 +159,7 @@ class HealthMonitor:
                 if agent.report.is_reclaim_likely:
                     assessment.at_risk.add(record.slot_id)
                     assessment.offerings_at_risk.add(record.offering)
-            elif is_recovering or (agent.is_hung and now - agent.working_at >= LOSS_TIMEOUT_S):
+            elif is_recovering or (agent.is_hung and is_failing):
                 self._hung_since[record.slot_id] = hung_since.get(record.slot_id, agent.working_at)
                 self._assess_hang(record, agent, is_fleet_full, assessment, now)
             elif agent.is_ready(now) and record.slot_id not in assessment.missing:

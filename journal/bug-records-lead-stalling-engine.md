@@ -1,0 +1,14 @@
+# An engine that kept hanging briefly got no successor (records-lead-stalling-engine)
+
+**Found by.** An independent model tester, as a lead.
+
+**How it showed.** Two of four engines were stopped for 4 s of every 5 s. No successor started within 70 s.
+
+**Cause.** A successor needed 5 s of hang without a break, and the smoothed speed leaves out the reports that show a hang.
+
+**Fix.** The controller also smooths the share of time for which an engine is hung, over 20 s. Above a quarter, which is the bound of a
+slow replica, the engine counts as hung. On real processes the successors now start 8 and 11 s after the fault, and none without it.
+
+**Test.** `tests/controller/test_replacement.py`, `test_engine_that_keeps_hanging_briefly_gets_a_successor`.
+
+**Cost.** An engine that is wrongly taken for hung for over a quarter of the time (known-12) is replaced too.
