@@ -11,8 +11,8 @@ but after 45 s give way to a rollout, a cordon or a successor that needs the slo
 
 **A single replica.** Judging each replica was rejected at first: workers link to subsets, so a healthy replica may have no link, and an image that
 blocks the routers would be replaced until `max_replicas`. Both have an answer. Each replica has a home worker that always dials it, so a missing link is
-evidence while every router is ready and reads the slot records. And a replica is judged only while another of its zone, and one of its revision, have
-links. After 20 s of that it no longer counts. It gives way after 45 s like an unreachable zone, and otherwise ends after `silent_replica_timeout_s` plus a load time.
+evidence while every router is ready and reads the slot records. And such an image counts as a failed boot (fleets-7). After 20 s without a link,
+while another replica of its zone has one, it no longer counts. It gives way after 45 s like an unreachable zone, and otherwise ends after `silent_replica_timeout_s` plus a load time.
 While a configured router is down, such a replica of a large fleet still counts (fleets-6), and status warns of it.
 
 **Tests.** tests/controller/test_unreachable_zones.py.

@@ -227,9 +227,11 @@ def test_successors_that_no_router_reaches_displace_no_replica_and_can_be_rolled
     for market in world.markets.values():
         market.on_launch = lambda machine: setattr(machine, "router_link_count", 0)
     world.change_settings(revision="2")
-    world.run_for(200)
-    assert set(old_machines) <= set(world.list_serving_machines())
+    world.run_for(30)
     assert "no router reaches 2 ready replicas" in " ".join(world.leader.get_status().warnings)
+    world.run_for(170)
+    assert set(old_machines) <= set(world.list_serving_machines())
+    assert "failed: no router can connect to it" in " ".join(world.leader.get_status().warnings)
     world.change_settings(revision="1")
     world.run_until(lambda: world.list_running_machines() == old_machines, 30)
 

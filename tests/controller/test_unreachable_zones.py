@@ -1,5 +1,7 @@
 """Replicas whose agents report, but which no router can reach."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -223,13 +225,49 @@ def test_replica_without_a_link_counts_while_no_worker_must_dial_it(
     assert len(world.list_machines()) == replica_count + successor_count
 
 
-def test_revision_that_blocks_the_routers_is_not_launched_repeatedly(start_world):
-    world = start_world(build_config(4, 1))
-    world.markets["r0"].on_launch = lambda machine: setattr(machine, "router_link_count", 0)
+def block_revision(world, revision):
+    """Its image drops the routers' connections."""
+
+    def update_machine(machine):
+        machine.router_link_count = int(machine.identity.revision != revision)
+
+    def update_router():
+        reason = None if count_usable_machines(world) else "no ready replica is reachable"
+        world.routers["router"] = {"unready_reason": reason}
+        world.schedule(1, update_router)
+
+    for market in world.markets.values():
+        market.on_launch = update_machine
+    update_router()
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("lost_count", [0, 4, 6])
+def test_revision_that_blocks_the_routers_gives_way_to_the_old_one(start_world, policy, lost_count):
+    world = start_world(build_floor_config(policy=policy))
+    world.run_for(10)
+    old_machines = world.list_running_machines()
+    block_revision(world, "2")
     world.change_settings(revision="2")
-    world.run_for(200)
-    assert count_usable_machines(world) == 4
-    assert len(world.list_machines()) == 5
+    world.run_for(5)
+    for machine in old_machines[:lost_count]:
+        world.markets[machine.identity.offering.region].reclaim_machine(machine, 0)
+    world.run_until(lambda: count_usable_machines(world) >= 6, 70)
+    world.run_for(130)
+    assert "the rollout is suspended" in " ".join(world.leader.get_status().warnings)
+    # Up to two probes of the new revision are running.
+    assert count_usable_machines(world) >= max(6, len(world.list_running_machines()) - 2)
+    assert Counter(machine.identity.revision for machine in world.list_machines())["2"] <= 16
+
+
+@pytest.mark.parametrize(("max_replicas", "timeout_s"), [(24, 20), (6, 300)])
+def test_rollout_replaces_a_first_revision_that_blocks_the_routers(start_world, max_replicas, timeout_s):
+    world = start_world(build_floor_config(max_replicas=max_replicas), is_converged=False)
+    block_revision(world, "1")
+    world.run_for(150)
+    world.change_settings(revision="2")
+    world.run_until(lambda: count_usable_machines(world) >= 6, timeout_s)
+    world.run_until(world.is_converged, 60)
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)

@@ -1,6 +1,7 @@
 """Everything that a controller observes, whether or not it leads."""
 
 import asyncio
+import math
 import statistics
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -135,6 +136,16 @@ class Observer:
     def is_unusable(self, record: SlotRecord) -> bool:
         """Whether a ready replica is unreachable, or in a zone that flaps."""
         return self.is_unreachable(record) or self.unreachable_zones.is_unusable(record.offering)
+
+    def may_block_routers(self, record: SlotRecord) -> bool:
+        """Whether a replica that started after this process never had a link, and its revision has none."""
+        agent = self.registry.get_agent(record)
+        return (
+            record.revision in self.unreachable_replicas.unlinked_revisions
+            and record.created_at >= self.started_at
+            and agent is not None
+            and agent.linked_at == -math.inf
+        )
 
     def count_reporting_agents(self) -> int:
         now = self.get_time()

@@ -36,6 +36,7 @@ def list_working_slots(
             and slot_id not in missing_ids
             and agent is not None
             and agent.is_ready(now)
+            and not observer.may_block_routers(record)
         ):
             uptime_s = agent.working_at - max(record.state_changed_at, agent.state_since, agent.hung_at)
             if uptime_s >= durations_s.get(record.revision, PROVING_DURATION_S):

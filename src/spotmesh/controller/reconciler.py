@@ -14,6 +14,7 @@ from spotmesh.controller.retirements import RetirementGate
 from spotmesh.controller.sweep import Sweeper
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
+from spotmesh.controller.unreachable_zones import LINK_TIMEOUT_S, format_zone
 from spotmesh.policy.base import Launch, MarketEvent, Plan, Policy, Replica, Retire, Snapshot
 from spotmesh.policy.planner import get_rollout_size
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
@@ -79,6 +80,14 @@ class Reconciler:
             self._sweeper.record_loss(record)
         for record, cause in assessment.failed_boots:
             self._boot_failures.record_failure(record, cause)
+        for record in self._get_configured_records().values():
+            if (
+                record.state == "ready"
+                and now - record.state_changed_at >= LINK_TIMEOUT_S
+                and self._observer.may_block_routers(record)
+                and self._observer.is_unreachable(record)
+            ):
+                self._boot_failures.record_failure(record, "no router can connect to it")
         for record, reason in dict(assessment.expired).items():
             self._terminator.terminate_slot(record, reason)
         for region in assessment.regions_to_list:
@@ -205,11 +214,8 @@ class Reconciler:
     ) -> None:
         """Avoid those that were lately cut off while others sell. Probe a region that the floor needs."""
         zones, probed_regions = self._observer.unreachable_zones, set(assessment.silent_regions)
-        suspects = {
-            offering
-            for offering in self._offerings
-            if zones.is_suspect(offering) or offering.region in assessment.flapping_regions
-        }
+        suspects = self._list_suspect_offerings()
+        suspects.update(item for item in self._offerings if item.region in assessment.flapping_regions)
         restrictions.closed_offerings.update(filter(zones.is_unreachable, suspects))
         other_counts = Counter(offering.region for offering in selling_offerings - suspects)
         restrictions.has_stable_offering = bool(other_counts)
@@ -234,6 +240,15 @@ class Reconciler:
                 probed_regions.add(offering.region)
         if other_counts.keys() - probed_regions:
             self._restrict_silent_regions(probed_regions, restrictions)
+
+    def _list_suspect_offerings(self) -> set[Offering]:
+        """Omit the zones in which routers have dialed only other revisions, which they reach nowhere."""
+        revisions = self._observer.unreachable_replicas.unlinked_revisions - {self._launch_revision}
+        records = [record for record in self._table.records.values() if record.state == "ready"]
+        untried_zones = {format_zone(item.offering) for item in records if item.revision in revisions}
+        untried_zones -= {format_zone(item.offering) for item in records if item.revision not in revisions}
+        suspects = filter(self._observer.unreachable_zones.is_suspect, self._offerings)
+        return {offering for offering in suspects if format_zone(offering) not in untried_zones}
 
     def _restrict_silent_regions(self, regions: set[str], restrictions: Restrictions) -> None:
         """Allow each region one uncounted launch, until an agent's report shows that it is not cut off."""
@@ -293,7 +308,7 @@ class Reconciler:
             offering, state = record.offering, record.state
             if state == "draining" or state == "terminating" or record.slot_id in uncounted_ids:
                 continue
-            if state == "ready" and is_excluded(record):
+            if state == "ready" and is_excluded(record) and not self._is_awaiting_link(record):
                 continue
             if is_rollout_suspended and record.revision == revision and record.slot_id not in proven_ids:
                 continue
@@ -329,6 +344,11 @@ class Reconciler:
             replica.needs_replacement = True
         # The policy buys successors in this order.
         return sorted(replicas, key=lambda item: ranks[item.offering.region] if item.needs_replacement else 0)
+
+    def _is_awaiting_link(self, record: SlotRecord) -> bool:
+        """Whether a replica is newly ready, and another revision may be why its zone is unreachable."""
+        is_new = self._observer.get_time() - record.state_changed_at < LINK_TIMEOUT_S
+        return is_new and bool(self._observer.unreachable_replicas.unlinked_revisions - {record.revision})
 
     def _rank_regions_for_replacement(self, selling_offerings: set[Offering]) -> dict[str, int]:
         """The floor may need a successor in the same region or cloud, so those that sell nothing go last."""
@@ -432,13 +452,11 @@ class Reconciler:
             if record.offering.region in reachable_regions
             and zones.get_unreachable_duration(record.offering) >= self._config.silent_replica_timeout_s
         ]
-        has_untried_offering = not all(
-            map(zones.is_suspect, self._offerings - snapshot.unavailable_offerings)
-        )
-        if candidates and has_untried_offering and max(self._count_missing_slots(snapshot, plan)) > 0:
+        untried_offerings = self._offerings - snapshot.unavailable_offerings - self._list_suspect_offerings()
+        if candidates and untried_offerings and max(self._count_missing_slots(snapshot, plan)) > 0:
             record = max(candidates, key=lambda item: counts[item.offering.region])
             self._terminator.terminate_slot(
-                record, "no router reaches any replica, and another region is untried"
+                record, "no router reaches any replica, and another zone or revision is untried"
             )
 
     def _count_missing_slots(self, snapshot: Snapshot, plan: Plan) -> tuple[int, int]:

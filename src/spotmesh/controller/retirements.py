@@ -50,7 +50,11 @@ class RetirementGate:
         now = snapshot.now
         routability = self._routability
         routability.update_routers(now)
-        unreachable_ids = {key for key in trusted_ids if routability.is_unreachable(records[key], now)}
+        unreachable_ids = {
+            key
+            for key, record in records.items()
+            if self._is_serving(record, now) and routability.is_unreachable(record, now)
+        }
         self.warnings = []
         if regions := sorted({records[slot_id].offering.region for slot_id in unreachable_ids}):
             self.warnings.append(
