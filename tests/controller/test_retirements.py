@@ -408,3 +408,24 @@ def test_restart_on_an_old_backup_keeps_a_busy_fleet(start_world, policy):
     world.restart_controllers()
     world.store.restore(backup)
     assert get_min_serving_count(world, 90) >= 12
+
+
+@pytest.mark.parametrize("restarts_controllers", [False, True])
+def test_dead_records_of_an_old_backup_end_no_loading_successor(start_world, restarts_controllers):
+    def reclaim_machines(count):
+        for machine in world.list_running_machines()[:count]:
+            world.markets["r0"].reclaim_machine(machine, 0)
+
+    world = start_world(build_config(4, 1, min_ready_replicas=4, max_replicas=6, load_time_s=60))
+    backup = {key: value for key, value in world.store.values.items() if key != "controller/leader"}
+    reclaim_machines(4)
+    world.run_for(620)
+    reclaim_machines(2)
+    world.run_for(40)
+    machines = world.list_running_machines()
+    if restarts_controllers:
+        world.restart_controllers()
+    world.store.restore(backup)
+    world.run_until(world.holds_floor, 30)
+    world.run_until(world.is_converged, 60)
+    assert world.list_running_machines() == machines

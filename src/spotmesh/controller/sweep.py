@@ -8,7 +8,7 @@ from spotmesh.controller.agents import Agent
 from spotmesh.controller.boot_failures import BootFailures
 from spotmesh.controller.decisions import DecisionLog
 from spotmesh.controller.launcher import Launcher
-from spotmesh.controller.markets import Listing
+from spotmesh.controller.markets import LISTING_INTERVAL_S, MAX_LISTING_DELAY_S, Listing
 from spotmesh.controller.observer import Observer
 from spotmesh.controller.table import SlotTable
 from spotmesh.controller.terminator import Terminator
@@ -134,7 +134,7 @@ class Sweeper:
         if record is not None:
             # A cloned machine, or a provider that ignored the idempotency token.
             slot_id, state, reason = f"{slot_id}-{machine_id}", "terminating", "another machine has its slot"
-        elif state == "loading" and len(self._table.records) >= self._observer.config.max_replicas:
+        elif state == "loading" and self._is_fleet_full():
             state, reason = "terminating", "a machine without a record exceeds max_replicas"
         if slot_id in self._table.records or self._terminator.gone_machines.has_machine(slot_id, machine_id):
             return None
@@ -155,6 +155,27 @@ class Sweeper:
             self.has_found_lost_record = True
             self._decisions.record("adopt", reason, record.offering, slot_id=slot_id)
         return record
+
+    def _is_fleet_full(self) -> bool:
+        """Count only machines that are known to exist. A restored backup may have records of many others."""
+        observer, records = self._observer, self._table.records
+        if len(records) < observer.config.max_replicas:
+            return False
+        now = observer.get_time()
+        listings = [market.listing for market in observer.markets.values() if market.listing]
+        slot_ids = {
+            machine.identity.slot_id
+            for listing in listings
+            for machine in listing.machines
+            if not machine.is_terminated
+        }
+        slot_ids.update(key[0] for key, agent in observer.registry.agents.items() if agent.is_reporting(now))
+        # A listing omits recent launches.
+        oldest_time = now - MAX_LISTING_DELAY_S - LISTING_INTERVAL_S
+        count = sum(
+            slot_id in slot_ids or record.created_at >= oldest_time for slot_id, record in records.items()
+        )
+        return count >= observer.config.max_replicas
 
     def _record_preemption(self, record: SlotRecord, reason: str) -> None:
         if record.offering.capacity_type == "spot":
