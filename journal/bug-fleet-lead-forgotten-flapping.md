@@ -9,8 +9,8 @@ the floor in the next outage.
 **Fix.** The leader's summary stores which replicas and regions flap, and the time of their last outage. Earlier releases ignore the two new fields.
 
 **A second cause.** The first run of that fix on real processes still had only 5 of 6 replicas in the third outage. A replica that had started between
-the region's first two outages had seen only one, and counted. An outage in a flapping region now suffices. A replica that has had no outage at all
-still counts, because a fleet whose regions all flap would otherwise be replaced without end.
+the region's first two outages had seen only one, and counted. Letting one outage suffice failed too, on a probe that was launched during the second outage.
+Now no replica counts that was launched before its region's last repeated outage. Later ones do, because a fleet whose regions all flap would otherwise be replaced without end.
 
 **Tests.** `test_new_leader_keeps_the_successors_of_a_flapping_region` and the test before it in tests/controller/test_floor_recovery.py.
 

@@ -433,7 +433,6 @@ def test_replica_that_started_between_its_regions_outages_does_not_count(start_w
     market.reclaim_machine(next(item for item in market.machines if item.is_running), 0)
     world.run_for(20)
     assert sum(machine in market.machines for machine in world.list_ready_machines()) == 2
-    set_capacity(world, "r0", 0)
     interrupt_region(world, 10, 60)
     assert all(interrupt_region(world, 28, 0))
 

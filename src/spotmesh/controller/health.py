@@ -5,6 +5,7 @@ costs a few minutes of one machine. A needless termination spreads an outage, so
 evidence and is rate-limited. Load is never evidence: a busy replica reports a speed near 1.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
@@ -122,7 +123,8 @@ class HealthMonitor:
                 silent.append((record, agent))
                 continue
             reporting_counts[record.offering.region] += 1
-            if self._outages.is_flapping(record.slot_id):
+            flapped_at = self._outages.flapping_regions.get(record.offering.region, -math.inf)
+            if self._outages.is_flapping(record.slot_id) or record.created_at <= flapped_at:
                 assessment.missing.add(record.slot_id)
                 if self._should_retire_flapping_replica(record):
                     assessment.failing[record.slot_id] = "its network keeps failing"
@@ -255,8 +257,6 @@ class HealthMonitor:
                 region = record.offering.region
                 if self._outages.is_flapping(record.slot_id) and region not in self._reporting_since:
                     self._outages.flapping_regions[region] = now
-                if region in self._outages.flapping_regions:
-                    self._outages.mark_flapping(record.slot_id)
             elif record.slot_id in self._lost_at:
                 is_lost, self._lost_at[record.slot_id] = silence_s >= UNSTABLE_LINK_TIMEOUT_S, now
             if (is_lost and not is_cut_off) or record.slot_id in self._previous.missing:

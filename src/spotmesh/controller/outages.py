@@ -26,10 +26,6 @@ class OutageHistory:
         outages.observed_at, outages.durations_s[started_at] = now, duration_s
         outages.is_flapping |= len(outages.durations_s) > 1
 
-    def mark_flapping(self, name: str) -> None:
-        """For a name with a recorded outage, which shares its network with one that has had several."""
-        self._outages[name].is_flapping = True
-
     def export_flapping_times(self) -> dict[str, float]:
         """Return the time of the last outage of each name that has had several."""
         return {name: item.observed_at for name, item in self._outages.items() if item.is_flapping}
