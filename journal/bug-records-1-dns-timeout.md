@@ -11,3 +11,8 @@ added them faster than they ended, so every other name timed out too.
 **Test.** `tests/runtime/test_resolver.py`.
 
 **Cost.** A process keeps dialing the last address of a deleted name. With TLS, it sends nothing to a host outside the service.
+
+## A name with several addresses
+
+An independent model tester noted that all addresses of a name shared one timeout, so a first one that drops packets blocked the others. Each address of a link now has its own
+(`test_address_that_drops_packets_does_not_block_the_next` in `tests/runtime/test_resolver.py`). Each such address delays a dial by 3 s.

@@ -5,13 +5,16 @@ import contextlib
 import gc
 import re
 import socket
+import ssl
 
+import msgspec
 import openai
 import pytest
 
 from spotmesh.config.base import split_address
 from spotmesh.router.connection import HttpConnection
 from spotmesh.router.messages import ApiKeys
+from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import (
     API_KEY,
     OTHER_API_KEY,
@@ -64,6 +67,40 @@ async def test_unexpected_exception_in_a_stream_is_an_error_event(tmp_path, monk
         monkeypatch.setattr("spotmesh.router.stream.Stream.commit", None)
         with pytest.raises(openai.APIError, match="router failed"):
             await read_text(await plane.open_stream())
+
+
+@pytest.mark.parametrize("operation", ["write", "send_early", "send_unsent", "forward"])
+async def test_broken_tls_connection_leaves_no_error_for_another(tmp_path, operation):
+    """Without the router's help, this fails on Python 3.13 or later with OpenSSL 3.4 or later."""
+
+    async def open_stream():
+        earlier_streams = set(plane.worker.dispatcher.streams)
+        reader, writer = await asyncio.open_connection(*split_address(plane.address), ssl=context)
+        stack.callback(writer.close)
+        writer.write(format_request(ENDLESS))
+        await reader.readuntil(b"data: ")
+        (stream,) = plane.worker.dispatcher.streams - earlier_streams
+        return stream
+
+    authority = create_authority(tmp_path / "tls")
+    tls = msgspec.to_builtins(authority.issue_server_certificate("router", ["127.0.0.1"]))
+    context = ssl.create_default_context(cafile=authority.ca_file)
+    async with start_data_plane(tmp_path, router={"tls": tls}) as plane:
+        with contextlib.ExitStack() as stack:
+            healthy, stream = (await open_stream())._connection, await open_stream()
+            broken = stream._connection
+            socket.socket.shutdown(broken._socket, socket.SHUT_RDWR)
+            if operation == "send_unsent":
+                broken.buffer_unsent(b"a")
+                broken._send_unsent()
+            elif operation == "forward":
+                stream.link._senders[stream.stream_id] = broken.send
+                stream.link._queued_outputs = {stream.stream_id: b"a"}
+                stream.link.send_chunks()
+            else:
+                getattr(broken, operation)(b"a")
+            healthy.receive()
+            assert not healthy.is_closed
 
 
 async def test_pipelined_upgrades_release_their_memory(tmp_path):

@@ -112,12 +112,15 @@ async def exchange_over_tls(router, client_context, path):
     writer.transport.abort()
 
 
-async def test_only_connections_that_were_closed_long_before_their_accept_are_discarded():
+async def test_only_connections_that_were_closed_long_before_their_accept_are_discarded(monkeypatch):
     with start_router() as router:
         for _ in range(300):
             router.connect(b"/abandoned").shutdown(socket.SHUT_WR)
         router.connect(b"/waiting")
         time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)  # Blocks the event loop, as a pause does.
+        await router.wait_for_requests(b"/waiting", 1)
+        # The kernel measures the age, so a stall of this process would add to it.
+        monkeypatch.setattr("spotmesh.router.listener.MIN_ABANDONED_AGE_MS", 60_000)
         router.connect(b"/half-closed").shutdown(socket.SHUT_WR)
         await router.wait_for_requests(b"/half-closed", 1)
         assert sorted(router.applications[0].paths) == [b"/half-closed", b"/waiting"]

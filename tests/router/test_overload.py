@@ -78,6 +78,16 @@ async def test_worker_without_replicas_asks_its_siblings_to_take_its_requests(tm
         await wait_until(is_handing_off)
 
 
+async def test_router_without_replicas_asks_for_a_retry_on_a_new_connection(tmp_path):
+    """A TCP proxy can then give the retry to another router."""
+    async with start_data_plane(tmp_path) as plane:
+        plane.replicas[0].kill()
+        await wait_until(lambda: not plane.worker.dispatcher.links)
+        with pytest.raises(openai.InternalServerError) as raised:
+            await plane.open_stream()
+    assert (raised.value.code, raised.value.response.headers.get("Connection")) == ("no_replicas", "close")
+
+
 @pytest.mark.parametrize(("wait_s", "expected_advice"), [(1.0, "true"), (5.0, "false")])
 async def test_worker_that_cannot_keep_up_with_its_refusals_stops_inviting_retries(
     tmp_path, wait_s, expected_advice

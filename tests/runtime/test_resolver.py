@@ -13,6 +13,7 @@ from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links, open_link
 from tests.support.data_plane import create_config
 from tests.support.etcd import reserve_address
+from tests.support.stall_free_clock import use_stall_free_clock
 
 
 class SilentLink(Link):
@@ -79,3 +80,16 @@ async def test_last_addresses_serve_until_a_lookup_succeeds(call_host, records):
         await call_host(host)
     del records[host]
     await call_host(host)
+
+
+async def test_address_that_drops_packets_does_not_block_the_next(tmp_path, monkeypatch, records):
+    monkeypatch.setattr("spotmesh.runtime.link.require_tls_outside_loopback", lambda *_: None)
+    credentials, address = load_credentials(create_config(tmp_path).security), reserve_address()
+    records[host := create_host()], port = ["127.0.0.2", "127.0.0.1"], split_address(address)[1]
+    # One connection fills this accept queue, and the kernel drops further SYNs.
+    with socket.create_server(("127.0.0.2", port), backlog=0), socket.create_connection(("127.0.0.2", port)):
+        async with await accept_links(address, credentials, SilentLink):
+            with use_stall_free_clock():
+                await open_link(f"{host}:{port}", credentials, link := SilentLink())
+            assert link._peer_address[0] == "127.0.0.1"
+            link.close()

@@ -221,6 +221,9 @@ class Api:
         headers = _format_id_header(request)
         if error.status == 405:
             headers += b"Allow: %b\r\n" % b", ".join(routes.get_allowed_methods(request.path))
+        if error is errors.NO_REPLICAS:
+            # A TCP proxy reads no /readyz, and can give the retry to another router only on a new connection.
+            connection.request_reconnect()
         invites_retry = error is not errors.ROUTER_OVERLOADED or self._admission.can_afford_retries()
         connection.respond_error(error, headers, invites_retry=invites_retry)
 

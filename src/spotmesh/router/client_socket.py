@@ -9,7 +9,7 @@ import struct
 from collections.abc import Callable
 
 from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.tls_handshake import ClientTls, start_handshake
+from spotmesh.router.tls_handshake import ClientTls, clear_tls_error, start_handshake
 from spotmesh.runtime.buffers import RECEIVE_BUFFER
 
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -94,10 +94,10 @@ class ClientSocket:
             data, self.early_size = data[self.early_size :], 0
         sent_size = 0
         if not self.unsent:
-            try:  # noqa: SIM105 (contextlib.suppress costs as much as the rest of this method)
+            try:
                 sent_size = self.send(data)
-            except OSError:
-                pass
+            except OSError as error:
+                clear_tls_error(error)
         if sent_size < len(data):
             self.buffer_unsent(data[sent_size:])
 
@@ -116,7 +116,8 @@ class ClientSocket:
         """Send one more byte of the next write() now, and omit it from that write."""
         try:
             self.early_size += self.send(next_byte)
-        except OSError:
+        except OSError as error:
+            clear_tls_error(error)
             self.close()
 
     def read_tcp_info(self) -> tuple[bool, bool, int]:
@@ -186,7 +187,8 @@ class ClientSocket:
             size = self._socket.recv_into(RECEIVE_BUFFER.view)
         except WOULD_BLOCK:
             return
-        except OSError:
+        except OSError as error:
+            clear_tls_error(error)
             self.close()
             return
         if not size:
@@ -220,7 +222,8 @@ class ClientSocket:
             sent_size = self.send(self.unsent)
         except WOULD_BLOCK:
             return
-        except OSError:
+        except OSError as error:
+            clear_tls_error(error)
             self.close()
             return
         del self.unsent[:sent_size]

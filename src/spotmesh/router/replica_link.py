@@ -29,6 +29,7 @@ from spotmesh.router.placements import PlacementTable
 from spotmesh.router.replica_load import ReplicaLoad
 from spotmesh.router.send_queue import SendQueue
 from spotmesh.router.stream import Send, State, Stream
+from spotmesh.router.tls_handshake import clear_tls_error
 from spotmesh.runtime.link import Link
 
 TRANSCRIPT_BATCH_SIZE = 32
@@ -157,7 +158,8 @@ class ReplicaLink(Link[AgentFrame]):
                 continue
             try:
                 sent_size = send(data)
-            except OSError:
+            except OSError as error:
+                clear_tls_error(error)
                 sent_size = 0
             if sent_size < len(data):
                 self._write_output(stream_id, data, sent_size)

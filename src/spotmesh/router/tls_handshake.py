@@ -17,6 +17,18 @@ from spotmesh.runtime.credentials import create_tls_context
 NICENESS_INCREMENT = 5
 """On a core that the event loop saturates, handshakes get a quarter of the time."""
 _MAX_RECORD_BYTES = 16 << 10
+_UNUSED_CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+
+
+def clear_tls_error(error: OSError) -> None:
+    """Call after any failed operation on a client's socket, in the same thread.
+
+    Python leaves a system error in the thread's OpenSSL error queue, and raises it again for the next TLS
+    connection that would block (python/cpython#148594). A failed set_ciphers() empties that queue.
+    """
+    if not isinstance(error, BlockingIOError | ssl.SSLError):
+        with contextlib.suppress(ssl.SSLError):
+            _UNUSED_CONTEXT.set_ciphers("")
 
 
 class ClientTls:
@@ -67,7 +79,8 @@ class _HandshakeThread(threading.Thread):
             self._continuing.register(descriptor, select.EPOLLIN)
         except ssl.SSLWantWriteError:
             self._continuing.register(descriptor, select.EPOLLOUT)
-        except OSError:
+        except OSError as error:
+            clear_tls_error(error)
             self._end_handshake(descriptor, is_complete=False)
         else:
             self._end_handshake(descriptor, is_complete=True)

@@ -5,7 +5,6 @@ answers `spotmesh/VERSION refused`, with its own version, and closes. An empty f
 """
 
 import asyncio
-import contextlib
 import hmac
 import logging
 import random
@@ -256,21 +255,26 @@ async def open_link(address: str, credentials: Credentials, link: Link[Any]) -> 
     host, port = split_address(address)
 
     async def connect(ip_address: str) -> None:
-        await asyncio.get_running_loop().create_connection(
-            lambda: prepare_link(link, credentials, is_dialer=True),
-            ip_address,
-            port,
-            ssl=credentials.client_context,
-            server_hostname=INTERNAL_SERVER_NAME if credentials.client_context else None,
-        )
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await asyncio.get_running_loop().create_connection(
+                lambda: prepare_link(link, credentials, is_dialer=True),
+                ip_address,
+                port,
+                ssl=credentials.client_context,
+                server_hostname=INTERNAL_SERVER_NAME if credentials.client_context else None,
+            )
 
     async with asyncio.timeout(CONNECT_TIMEOUT_S):
         *first_addresses, last_address = await resolve_host(host)
-        for ip_address in first_addresses:
-            with contextlib.suppress(OSError):
-                await connect(ip_address)
-                return
-        await connect(last_address)
+    for ip_address in first_addresses:
+        try:
+            await connect(ip_address)
+            return
+        except OSError:
+            # The timeout can expire just as the link opens, and a link takes only one connection.
+            if link.is_open or link.closed.is_set():
+                raise
+    await connect(last_address)
 
 
 async def attach_link(
