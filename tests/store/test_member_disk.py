@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from spotmesh.store.base import Put
 from spotmesh.store.member import wal
-from spotmesh.store.member.decision import find_join_obstacle
+from spotmesh.store.member.decision import Seed, find_join_obstacle, plan_start
 from spotmesh.store.member.disk import DataDirectory
 from spotmesh.store.member.messages import (
     TERMS_PER_GENERATION,
@@ -20,6 +20,7 @@ from spotmesh.store.member.messages import (
     Invitation,
     LogEntry,
     LogPosition,
+    Report,
     get_first_term,
 )
 from tests.support.etcd import EtcdCluster
@@ -137,6 +138,33 @@ def test_logs_of_a_directory_that_was_never_read_are_not_deleted(tmp_path):
         disk.get_etcd_directory(7).mkdir(parents=True)
         disk.delete_other_members(8)
         assert disk.get_etcd_directory(7).exists()
+
+
+@pytest.mark.parametrize("fault", ["unmounted", "moved", "deleted"])
+def test_store_does_not_start_empty_while_a_members_directory_is_detached(tmp_path, fault):
+    def plan_with_empty_peers():
+        reports = {"a": Report("a", disk.read_report())} | {
+            name: Report(name, DiskReport(0)) for name in "bc"
+        }
+        return [
+            plan for name in reports if isinstance(plan := plan_start(name, list(reports), reports), Seed)
+        ]
+
+    path = tmp_path / "data"
+    with contextlib.closing(DataDirectory(path)) as disk:
+        disk.prepare_seed(1, "a", "http://127.0.0.1:1")
+        expected = disk.read_report()
+        path.rename(tmp_path / "hidden")
+        if fault != "moved":
+            path.mkdir()
+        if fault == "deleted":
+            shutil.rmtree(tmp_path / "hidden")
+            assert plan_with_empty_peers()
+            return
+        assert not plan_with_empty_peers()
+        (tmp_path / "hidden").rename(path)
+        assert disk.has_unread_files()
+        assert disk.read_report() == expected
 
 
 def test_second_supervisor_cannot_lock_the_directory(disk, tmp_path):

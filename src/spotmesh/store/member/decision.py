@@ -238,6 +238,12 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
                 f"waiting for the disk of {', '.join(running)}; if it hangs, run `spotmesh recover-store`"
             )
         return Wait(f"waiting for {', '.join(running)} to elect a leader or stop")
+    if detached := [key for key in names if disks[key].is_detached]:
+        return Wait(
+            f"the data_directory of {', '.join(detached)} was unmounted or moved; put it back, or restart "
+            "the member to count it as empty",
+            True,
+        )
     if conflict := find_history_conflict(disks):
         return Wait(conflict, True)
     started_generation = get_position(disks[find_most_advanced(disks)]).generation

@@ -12,6 +12,7 @@ of disks that hold an entry.
 
 import contextlib
 import fcntl
+import fnmatch
 import logging
 import os
 import secrets
@@ -105,7 +106,8 @@ class DataDirectory:
         )
         self._applied_index = 0
         if log is None:
-            return replace(report, is_damaged=is_damaged or any(log.is_member_removed for log in logs))
+            is_damaged |= any(log.is_member_removed for log in logs)
+            return replace(report, is_damaged=is_damaged, is_detached=self._has_detached_logs())
         recovery_ids = self.read_recovery_ids(log.member_id)
         report = replace(report, cluster_id=log.cluster_id, position=log.position, recovery_ids=recovery_ids)
         try:
@@ -129,6 +131,14 @@ class DataDirectory:
         """May run beside etcd. Return whether the path no longer names the directory of read_report()."""
         try:
             return not os.path.samestat(self._path.stat(), self._read_stat)
+        except OSError:
+            return True
+
+    def _has_detached_logs(self) -> bool:
+        try:
+            if os.path.samestat(os.fstat(self.lock_descriptor), self._read_stat) and not self.is_replaced():
+                return False
+            return bool(fnmatch.filter(os.listdir(self.lock_descriptor), _ETCD_DIRECTORY_PATTERN))
         except OSError:
             return True
 

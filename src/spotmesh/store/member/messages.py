@@ -65,6 +65,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """0, or highest for the member that failed last as a seed."""
     log_position: LogPosition | None = None
     """The log's own end, if position is that of a database which is ahead of it."""
+    is_detached: bool = False
+    """data_directory has no log, unlike the directory that it named when the supervisor started."""
 
 
 class ClusterMember(msgspec.Struct, frozen=True):
