@@ -20,7 +20,7 @@ looks the same, and could then undo a later recovery (storage-2).
 the upgraded member waits until its directory is emptied.
 `test_store_that_an_earlier_release_restarted_after_a_recovery_restarts_unattended` is expected to fail.
 
-**A loss that this fix allowed**, from an independent model tester's lead. Two recoveries of one backup choose the same
+**A loss that this fix allowed**, from an independent model tester's lead. On real processes, 5 of 5 IDs completed twice. Two recoveries of one backup choose the same
 generation. A disk without IDs from the abandoned one adopted the ID of the other, and could win by its position. A recovery
 now starts at one of 50,000 terms within its generation, selected by its ID. A disk adopts an ID only if its own term is less
 than 10,000 above that one. Any other disk of the generation is a conflict, which waits for the operator. The cases of
