@@ -25,6 +25,7 @@ gave. Tests are in `tests/http_engine`, in `test_fidelity.py` unless stated.
 | vLLM aborts a request that arrives during its shutdown | Fixed (apis-1) | `test_answer_that_a_shutdown_aborts_is_never_complete` |
 | The last item of an incomplete response is `completed` | Fixed (apis-6) | `test_call_that_the_limit_or_the_context_truncates_is_incomplete` |
 | Handover on a notice | Right on all four APIs | `test_handover.py`. On real llama.cpp and separate processes, 7 of 22 streams were handed over, at least one per API, and all 22 had the engine's own text and count |
+| A server that hides truncation rejects the limit that the agent adds | **A bug, fixed:** the request is sent again without it | `test_limit_that_only_prevents_a_hidden_truncation_is_dropped_if_the_server_rejects_it` |
 | SGLang reports an abort as `end_turn` on /v1/messages | **A bug, open** (answers-8) | Its source |
 | Harmony models | **A bug in a probe, fixed** (answers-9). Their streams are sealed | The source of vLLM and SGLang, and real llama.cpp |
 

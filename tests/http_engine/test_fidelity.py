@@ -501,3 +501,13 @@ async def test_response_is_never_requested_with_several_choices():
     async with open_server(is_vllm=False, script="So it is") as (server, engine):
         await run_attempts(engine, "responses", build_body("responses", n=2, n_cmpl=2))
     assert server.requests[0].keys().isdisjoint({"n", "n_cmpl"})
+
+
+async def test_limit_that_only_prevents_a_hidden_truncation_is_dropped_if_the_server_rejects_it():
+    body = build_body("responses")
+    async with open_server(is_vllm=True, script="So", engine_options={"max_tokens": 32768}) as (
+        server,
+        engine,
+    ):
+        engine.traits = replace(engine.traits, hides_truncation=True)
+        check_answer(server, "responses", body, await run_attempts(engine, "responses", body))

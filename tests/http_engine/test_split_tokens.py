@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from tests.http_engine.fidelity import build_body, check_answer, get_early_bytes, open_server, run_attempts
+from tests.http_engine.fidelity import build_body, check_answer, check_every_cut, open_server, run_attempts
 
 TEXT = "#include <stdio> and<li><b> or <c"
 FIELDS = {"tools": [{"type": "function"}]}
@@ -29,4 +29,11 @@ async def test_continuation_that_does_not_repeat_the_start_of_the_token_is_an_er
         server.script = "#include(stdio)"
         resumed = await run_attempts(engine, "chat", body, after=cut)
     assert cut.text == "#include "
-    assert (resumed.outcome.result(), get_early_bytes(resumed)) == ("not_resumable", get_early_bytes(cut))
+    assert (resumed.outcome.result(), resumed.events) == ("not_resumable", cut.events)
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+@pytest.mark.parametrize("group_size", [1, 2, 3])
+async def test_text_without_token_ids_never_ends_inside_a_token(endpoint, group_size):
+    async with open_server(is_vllm=False, script=TEXT, group_sizes=[group_size]) as (server, engine):
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, **FIELDS))

@@ -9,7 +9,9 @@ from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, list_
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 
 _WHITESPACE = frozenset(filter(str.isspace, map(chr, range(0x3001))))
+_PUNCTUATION = tuple(string.punctuation)
 _WORD_SEPARATORS = string.punctuation + "".join(_WHITESPACE)
+_SEPARATOR_CHARACTERS = frozenset(_WORD_SEPARATORS)
 MARKUP_OPENERS = frozenset("<[{")
 _MAX_MARKUP_LENGTH = 24
 _find_partial_markup = re.compile(r'[<\[{][\w/|\uff5c\u2581":=-]*\Z').search
@@ -32,13 +34,15 @@ class HeldText:
 
     The next engine would miss a stop string that spans the cut, and its parser would send the markup again.
     Tokenizers merge whitespace with what follows, so whitespace waits for the next visible text, and
-    punctuation with a newline for one more token.
+    punctuation with a newline for one more token. Of a token such as `><`, a parser of tool calls sends only
+    the start. Without token IDs to show that, punctuation waits for a word too.
     """
 
     def __init__(
         self, stop_strings: Sequence[str], *, has_parser: bool, has_tools: bool, keeps_whitespace: bool
     ) -> None:
-        self.characters = _WHITESPACE.union(*stop_strings) if stop_strings else _WHITESPACE
+        characters = _SEPARATOR_CHARACTERS if has_tools else _WHITESPACE
+        self.characters = characters.union(*stop_strings) if stop_strings else characters
         """If nothing is held, text that has no MARKUP_OPENERS and ends in another character is not either."""
         self.pieces: list[Piece] = []
         self._text = ""
@@ -86,6 +90,8 @@ class HeldText:
         return pieces
 
     def _is_ambiguous(self, text: str) -> bool:
+        if self._has_tools and text.endswith(_PUNCTUATION) and not self.pieces[-1].token_ids:
+            return True
         return text.endswith(self._stop_prefixes) or bool(
             self._has_parser and _find_partial_markup(text[-_MAX_MARKUP_LENGTH:])
         )

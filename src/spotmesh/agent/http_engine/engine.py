@@ -233,12 +233,13 @@ class HttpEngine:
         is_bounded = self._max_tokens is None or (self.max_model_len or math.inf) <= self._max_tokens
         # A default limit of the server would end such a response as `completed`.
         needs_limit = self.traits.hides_truncation and generation.request.endpoint == "responses"
+        max_tokens = None if is_bounded and not needs_limit else self._max_tokens
         try:
-            await self._run_exchange(generation, None if is_bounded and not needs_limit else self._max_tokens)
+            await self._run_exchange(generation, max_tokens)
         except (RequestRejectedError, ContinuationRejectedError):
             dialect = DIALECTS.get(generation.request.endpoint)
             limit_fields = (dialect.limit_field,) if dialect else TOKEN_LIMIT_FIELDS
-            if is_bounded or any(map(decode_fields(generation.request.body).get, limit_fields)):
+            if max_tokens is None or any(map(decode_fields(generation.request.body).get, limit_fields)):
                 raise
             await self._run_exchange(generation, None)
 
