@@ -1,7 +1,7 @@
 # fleet-lead-forgotten-flapping: a new leader retired the successors of a flapping region
 
 An independent model tester suspected it from the code.
-On real processes, the third outage left 4 replicas of a floor of 6.
+On real processes, the third outage left 4 replicas of a floor of 6, and now leaves 6.
 
 **Cause.** The history of outages belonged to the term. The next leader counted the flapping replicas again, took their successors for surplus, and missed
 the floor in the next outage.

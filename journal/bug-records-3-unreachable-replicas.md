@@ -7,7 +7,8 @@ nothing was launched.
 
 **Fix.** A zone is unreachable once none of its replicas has had a link for 10 s while routers serve. If a router is down, its whole region
 must lack links. Its replicas count neither in status nor for the policy, and nothing is launched there. They wait for the partition to end,
-but after 45 s give way to a rollout, a cordon or a successor that needs the slot.
+but after 45 s give way to a successor that needs the slot, or to a rollout or cordon once the others meet the floor and the demand.
+That condition was missing at first, as a second model tester suspected: a command then ended them without successors.
 
 **A single replica.** Judging each replica was rejected at first: workers link to subsets, so a healthy replica may have no link, and an image that
 blocks the routers would be replaced until `max_replicas`. Both have an answer. Each replica has a home worker that always dials it, so a missing link is

@@ -328,3 +328,15 @@ def test_unreachable_replica_of_a_large_fleet_gets_a_successor_while_a_router_is
     world = start_world(build_config(40, 1, routers=routers))
     world.list_machines()[0].router_link_count = 0
     world.run_until(lambda: count_usable_machines(world) >= 40, 70)
+
+
+@pytest.mark.parametrize("change", [{"revision": "2"}, {"cordon_region": "r0"}])
+def test_unreachable_replicas_without_successors_outlast_a_command(start_world, change):
+    world = start_world(build_floor_config())
+    machines = world.list_machines()
+    for market in world.markets.values():
+        market.capacity = {"spot": 0, "on-demand": 0}
+    set_link_count(world, "r0", 0)
+    world.change_settings(**change)
+    world.run_for(100)
+    assert world.list_ready_machines() == machines

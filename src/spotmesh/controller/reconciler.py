@@ -417,6 +417,9 @@ class Reconciler:
         slot_count -= sum(record.state in ("draining", "terminating") for record in records)
         # Nothing suggests that the fault of a single replica will end, so it waits only for its successor.
         replica_timeout_s = self._config.silent_replica_timeout_s + self._config.replica.load_time_s
+        needed_count = min(math.ceil(plan.needed_replicas), get_rollout_size(self._config))
+        counts = _count_durable_replicas(snapshot.replicas)
+        has_successors = counts.total() >= max(needed_count, self._config.min_ready_replicas)
         retirements = []
         for record in records:
             offering = record.offering
@@ -427,7 +430,7 @@ class Reconciler:
             )
             duration_s = self._observer.unreachable_replicas.durations_s.get(record.slot_id, 0.0)
             if max(duration_s, zones.get_outage_duration(offering)) >= FULL_FLEET_SILENCE_TIMEOUT_S:
-                if slot_count > 0 or is_outdated or duration_s >= replica_timeout_s:
+                if slot_count > 0 or (is_outdated and has_successors) or duration_s >= replica_timeout_s:
                     reason = "no router reaches it" if duration_s else "no router reaches its zone"
                     retirements.append(Retire(record.slot_id, reason))
                     slot_count -= 1
