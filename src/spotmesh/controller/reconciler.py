@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 
 from spotmesh.controller.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.health import FULL_FLEET_SILENCE_TIMEOUT_S, Assessment, HealthMonitor
@@ -526,7 +527,7 @@ def _count_held_replicas(snapshot: Snapshot) -> Counter[str]:
     )
 
 
-def _count_durable_replicas(replicas: list[Replica]) -> Counter[str]:
+def _count_durable_replicas(replicas: Sequence[Replica]) -> Counter[str]:
     """Count, by region, the replicas that are ready and not under notice."""
     return Counter(
         replica.offering.region
