@@ -8,6 +8,9 @@ every worker exited at its start.
 **Fix.** A thread compares the file with its last content, and parses only the lines between the common start and end. Workers get differences of
 at most 2,000 keys per frame, and hash a key when it is used.
 
+Another model tester then copied such a file in place (reloads-1). A read in mid-copy looked like the removal of the rest, which was parsed twice, and 500,000 keys took up to 17 s.
+A read is now skipped while the file is much shorter than before and its size is still changing. The same script takes 0.4 to 0.6 s. Removing over 16 KiB of keys takes one more read.
+
 **Test.** `test_edit_of_a_large_file_parses_and_sends_little` and `test_reload_after_any_edits_equals_a_first_read` in `tests/router/test_api_keys.py`.
 
 **Cost.** A request hashes its key. A change of a key's tier takes two reads, as its removal does.

@@ -125,19 +125,25 @@ def test_reload_after_any_edits_equals_a_first_read(edits, block_size):
         for index, removed_count, added_lines in edits:
             lines[index : index + removed_count] = added_lines
             earlier_keys = dict(keys_file.keys)
-            changed_secrets, expected = keys_file.reload(), read_keys_file("keys")
+            if (changed_secrets := keys_file.reload()) is None:
+                changed_secrets = keys_file.reload()
+            expected = read_keys_file("keys")
             assert (keys_file.keys, keys_file.errors) == (expected.keys, expected.errors)
             assert changed_secrets == {secret for secret, _ in earlier_keys.items() ^ expected.keys.items()}
 
 
-async def test_edit_of_a_large_file_parses_and_sends_little(tmp_path, monkeypatch):
+@pytest.mark.parametrize("partial_sizes", [[], [0, 300_000, 700_000]], ids=["renamed", "copied in place"])
+async def test_edit_of_a_large_file_parses_and_sends_little(tmp_path, monkeypatch, partial_sizes):
     path, secrets = tmp_path / "keys", [b"sk-%048d" % index for index in range(20_000)]
     path.write_bytes(b"\n".join(secrets))
     grants, messages = KeyGrants(str(path)), []
     snapshot = [message.keys for message in grants.build_snapshot()]
     assert set().union(*snapshot) == set(secrets) and max(map(len, snapshot)) <= 2000
     removed_secret = secrets.pop(10_000)
-    path.write_bytes(b"\n".join(secrets))
+    content = b"\n".join(secrets)
+    reads = itertools.chain((content[:size] for size in partial_sizes), itertools.repeat(content))
+    monkeypatch.setattr(api_keys, "Path", lambda _: Mock(read_bytes=lambda: next(reads)))
+    monkeypatch.setattr(key_grants, "RELOAD_INTERVAL_S", 0)
     monkeypatch.setattr(api_keys, "split_line", split_line := Mock(wraps=api_keys.split_line))
     task = asyncio.create_task(grants.follow_file(messages.append))
     await wait_until(lambda: messages)

@@ -21,7 +21,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from spotmesh.config.base import ConfigError, split_address
-from spotmesh.protocol.control import ControllerInput
+from spotmesh.protocol.control import NO_REPLICA_REASON, ControllerInput
 from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.counters import Counters
 from spotmesh.router.summary import DRAINING_REASON, STARTING_REASON
@@ -358,7 +358,13 @@ async def test_router_that_does_not_listen_yet_leaves_its_exclusion_to_the_healt
     """HAProxy polls the weight less often, and would keep a "drain" after the router has become ready."""
     supervisor, writer = Supervisor(create_config(tmp_path), "router", None), Mock()
     supervisor._write_weight(None, writer)
-    writer.write.assert_called_once_with(b"ready up 1%\n")
+    # The worker has begun to listen and has published its weight, but its report is older.
+    supervisor._pool.get_weight = lambda: 1.0
+    supervisor._pool.reports[0] = Mock(
+        unready_reason=NO_REPLICA_REASON, is_listening=False, stream_count=0, ready_replica_count=0
+    )
+    supervisor._write_weight(None, writer)
+    assert [call.args[0] for call in writer.write.call_args_list] == [b"ready up 1%\n", b"ready up 100%\n"]
     await supervisor._store.close()
 
 

@@ -72,14 +72,18 @@ class KeysFile:
         self.errors: list[str] = []
         self._path = path
         self._content = b""
+        self._read_size = 0
         self._lines = _Lines()
 
     @property
     def keys(self) -> dict[bytes, ApiKey]:
         return self._lines.keys
 
-    def reload(self) -> set[bytes]:
-        """Read the file, and return the secrets that it has added, removed or moved to another tier."""
+    def reload(self) -> set[bytes] | None:
+        """Read the file, and return the secrets that it has added, removed or moved to another tier.
+
+        Return None while it looks like a copy in progress, whose missing lines would be parsed twice.
+        """
         path = self._path
         try:
             content = Path(path).read_bytes().removeprefix(codecs.BOM_UTF8)
@@ -88,6 +92,9 @@ class KeysFile:
             content, problem = b"", str(error.strerror)
         if b"\0" in content:
             content, problem = b"", "the file is not UTF-8"
+        size_change, self._read_size = abs(len(content) - self._read_size), len(content)
+        if min(size_change, len(self._content) - len(content)) > _COMPARED_BLOCK_BYTES:
+            return None
         changed_secrets = set() if content == self._content else self._apply_content(content)
         self.errors = [
             f"{path}, line {line_number}: expected a key of {MIN_SECRET_LENGTH} or more ASCII characters "

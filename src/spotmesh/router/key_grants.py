@@ -44,7 +44,9 @@ class KeyGrants:
         while True:
             await asyncio.sleep(RELOAD_INTERVAL_S)
             earlier_secrets, earlier_errors = changed_secrets, self._file.errors
-            changed_secrets = await asyncio.to_thread(self._file.reload)
+            if (result := await asyncio.to_thread(self._file.reload)) is None:
+                continue
+            changed_secrets = result
             if self._file.errors == earlier_errors != self.errors:
                 self._set_errors(earlier_errors)
             has_sent = False

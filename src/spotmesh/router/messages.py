@@ -34,6 +34,7 @@ class WorkerReport(msgspec.Struct):
     pressure: float
     flush_interval_s: float
     cpu_s: float
+    is_listening: bool
 
 
 SupervisorMessage = ApiKeys | DirectoryUpdate

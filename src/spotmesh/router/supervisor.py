@@ -174,11 +174,11 @@ class Supervisor:
 
         Until a worker listens, the health check excludes this router. A "drain" would outlast its start.
         """
-        weight = self._pool.get_weight()
-        if self._draining.is_set() or (weight and self._summarize().get_outage_reason()):
+        is_listening = any(report.is_listening for report in self._pool.reports.values())
+        if self._draining.is_set() or (is_listening and self._summarize().get_outage_reason()):
             writer.write(b"drain\n")
         else:
-            writer.write(b"ready up %d%%\n" % max(1, round(100 * weight)))
+            writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))
         writer.close()
 
     def _check_listener(self, stack: contextlib.ExitStack) -> None:

@@ -206,6 +206,7 @@ class Worker:
                 pressure=self._admission.get_pressure(),
                 flush_interval_s=dispatcher.flush_interval_s,
                 cpu_s=time.process_time(),
+                is_listening=self._listener is not None,
             )
         )
         dispatcher.counters.clear()

@@ -90,7 +90,11 @@ def read_chain_expiry_time(certificate_file: str) -> float:
     A client may not need those above the issuer, such as a cross-certificate of a root that it trusts.
     """
     leaf, *others = _read_certificates(certificate_file)
-    issuers = [item for item in others if item.subject == leaf.issuer != item.issuer]
+    issuers = []
+    for item in others:
+        # cryptography cannot parse some names that OpenSSL accepts, such as a TeletexString in Latin-1.
+        with contextlib.suppress(ValueError):
+            issuers += [item] * (item.subject == leaf.issuer != item.issuer)
     issuer_expiry = max(item.not_valid_after_utc for item in issuers or [leaf])
     return min(leaf.not_valid_after_utc, issuer_expiry).timestamp()
 
