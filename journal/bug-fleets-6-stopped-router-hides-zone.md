@@ -8,4 +8,4 @@ An independent model tester found it at bf54ba4, on real processes. Status was `
 
 **Tests.** The two that end in `must_dial_it`, in tests/controller/test_unreachable_zones.py.
 
-**Cost.** In a larger fleet, such a zone or replica still counts until every configured router serves, and status warns of it.
+**Cost.** In a larger fleet, such a zone still counts until every configured router serves, and status warns of it.

@@ -14,7 +14,7 @@ That condition was missing at first, as a second model tester suspected: a comma
 blocks the routers would be replaced until `max_replicas`. Both have an answer. Each replica has a home worker that always dials it, so a missing link is
 evidence while every router is ready and reads the slot records. And such an image counts as a failed boot (fleets-7). After 20 s without a link,
 while another replica of its zone has one, it no longer counts. It gives way after 45 s like an unreachable zone, and otherwise ends after `silent_replica_timeout_s` plus a load time.
-While a configured router is down, such a replica of a large fleet still counts (fleets-6), and status warns of it.
+With 32 or more linked replicas and several routers, or a stopped one, such a replica still counts (fleets-6, successors-1), and status warns of it.
 
 **Tests.** tests/controller/test_unreachable_zones.py.
 On real processes with one replica's port blocked, routers stayed at 5 of a floor of 6, and now regain it within 70 s, also at `max_replicas`.

@@ -9,6 +9,9 @@
 **Fix.** The controller also smooths the share of time for which an engine is hung, over 20 s. Above a quarter, which is the bound of a
 slow replica, the engine counts as hung. On real processes the successors now start 8 and 11 s after the fault, and none without it.
 
+The first version also terminated such an engine after the timeout of a hang, so a fault that all engines shared ended replicas that still served half of
+the time. It is now retired only once the fleet can spare it (`test_brief_hangs_that_successors_share_end_no_serving_replica`).
+
 **Test.** `tests/controller/test_replacement.py`, `test_engine_that_keeps_hanging_briefly_gets_a_successor`.
 
 **Cost.** An engine that is wrongly taken for hung for over a quarter of the time (known-12) is replaced too.

@@ -322,7 +322,7 @@ def test_two_short_outages_delay_no_rollout_or_cordon(start_world, is_silent, ch
     assert world.holds_floor()
 
 
-@pytest.mark.xfail(reason="records-3: the stopped router may have the replica's home worker", strict=True)
+@pytest.mark.xfail(reason="records-3: only one router of several may dial the replica", strict=True)
 def test_unreachable_replica_of_a_large_fleet_gets_a_successor_while_a_router_is_stopped(start_world):
     routers = {"stopped": RouterConfig(region="r0", address="", admin_address="")}
     world = start_world(build_config(40, 1, routers=routers))
@@ -340,3 +340,35 @@ def test_unreachable_replicas_without_successors_outlast_a_command(start_world, 
     world.change_settings(**change)
     world.run_for(100)
     assert world.list_ready_machines() == machines
+
+
+@pytest.mark.parametrize("unready_reason", [None, "no ready replica is reachable"])
+def test_router_without_a_route_buys_no_successors_in_a_large_fleet(start_world, unready_reason):
+    """The other router's subset is full, so it does not dial the first one's home replicas."""
+    routers = {name: RouterConfig(region="r0", address="", admin_address="") for name in ("router", "cut")}
+    world = start_world(build_config(50, 1, routers=routers))
+    no_traffic = {"open_stream_count": 0, "attempt_count": 0, "admitted_count": 0}
+    world.routers["cut"] = no_traffic | {"unready_reason": unready_reason}
+    for machine in world.list_machines()[:10]:
+        machine.router_link_count = 0
+    world.run_for(40)
+    assert world.leader.get_status().ready_replicas == len(world.list_machines()) == 50
+
+
+def test_restart_does_not_prove_a_revision_that_blocks_the_routers(start_world):
+    world = start_world(build_floor_config())
+    world.run_for(10)
+    block_revision(world, "2")
+    world.change_settings(revision="2")
+    world.run_for(40)
+    world.restart_controllers()
+    for controller in list(world.controllers):
+        world.schedule(1.01, lambda name=controller: world.controllers[name].unreachable_peers.add("routers"))
+        world.schedule(8, lambda name=controller: world.controllers[name].unreachable_peers.clear())
+    world.run_for(15)
+    assert "the rollout is suspended" in " ".join(world.leader.get_status().warnings)
+    for machine in world.list_running_machines():
+        if machine.identity.revision == "1":
+            world.markets[machine.identity.offering.region].reclaim_machine(machine, 0)
+    world.run_for(1)
+    world.run_until(lambda: count_usable_machines(world) >= 6, 30)

@@ -376,12 +376,13 @@ class HealthMonitor:
         if hung_since - record.state_changed_at < PROVING_DURATION_S:
             assessment.failed_boots.append((record, "the engine hung as soon as it was ready"))
         timeout_s = FULL_FLEET_RECOVERY_TIMEOUT_S if is_fleet_full else self._recovery_timeout_s
-        if (
-            agent.is_hung
-            and now - hung_since >= timeout_s
-            and self._can_replace(record)
-            and self._take_token()
-        ):
+        if now - hung_since < timeout_s:
+            return
+        if now - agent.working_at < LOSS_TIMEOUT_S:
+            # It serves between its hangs, and a successor may do no better.
+            if 1 - agent.hung_share < SLOW_SPEED_SHARE:
+                assessment.failing[record.slot_id] = "its engine keeps hanging"
+        elif self._can_replace(record) and self._take_token():
             assessment.expired.append((record, f"its engine has been hanging for {timeout_s:.0f} s"))
 
     def _assess_serving_replicas(

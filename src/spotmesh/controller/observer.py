@@ -17,7 +17,7 @@ from spotmesh.controller.slot_ids import SlotIds
 from spotmesh.controller.tombstones import Tombstones
 from spotmesh.controller.traffic import RouterRegistry
 from spotmesh.controller.unreachable_replicas import UnreachableReplicas
-from spotmesh.controller.unreachable_zones import UnreachableZones
+from spotmesh.controller.unreachable_zones import LINK_TIMEOUT_S, UnreachableZones
 from spotmesh.protocol.control import AgentReport, DemandReport, MachineIdentity
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.providers.base import CloudProvider, Machine
@@ -138,14 +138,12 @@ class Observer:
         return self.is_unreachable(record) or self.unreachable_zones.is_unusable(record.offering)
 
     def may_block_routers(self, record: SlotRecord) -> bool:
-        """Whether a replica that started after this process never had a link, and its revision has none."""
+        """Whether this process has never seen a replica with a link, and its revision may have none."""
         agent = self.registry.get_agent(record)
-        return (
-            record.revision in self.unreachable_replicas.unlinked_revisions
-            and record.created_at >= self.started_at
-            and agent is not None
-            and agent.linked_at == -math.inf
-        )
+        if agent is None or agent.linked_at > -math.inf:
+            return False
+        is_starting = self.get_time() - self.started_at < LINK_TIMEOUT_S
+        return is_starting or record.revision in self.unreachable_replicas.unlinked_revisions
 
     def count_reporting_agents(self) -> int:
         now = self.get_time()

@@ -84,6 +84,7 @@ class Reconciler:
         for record in self._get_configured_records().values():
             if (
                 record.state == "ready"
+                and record.created_at >= self._observer.started_at
                 and now - record.state_changed_at >= LINK_TIMEOUT_S
                 and self._observer.may_block_routers(record)
                 and self._observer.is_unreachable(record)

@@ -6,7 +6,7 @@ A missing link is evidence while a router that reads the slot records must be di
 from collections.abc import Collection, Iterable, Sequence
 
 from spotmesh.controller.unreachable_zones import LINK_TIMEOUT_S, format_zone, is_every_replica_dialed
-from spotmesh.protocol.control import NO_REPLICA_REASON, AgentReport, DemandReport
+from spotmesh.protocol.control import MIN_LINK_COUNT, NO_REPLICA_REASON, AgentReport, DemandReport
 
 REPLICA_LINK_TIMEOUT_S = 2 * LINK_TIMEOUT_S
 """Longer than a zone's, because one worker may have to be replaced, or to repeat a dial that timed out."""
@@ -36,16 +36,20 @@ class UnreachableReplicas:
             item.identity.slot_id: item.identity for item in agent_reports if item.router_link_count == 0
         }
         zones = {format_zone(item.offering) for item in linked}
-        self._unlinked_since = {
-            slot_id: self._unlinked_since.get(slot_id, now)
-            for slot_id, identity in unlinked.items()
-            if is_dialed and format_zone(identity.offering) in zones
-        }
         # Only a link shows a recovery.
         revisions = {item.revision for item in unlinked.values()} - {item.revision for item in linked}
         self.unlinked_revisions = revisions if is_dialed else revisions & self.unlinked_revisions
         self.durations_s = {
             slot_id: item for slot_id, item in self.durations_s.items() if slot_id in unlinked
+        }
+        # A large fleet's replica may be dialed by one router only, and the zone's links may be another's.
+        is_dialed_by_all = len(linked) < MIN_LINK_COUNT or len(dialing_names) == 1
+        self._unlinked_since = {
+            slot_id: self._unlinked_since.get(slot_id, now)
+            for slot_id, identity in unlinked.items()
+            if is_dialed
+            and format_zone(identity.offering) in zones
+            and (is_dialed_by_all or identity.revision in revisions)
         }
         for slot_id, time in self._unlinked_since.items():
             if now - time >= REPLICA_LINK_TIMEOUT_S:
