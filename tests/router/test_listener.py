@@ -10,6 +10,7 @@ import ssl
 import subprocess
 import threading
 import time
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -17,7 +18,7 @@ import uvloop
 from spotmesh.config.base import split_address
 from spotmesh.config.router import LimitsConfig
 from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.listener import MIN_ABANDONED_AGE_MS, Listener
+from spotmesh.router.listener import _TCP_INFO, MIN_ABANDONED_AGE_MS, Listener, _is_abandoned
 from spotmesh.router.memory_budget import WorkerMemory
 from spotmesh.router.siblings import SiblingGroup
 from spotmesh.router.tls_handshake import ClientTls
@@ -124,6 +125,13 @@ async def test_only_connections_that_were_closed_long_before_their_accept_are_di
         router.connect(b"/half-closed").shutdown(socket.SHUT_WR)
         await router.wait_for_requests(b"/half-closed", 1)
         assert sorted(router.applications[0].paths) == [b"/half-closed", b"/waiting"]
+
+
+@pytest.mark.parametrize(("age_ms", "expected"), [(0, False), (999, False), (1000, True)])
+def test_half_closed_connection_is_abandoned_after_one_second(age_ms, expected):
+    close_wait_state = 8
+    accepted = Mock(getsockopt=lambda *_: _TCP_INFO.pack(close_wait_state, age_ms))
+    assert _is_abandoned(accepted) == expected
 
 
 async def test_listener_starts_on_a_python_without_the_name_tcp_notsent_lowat(monkeypatch):
