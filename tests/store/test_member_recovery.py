@@ -274,6 +274,28 @@ def test_recovery_passes_over_a_member_whose_disk_hangs(monkeypatch, method_name
     run_world(0, operate)
 
 
+def test_recovery_passes_over_a_member_whose_killed_etcd_does_not_exit(monkeypatch):
+    stop = FakeNode.stop
+
+    async def operate(world):
+        async def stop_without_exit(node, grace_period_s=0):
+            await stop(node, grace_period_s)
+            if node._name == world.names[2] and not grace_period_s:
+                await asyncio.Event().wait()
+
+        monkeypatch.setattr(FakeNode, "stop", stop_without_exit)
+        world.cuts = {("raft", world.names[2], name) for name in world.names[:2]}
+        await asyncio.sleep(10)
+        await world.kill_member(world.names[0])
+        await world.start_and_settle(world.names[:1])
+        writes, peers = list(world.acknowledged), FakePeers(world, "operator")
+        await wait_for_seed(peers, await recover_store(peers, world.names, None))
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in world.names[:2])
+
+    run_world(0, operate)
+
+
 def test_recovery_names_a_slow_member_that_may_hold_the_only_copy_of_a_write(monkeypatch):
     async def operate(world):
         await world.kill_all_members()

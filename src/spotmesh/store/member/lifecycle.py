@@ -110,13 +110,14 @@ class Lifecycle:
         else:
             reason, has_failed = await self._supervise_etcd(view)
         self._set_wait_reason(f"etcd stopped: {reason}", logging.WARNING)
-        await self._node.stop()
         self._membership.handle_stop()
         self.report = Report(
             secrets.token_hex(8),
             failed_generation=self.report.failed_generation,
             member_names=tuple(self._names),
         )
+        # The kill is sent before another task runs, but on a hung disk the exit never follows.
+        await self._node.stop()
         if has_failed and not self._has_joined:
             if isinstance(order, _SeedOrder):
                 self.report = replace(self.report, failed_generation=order.generation)

@@ -139,7 +139,7 @@ class Report(msgspec.Struct, frozen=True):
 
     @property
     def is_accessing_disk(self) -> bool:
-        """Whether etcd is stopped, and the supervisor is reading or preparing its data_directory."""
+        """Whether the supervisor waits for a killed etcd to exit, or reads or prepares its data_directory."""
         return self.disk is None and self.member_id is None
 
 
