@@ -110,6 +110,21 @@ async def test_shard_resumes_after_a_full_stop(deployment, control_store, monkey
     assert await complete_id(client, b"id") is Verdict.COMPLETED
 
 
+async def test_idle_worker_shows_a_rollback(deployment, control_store):
+    deployment.start_servers("s0-0")
+    idle_client, client = await deployment.start_client(), await deployment.start_client()
+    assert await complete_id(client, b"first") is Verdict.GRANTED
+    await wait_until(lambda: asyncio.sleep(0, idle_client._shards[0].is_in_use))
+    backup = dict(deployment.stores[0].values)
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    checkpoint = client._shards[0].checkpoint
+    await wait_until(lambda: asyncio.sleep(0, idle_client._shards[0].checkpoint >= checkpoint))
+    await deployment.stop("s0-0", client)
+    deployment.stores[0].values, control_store.is_down = backup, True
+    deployment.start_servers("s0-0")
+    await assert_retry_halts_server(deployment, idle_client)
+
+
 async def test_servers_and_routers_restart_in_turn_without_the_control_store(deployment, control_store):
     deployment.start_servers("s0-0")
     client = await deployment.start_client()

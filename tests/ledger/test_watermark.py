@@ -144,7 +144,17 @@ def resume_on_slow_host(shard, skew_s):
     return log, lost_id
 
 
-@pytest.mark.parametrize("skew_s", [-300, -3 * 3600])
+@pytest.mark.parametrize(
+    "skew_s",
+    [
+        -300,
+        -840,
+        pytest.param(
+            -3 * 3600,
+            marks=pytest.mark.xfail(reason="mounts-4: the same clocks as one fast router", strict=True),
+        ),
+    ],
+)
 def test_correct_router_that_links_after_a_recovery_protects_lost_ids_for_good(shard, skew_s):
     _, lost_id = resume_on_slow_host(shard, skew_s)
     log = start_log(shard, skew_s, [skew_s, 0])
@@ -175,11 +185,21 @@ def test_clock_that_jumps_ahead_after_a_recovery_leaves_no_trace(shard, router_s
     assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
 
 
+@pytest.mark.parametrize(("skew_s", "router_skews_s"), [(0, [0, 7200]), (0, [7200]), (7200, [0])])
+def test_one_clock_that_is_hours_ahead_after_a_recovery_refuses_no_current_id(shard, skew_s, router_skews_s):
+    recover_shard(shard)
+    shard.advance(shard.start_log(), 200, interval_s=100)
+    log = start_log(shard, skew_s, router_skews_s)
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
+    shard.advance(log, 3900, interval_s=100)
+    assert log.head.first_position > 1
+
+
 def test_fast_clock_has_no_effect_once_the_recovery_is_trimmed(shard):
     recover_shard(shard)
     shard.advance(shard.start_log(), 3900, interval_s=100)
-    log = start_log(shard, 0, [0, 8 * 3600])
-    assert shard.commit(log, format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
+    log = start_log(shard, 0, [0, 600])
+    assert shard.commit(log, format_uuid7(shard.time.get_wall_s() - 3400), 1) is Verdict.GRANTED
 
 
 def test_one_fast_router_of_two_gives_no_final_refusal_after_a_recovery(shard):

@@ -62,10 +62,11 @@ class WallClocks:
     def get_latest_ms(self) -> int:
         return max(self.get_times_ms())
 
-    def get_latest_router_ms(self, limit_ms: int) -> int:
-        """Return the latest time of any one router that does not exceed limit_ms, or 0."""
+    def get_latest_below_ms(self, limit_ms: int) -> int:
+        """Return the latest time of this server or of any one router that does not exceed limit_ms, or 0."""
         monotonic_s = self._clock.get_monotonic_s()
-        times_ms = (int((monotonic_s + offset_s) * 1000) for offset_s in self._all_router_offsets_s)
+        times_ms = [int((monotonic_s + offset_s) * 1000) for offset_s in self._all_router_offsets_s]
+        times_ms += self.get_times_ms()
         return max((time_ms for time_ms in times_ms if time_ms <= limit_ms), default=0)
 
     def get_median_ms(self) -> int:

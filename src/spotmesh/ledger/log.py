@@ -160,7 +160,9 @@ class RequestLog:
     def get_watermark_ms(self) -> int:
         """Return the UUIDv7 time below which IDs are refused now. It may exceed the stored watermark."""
         if self.is_watermark_provisional:
-            return halt_head(self.head, self._get_latest_clock_ms()).watermark_ms
+            # A majority of the routers may share one slow clock, so a single router counts too.
+            limit_ms = self.wall_clocks.get_latest_ms() + MAX_WATERMARK_LEAD_MS
+            return halt_head(self.head, self.wall_clocks.get_latest_below_ms(limit_ms)).watermark_ms
         if (recovery_log_time_ms := self.batches.get_recovery_log_time_ms()) is None:
             return self.head.watermark_ms
         # Both are lower bounds of the time since the recovery.
@@ -170,9 +172,9 @@ class RequestLog:
         return max(self.head.watermark_ms, self._get_latest_clock_ms() - age_ms + MAX_ID_LEAD_MS)
 
     def _get_latest_clock_ms(self) -> int:
-        """A majority of the routers may share one slow clock, so a single router counts too."""
-        latest_ms = self.wall_clocks.get_latest_ms()
-        return max(latest_ms, self.wall_clocks.get_latest_router_ms(latest_ms + MAX_WATERMARK_LEAD_MS))
+        """Ignore a clock that is over MAX_WATERMARK_LEAD_MS ahead of this server or of most routers."""
+        times_ms = self.wall_clocks.get_times_ms()
+        return self.wall_clocks.get_latest_below_ms(min(times_ms[0], times_ms[-1]) + MAX_WATERMARK_LEAD_MS)
 
     def _get_expiry_log_time_ms(self) -> int:
         """Keep a recovery's batch until the IDs that it lost are too old by the earliest clock too."""

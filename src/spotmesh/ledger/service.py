@@ -54,6 +54,7 @@ CHECKPOINT_TIMEOUT_S = 2.0
 """A new server waits this long for the checkpoints of the workers and the witness."""
 RECOVERY_DELAY_S = 8.0
 """And this much longer after a recovery, because only one worker may have a correct clock."""
+ANNOUNCEMENT_TICKS = round(1 / TICK_S)
 IN_USE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
 """After this long without a worker of its layout, another layout may have completed the shard's UUIDv7 IDs.
 Until then, the recovery that starts that layout refuses them."""
@@ -161,9 +162,15 @@ class LedgerService:
                 session.close()
 
     async def _monitor_state(self) -> None:
-        while True:
+        """Also tell idle workers of the last commit, so that they can show a rollback."""
+        announced_commit = None
+        for tick in itertools.count():
             await asyncio.sleep(TICK_S)
             self._update_state()
+            is_due = tick % ANNOUNCEMENT_TICKS == 0 and self.state is ServerState.ACTIVE
+            if is_due and self.log.last_commit != announced_commit:
+                announced_commit = self.log.last_commit
+                self._send_status(self.sessions)
 
     async def _run_store_step(self) -> bool:
         start_time = time.monotonic()

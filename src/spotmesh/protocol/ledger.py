@@ -130,7 +130,7 @@ class Request(msgspec.Struct, array_like=True, gc=False):
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
-    """A server's first message; repeated when the state or the reason changes."""
+    """A server's first message; repeated when a field changes, but for commits only once a second."""
 
     state: ServerState
     checkpoint: Checkpoint
