@@ -146,9 +146,11 @@ async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: now_s - 3 * 3600)
         await recover_shard(deployment.config, 0, discards_log=False)
-    await RequestLog(store, 0, 1, 3600, Clock(lambda: now_s - 3 * 3600)).commit_records(make_records([]))
-    records = make_records([(request_id, 2)])
-    assert list(await RequestLog(store, 0, 1, 3600).commit_records(records)) == [Verdict.EXPIRED]
+    elapsed_s = 0
+    log = RequestLog(store, 0, 1, 3600, Clock(lambda: now_s - 3 * 3600 + elapsed_s, lambda: elapsed_s))
+    await log.commit_records(make_records([]))
+    elapsed_s = 3 * 3600  # The slow clock reaches the ID's time.
+    assert list(await log.commit_records(make_records([(request_id, 2)]))) == [Verdict.EXPIRED]
 
 
 @pytest.mark.parametrize("slow_worker_count", [2, 8])

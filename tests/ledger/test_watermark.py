@@ -136,6 +136,18 @@ def test_one_correct_router_protects_a_recovery_on_hosts_that_are_hours_behind(s
     assert shard.commit(shard.start_log(), lost_id, 2) is not Verdict.GRANTED
 
 
+@pytest.mark.parametrize(
+    ("server_skew_s", "router_skews_s"), [(0, [-50]), (-300, [-300, 0]), (-300, [-300, -300, 0])]
+)
+def test_recovery_stores_the_latest_clock_for_a_host_that_stays_slow(shard, server_skew_s, router_skews_s):
+    lost_id = lose_commit(shard)
+    recover_shard(shard, -300)
+    assert shard.commit(start_log(shard, server_skew_s, router_skews_s), b"new", 5) is Verdict.GRANTED
+    log = start_log(shard, -300, [-300])
+    shard.advance(log, 400, interval_s=100)
+    assert shard.commit(log, lost_id, 2) is Verdict.EXPIRED
+
+
 def resume_on_slow_host(shard, skew_s):
     lost_id = lose_commit(shard)
     recover_shard(shard, skew_s)
