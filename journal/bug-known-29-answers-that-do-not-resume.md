@@ -19,7 +19,12 @@ but 2 answers lacked the log probability of their last token, which the agent ha
 replayed events would each have to carry their entries, with or without a cut. The attempt turned an explicit error into a wrong
 answer, and was undone.
 
-**Other options.** Not built: a transcript and a request per choice. It is possible, but a new feature. Replaying these streams
-would fail most of them on vLLM (known-13).
+**Replay.** A stream with several choices, `logprobs` or another of these fields now resumes if it has temperature 0 or a seed. The
+transcript holds a checksum of each event by choice, and the next engine must repeat those events. Nothing is held or split, so each
+event keeps its log probabilities. A replay that differs is an error, as most will be on vLLM (known-13). On real llama.cpp under other load,
+6 of 6 cuts gave the uncut answer. `test_event_replay.py` has the tests.
 
-**Cost.** The client must retry.
+**Other options.** Not built: a transcript of text and a request per choice, which would also resume sampled streams. It is possible,
+but a new feature.
+
+**Cost.** The client must retry the others. A replayable stream now leaves a hung engine, and may then fail, where it used to wait for 8 s.

@@ -11,7 +11,8 @@
 longest step since the engine's last token or work report. Other prompts get the time of the full batch with the longest context so
 far, multiplied by how much longer their context is. The longest of these times applies, since any waiting prompt may
 get the next batch. In the first original script, the streams now leave after about 6 s. In the second they left after 8.7, 10.2 and
-11.3 s, so it often still misses its bound of 10 s.
+11.3 s, so it often still misses its bound of 10 s. Two later runs took 11.2 and 11.7 s, and the control 3.4 s. A batch took 3.4 s on that
+engine, so the prompt explained 9.1 s: two batches, times the growth of the context.
 
 **Test.** `tests/agent/test_progress.py`, `test_hang_between_the_batches_of_a_long_prompt_is_noticed_after_a_few_of_their_durations`
 and `test_prompt_that_arrives_after_a_hang_hides_it_for_a_batch_at_its_context`.
