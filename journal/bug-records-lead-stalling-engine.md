@@ -12,6 +12,9 @@ slow replica, the engine counts as hung. On real processes the successors now st
 The first version also terminated such an engine after the timeout of a hang, so a fault that all engines shared ended replicas that still served half of
 the time. It is now retired only once the fleet can spare it (`test_brief_hangs_that_successors_share_end_no_serving_replica`).
 
+An independent model tester also found that such a shared fault grew a fleet of 4 to `max_replicas` (successors-3). The share is now compared with the
+fleet's upper quartile, as a slow replica's speed is. The same test shows it.
+
 **Test.** `tests/controller/test_replacement.py`, `test_engine_that_keeps_hanging_briefly_gets_a_successor`.
 
 **Cost.** An engine that is wrongly taken for hung for over a quarter of the time (known-12) is replaced too.

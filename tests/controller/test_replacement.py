@@ -327,7 +327,9 @@ def test_engine_that_keeps_hanging_briefly_gets_a_successor(start_world, hang_s,
 def test_brief_hangs_that_successors_share_end_no_serving_replica(start_world, max_replicas):
     world = start_world(build_config(4, min_ready_replicas=4, max_replicas=max_replicas, load_time_s=60))
     world.run_for(15)
+    machine_count = len(world.list_machines())
     for second in range(300):
         set_fault(world.list_ready_machines(), "hang", is_faulty=second % 6 < 3)
         world.run_for(1)
         assert len(world.list_ready_machines()) >= 4
+    assert len(world.list_machines()) == machine_count

@@ -150,10 +150,11 @@ class HealthMonitor:
         assessment.silent_regions.update(self._region_silent_at)
         assessment.flapping_regions.update(self._outages.flapping_regions)
         hung_since, self._hung_since = self._hung_since, {}
+        min_working_share = SLOW_SPEED_SHARE * self._compute_typical_working_share(now) if suspects else 0.0
         serving = []
         for record, agent in suspects:
             is_recovering = record.slot_id in hung_since and now - agent.hung_at < HANG_RECOVERY_S
-            is_failing = now - agent.working_at >= LOSS_TIMEOUT_S or 1 - agent.hung_share < SLOW_SPEED_SHARE
+            is_failing = now - agent.working_at >= LOSS_TIMEOUT_S or 1 - agent.hung_share < min_working_share
             if agent.failure_count:
                 self._assess_engine_failures(record, agent, is_fleet_full, assessment, now)
             if record.state == "loading":
@@ -169,6 +170,14 @@ class HealthMonitor:
         self._assess_serving_replicas(serving, assessment, now)
         self._previous = assessment
         return assessment
+
+    def _compute_typical_working_share(self, now: float) -> float:
+        """Return the upper quartile, so that brief hangs which all engines share replace none."""
+        agents = self._observer.registry.agents.values()
+        shares = sorted(
+            1 - item.hung_share for item in agents if item.report.state == "ready" and item.is_reporting(now)
+        )
+        return shares[len(shares) * 3 // 4] if shares else 1.0
 
     def select_silent_slots(self, floor_deficit: int, target_deficit: int, now: float) -> list[SlotRecord]:
         """Return the silent slots that a fleet at max_replicas needs. The floor's are not rate-limited."""
