@@ -16,3 +16,4 @@ A read is now skipped while the file is much shorter than before and its size is
 **Cost.** A request hashes its key. A change of a key's tier takes two reads, as its removal does.
 
 **Open.** The whole file is still parsed when it has an invalid line, when a key near the edit is listed twice, or when both of its ends change.
+With 500,000 keys and an invalid line, a tester measured about 5 s. That case is expected to fail.

@@ -132,15 +132,27 @@ def test_reload_after_any_edits_equals_a_first_read(edits, block_size):
             assert changed_secrets == {secret for secret, _ in earlier_keys.items() ^ expected.keys.items()}
 
 
-@pytest.mark.parametrize("partial_sizes", [[], [0, 300_000, 700_000]], ids=["renamed", "copied in place"])
-async def test_edit_of_a_large_file_parses_and_sends_little(tmp_path, monkeypatch, partial_sizes):
+@pytest.mark.parametrize(
+    ("partial_sizes", "heading"),
+    [
+        pytest.param([], b"", id="renamed"),
+        pytest.param([0, 300_000, 700_000], b"", id="copied in place"),
+        pytest.param(
+            [],
+            b"Team Alpha\n",
+            id="invalid line",
+            marks=pytest.mark.xfail(reason="operators-1: the whole file is parsed", strict=True),
+        ),
+    ],
+)
+async def test_edit_of_a_large_file_parses_and_sends_little(tmp_path, monkeypatch, partial_sizes, heading):
     path, secrets = tmp_path / "keys", [b"sk-%048d" % index for index in range(20_000)]
-    path.write_bytes(b"\n".join(secrets))
+    path.write_bytes(heading + b"\n".join(secrets))
     grants, messages = KeyGrants(str(path)), []
     snapshot = [message.keys for message in grants.build_snapshot()]
     assert set().union(*snapshot) == set(secrets) and max(map(len, snapshot)) <= 2000
     removed_secret = secrets.pop(10_000)
-    content = b"\n".join(secrets)
+    content = heading + b"\n".join(secrets)
     reads = itertools.chain((content[:size] for size in partial_sizes), itertools.repeat(content))
     monkeypatch.setattr(api_keys, "Path", lambda _: Mock(read_bytes=lambda: next(reads)))
     monkeypatch.setattr(key_grants, "RELOAD_INTERVAL_S", 0)
