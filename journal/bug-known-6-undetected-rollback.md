@@ -41,3 +41,6 @@ without that.
 3. A restarted server recorded nothing until the next ID. It now records the last ID in the log.
 
 The tests are in `tests/ledger/test_restore.py`.
+
+A later tester's lead: a writer that had been paused could replace its successor's record by an older one. The write now
+compares the record first, which costs one read per second and shard.

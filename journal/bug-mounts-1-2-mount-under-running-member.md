@@ -18,3 +18,4 @@ the member went on acknowledging writes, and a rolling restart lost them.
 point as an empty disk. With all volumes detached for 15 s, an empty store formed and served. A member now checks the directory
 that it locked at its start. If only that one has logs, the member can join a leader, but no unattended restart counts it.
 The test is `test_store_does_not_start_empty_while_a_members_directory_is_detached` in `tests/store/test_member_disk.py`.
+A further tester showed the same after a late mount (checkpoints-6), so the member also checks the directory of its last log.

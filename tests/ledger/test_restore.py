@@ -17,12 +17,13 @@ from spotmesh.ledger import witness as witness_module
 from spotmesh.ledger.clocks import Clock
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import recover_log
+from spotmesh.ledger.witness import Witness
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
 from spotmesh.store import factory
 from tests.ledger.deployment import FaultyStore, wait_for_availability
 from tests.support.etcd import create_etcd_config
 from tests.support.ledger_cluster import complete_id
-from tests.support.ledger_model import format_uuid7, make_key, make_records
+from tests.support.ledger_model import LogFixture, MemoryStore, format_uuid7, make_key, make_records
 from tests.support.store_members import wait_until
 
 
@@ -136,8 +137,27 @@ async def test_servers_and_routers_restart_in_turn_without_the_control_store(dep
     assert await complete_id(await deployment.start_client(), b"id") is Verdict.COMPLETED
 
 
+async def test_deposed_writer_does_not_replace_a_later_checkpoint():
+    shard, control_store = LogFixture(), MemoryStore()
+    logs = [shard.start_log() for _ in range(2)]
+    witnesses = [Witness(control_store, log, is_required=False) for log in logs]
+    for token, (log, witness) in enumerate(zip(logs, witnesses, strict=True), start=1):
+        await witness._try_read()
+        assert shard.commit(log, b"%d" % token, token) is Verdict.GRANTED
+    for witness in reversed(witnesses):
+        await witness.flush()
+    await witnesses[0]._try_read()
+    assert witnesses[0].checkpoints == [logs[1].head.get_checkpoint()]
+
+
+async def test_discarding_an_empty_store_forgets_an_id_that_is_far_ahead():
+    header = await recover_log(MemoryStore(), 0, 1, 1, discards_log=True, max_id_time_ms=10**12)
+    assert header.watermark_ms < 10**12
+
+
+@pytest.mark.parametrize("discards_log", [False, True])
 async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_are_all_slow(
-    deployment, tmp_path, monkeypatch
+    deployment, tmp_path, monkeypatch, discards_log
 ):
     deployment.config = replace(deployment.config, control_store=SqliteConfig(str(tmp_path / "control.db")))
     store, request_id, now_s = deployment.stores[0], format_uuid7(time.time()), time.time()
@@ -145,7 +165,7 @@ async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_
     monkeypatch.setattr(factory, "open_store", lambda *_: store)
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: now_s - 3 * 3600)
-        await recover_shard(deployment.config, 0, discards_log=False)
+        await recover_shard(deployment.config, 0, discards_log)
     elapsed_s = 0
     log = RequestLog(store, 0, 1, 3600, Clock(lambda: now_s - 3 * 3600 + elapsed_s, lambda: elapsed_s))
     await log.commit_records(make_records([]))

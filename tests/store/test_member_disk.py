@@ -141,7 +141,8 @@ def test_logs_of_a_directory_that_was_never_read_are_not_deleted(tmp_path):
 
 
 @pytest.mark.parametrize("fault", ["unmounted", "moved", "deleted"])
-def test_store_does_not_start_empty_while_a_members_directory_is_detached(tmp_path, fault):
+@pytest.mark.parametrize("is_mounted_late", [False, True])
+def test_store_does_not_start_empty_while_a_members_directory_is_detached(tmp_path, fault, is_mounted_late):
     def plan_with_empty_peers():
         reports = {"a": Report("a", disk.read_report())} | {
             name: Report(name, DiskReport(0)) for name in "bc"
@@ -152,6 +153,9 @@ def test_store_does_not_start_empty_while_a_members_directory_is_detached(tmp_pa
 
     path = tmp_path / "data"
     with contextlib.closing(DataDirectory(path)) as disk:
+        if is_mounted_late:
+            path.rename(tmp_path / "mount point")
+            path.mkdir()
         disk.prepare_seed(1, "a", "http://127.0.0.1:1")
         expected = disk.read_report()
         path.rename(tmp_path / "hidden")

@@ -128,7 +128,9 @@ class SupervisedCluster:
             final_states = {psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD}
             if signal_number == signal.SIGSTOP:
                 final_states.add(psutil.STATUS_STOPPED)
-            while not list_thread_states(group_ids) <= final_states:
+            deadline = time.monotonic() + 90
+            while not (states := list_thread_states(group_ids)) <= final_states:
+                assert time.monotonic() < deadline, f"{names} have threads in {states}"
                 time.sleep(0.001)
 
     def kill_members(self, *names):

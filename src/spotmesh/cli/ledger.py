@@ -27,7 +27,7 @@ async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log:
 
     shards = config.ledger.shards
     try:
-        max_id_time_ms = 0 if discards_log else await read_max_id_time_ms(config, shard_index)
+        max_id_time_ms = await read_max_id_time_ms(config, shard_index)
     except StoreUnavailableError as error:
         typer.echo(f"Warning: the control store is unavailable, so only the clocks protect lost IDs: {error}")
         max_id_time_ms = 0

@@ -14,7 +14,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import Checkpoint
-from spotmesh.store.base import Put, Store, StoreUnavailableError, read_value
+from spotmesh.store.base import Compare, Put, Store, StoreUnavailableError, read_value
 from spotmesh.store.factory import open_store
 from spotmesh.store.sqlite import SqliteStore
 
@@ -52,7 +52,10 @@ def _get_record_key(shard_index: int, shard_count: int) -> str:
 
 async def _read_record(store: Store, shard_index: int, shard_count: int) -> WitnessRecord:
     key = _get_record_key(shard_index, shard_count)
-    value = await read_value(store, key)
+    return _decode_record(key, await read_value(store, key))
+
+
+def _decode_record(key: str, value: bytes | None) -> WitnessRecord:
     try:
         return msgspec.json.decode(value, type=WitnessRecord) if value else WitnessRecord()
     except msgspec.DecodeError as error:
@@ -121,7 +124,14 @@ class Witness:
                 checkpoint.epoch, checkpoint.position, checkpoint.nonce, log.head.max_id_time_ms
             )
             with contextlib.suppress(StoreUnavailableError):
-                await self._store.commit(
-                    [], [Put(_get_record_key(*self._layout), msgspec.json.encode(record))]
-                )
-                self._stored = checkpoint
+                if await self._advance_record(record):
+                    self._stored = checkpoint
+
+    async def _advance_record(self, record: WitnessRecord) -> bool:
+        """Return False on a conflict. A server that was paused may not know that it has a successor."""
+        key = _get_record_key(*self._layout)
+        value = await read_value(self._store, key)
+        if _decode_record(key, value).get_checkpoint() >= record.get_checkpoint():
+            return True
+        writes = [Put(key, msgspec.json.encode(record))]
+        return await self._store.commit([Compare(key, value)], writes) is not None

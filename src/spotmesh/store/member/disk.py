@@ -64,6 +64,7 @@ class DataDirectory:
         self._read_stat = path.stat()
         self.lock_descriptor = os.open(path, os.O_RDONLY)
         """etcd inherits it, so the lock is free only once both processes have exited."""
+        self._last_log_descriptor = os.dup(self.lock_descriptor)
 
     def try_lock(self) -> bool:
         try:
@@ -74,6 +75,7 @@ class DataDirectory:
 
     def close(self) -> None:
         os.close(self.lock_descriptor)
+        os.close(self._last_log_descriptor)
 
     def get_etcd_directory(self, member_id: int) -> Path:
         return self._path / f"etcd-{member_id:016x}"
@@ -108,6 +110,7 @@ class DataDirectory:
         if log is None:
             is_damaged |= any(log.is_member_removed for log in logs)
             return replace(report, is_damaged=is_damaged, is_detached=self._has_detached_logs())
+        self._remember_directory()
         recovery_ids = self.read_recovery_ids(log.member_id)
         report = replace(report, cluster_id=log.cluster_id, position=log.position, recovery_ids=recovery_ids)
         try:
@@ -134,11 +137,18 @@ class DataDirectory:
         except OSError:
             return True
 
+    def _remember_directory(self) -> None:
+        with contextlib.suppress(OSError):
+            previous, self._last_log_descriptor = self._last_log_descriptor, os.open(self._path, os.O_RDONLY)
+            os.close(previous)
+
     def _has_detached_logs(self) -> bool:
         try:
-            if os.path.samestat(os.fstat(self.lock_descriptor), self._read_stat) and not self.is_replaced():
-                return False
-            return bool(fnmatch.filter(os.listdir(self.lock_descriptor), _ETCD_DIRECTORY_PATTERN))
+            return any(
+                fnmatch.filter(os.listdir(descriptor), _ETCD_DIRECTORY_PATTERN)
+                for descriptor in (self.lock_descriptor, self._last_log_descriptor)
+                if self.is_replaced() or not os.path.samestat(os.fstat(descriptor), self._read_stat)
+            )
         except OSError:
             return True
 
@@ -310,5 +320,6 @@ class DataDirectory:
         for directory in directories:
             _sync_directory(directory)
         directory = self._temporary_path.rename(self.get_etcd_directory(member_id))
+        self._remember_directory()
         _sync_directory(self._path)
         return wal.read_log(directory / "member/wal")

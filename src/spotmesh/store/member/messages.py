@@ -66,7 +66,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     log_position: LogPosition | None = None
     """The log's own end, if position is that of a database which is ahead of it."""
     is_detached: bool = False
-    """data_directory has no log, unlike the directory that it named when the supervisor started."""
+    """data_directory has no log, unlike a directory that it named earlier in this process."""
 
 
 class ClusterMember(msgspec.Struct, frozen=True):
