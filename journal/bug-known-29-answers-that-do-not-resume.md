@@ -19,12 +19,17 @@ but 2 answers lacked the log probability of their last token, which the agent ha
 replayed events would each have to carry their entries, with or without a cut. The attempt turned an explicit error into a wrong
 answer, and was undone.
 
-**Replay.** A stream with several choices, `logprobs` or another of these fields now resumes if it has temperature 0 or a seed. The
-transcript holds a checksum of each event by choice, and the next engine must repeat those events. Nothing is held or split, so each
-event keeps its log probabilities. A replay that differs is an error, as most will be on vLLM (known-13). On real llama.cpp under other load,
-6 of 6 cuts gave the uncut answer. `test_event_replay.py` has the tests.
+**Second failed attempt.** Streams with several choices or `logprobs`, and temperature 0 or a seed, were replayed. The transcript held a
+checksum of each event by choice, and the next engine had to repeat those events. On real llama.cpp, 6 of 6 cuts gave the uncut answer.
+An independent model tester then found two regressions on vLLM, which merges tokens into events differently each time:
 
-**Other options.** Not built: a transcript of text and a request per choice, which would also resume sampled streams. It is possible,
-but a new feature.
+- tokens-1: a pause of 3 s now moved such a stream, whose replay then differed. Before, it had waited and completed.
+- tokens-2: an event that was merged with a token without text had the same checksum. The client got 8 of 9 token IDs and log
+  probabilities, marked complete.
 
-**Cost.** The client must retry the others. A replayable stream now leaves a hung engine, and may then fail, where it used to wait for 8 s.
+Both were worse than the explicit error, so the change was undone. `test_repeatable_stream_that_passes_through_is_neither_moved_nor_replayed`
+guards against them. Another attempt must compare tokens instead of events, and move a stream only once its stall has timed out.
+
+**Other options.** Not built: a transcript and a request per choice. It is possible, but a new feature.
+
+**Cost.** The client must retry.

@@ -209,12 +209,7 @@ class Exchange:
         generation = self._generation
         relay = OpaqueRelay(generation, self._request, self._withheld)
         if self._request.is_streaming:
-            try:
-                await self._read_stream(self._request.fields, relay)
-            except RequestRejectedError as error:
-                raise (
-                    ContinuationRejectedError(str(error)) if generation.request.transcript else error
-                ) from None
+            await self._read_stream(self._request.fields, relay)
             relay.finish_answer()
             return
         generation.expect_silence()

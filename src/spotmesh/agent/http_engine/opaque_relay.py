@@ -3,8 +3,7 @@
 from collections.abc import Collection
 
 from spotmesh.agent.answer.deltas import JsonObject, list_arguments
-from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, ReplyTooLargeError
-from spotmesh.agent.answer.event_replay import EventReplay
+from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResumableError, ReplyTooLargeError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.answer.request import AnswerRequest
@@ -28,7 +27,6 @@ class OpaqueRelay:
     """Events wait for the first token, so that a cut before it is harmless.
 
     A choice's events wait for [DONE] from its first withheld output, or else from its finish_reason.
-    A stream with temperature 0 or a seed resumes by a replay. Any other is sealed.
     """
 
     def __init__(
@@ -39,9 +37,6 @@ class OpaqueRelay:
         self._identity = build_identity(generation.request, request.fields)
         self._output = RawOutput(generation)
         self._opening_events: list[bytes] = []
-        self._opening_entries: list[bytes] = []
-        self._replay = EventReplay(generation.request.transcript if request.is_streaming else b"")
-        self.has_output = False
         self._withheld = withheld
         self._withheld_indexes: set[int] = set()
         self._finish_events = bytearray()
@@ -51,12 +46,16 @@ class OpaqueRelay:
         self.options: JsonObject = {}
         """What the agent adds to the client's request."""
         if request.is_streaming:
-            if request.is_deterministic:
-                generation.seal(may_resume=True)
+            if generation.request.transcript:
+                raise NotResumableError("the client has output that cannot be continued")
             options = request.fields.get("stream_options") or {}
             self.options["stream_options"] = (options if request.includes_usage else {}) | {
                 "include_usage": True
             }
+
+    @property
+    def has_output(self) -> bool:
+        return self._output.is_sealed
 
     def handle_payload(self, payload: bytes) -> None:
         fields, reply = parse_reply(payload)
@@ -65,13 +64,8 @@ class OpaqueRelay:
         for choice in choices:
             is_finished = self._is_finished_by_index.get(choice.index, False)
             self._is_finished_by_index[choice.index] = is_finished or bool(choice.finish_reason)
-        index = choices[0].index if choices else -1
-        output = [(choice.index, choice.get_output(), choice.finish_reason) for choice in choices]
         if reply.usage and not choices:
             self._usage_event = event if self._request.includes_usage else b""
-        elif self._replay.skip_event(index, output):
-            self.has_output = True
-            self._generation.record_tokens(_estimate_event_tokens(choices), None)
         elif any(map(self._is_withheld, choices)):
             self._withheld_indexes.update(choice.index for choice in choices)
             self._finish_events += event
@@ -79,19 +73,17 @@ class OpaqueRelay:
                 raise ReplyTooLargeError
             if any(choice.get_output() for choice in choices):
                 self._generation.record_tokens(_estimate_event_tokens(choices), None)
+        elif self._output.is_sealed or any(choice.get_output() for choice in choices):
+            self._output.seal()
+            self._output.add_events(b"".join(self._opening_events) + event, _estimate_event_tokens(choices))
+            self._opening_events.clear()
         else:
             self._opening_events.append(event)
-            if self._request.is_deterministic and not self._output.is_sealed:
-                self._opening_entries.append(self._replay.record_event(index, output))
-            if self.has_output or any(choice.get_output() for choice in choices):
-                self._deliver_events(_estimate_event_tokens(choices))
-            else:
-                self._generation.record_activity()
+            self._generation.record_activity()
 
     def finish_answer(self) -> None:
         if not self._is_finished_by_index or not all(self._is_finished_by_index.values()):
             raise EngineError("the server sent [DONE] before a finish_reason for every choice")
-        self._replay.check_end()
         marker = b"".join([*self._opening_events, self._finish_events, self._usage_event, DONE_EVENT])
         self._generation.finish(marker, _get_token_counts(self._usage))
 
@@ -100,14 +92,6 @@ class OpaqueRelay:
         if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
             raise EngineError("the reply lacks a finish_reason")
         return fields | self._identity, _get_token_counts(reply.usage)
-
-    def _deliver_events(self, token_count: int) -> None:
-        self.has_output = True
-        if self._replay.is_full or not self._request.is_deterministic:
-            self._output.seal()
-        self._output.add_events(b"".join(self._opening_events), token_count, b"".join(self._opening_entries))
-        self._opening_events.clear()
-        self._opening_entries.clear()
 
     def _is_withheld(self, choice: Choice) -> bool:
         return (
