@@ -15,6 +15,9 @@ the time. It is now retired only once the fleet can spare it (`test_brief_hangs_
 An independent model tester also found that such a shared fault grew a fleet of 4 to `max_replicas` (successors-3). The share is now compared with the
 fleet's upper quartile, as a slow replica's speed is. The same test shows it.
 
+That left such an engine in a fleet at `max_replicas` for good (offers-3, from a further model tester). There it is terminated, if it is below its peers
+(`test_full_fleet_replaces_the_one_engine_that_keeps_hanging_briefly`).
+
 **Test.** `tests/controller/test_replacement.py`, `test_engine_that_keeps_hanging_briefly_gets_a_successor`.
 
 **Cost.** An engine that is wrongly taken for hung for over a quarter of the time (known-12) is replaced too.

@@ -222,7 +222,7 @@ def test_two_isolated_controllers_leave_the_lease_to_a_third(start_world, seed, 
     assert count_terms(world) <= 3
 
 
-@pytest.mark.parametrize(("restart_after_s", "expected_term_count"), [(1, 1), (12, 2)])
+@pytest.mark.parametrize(("restart_after_s", "expected_term_count"), [(1, 1), (16, 2)])
 def test_isolated_controller_that_has_yielded_keeps_no_later_term(
     start_world, restart_after_s, expected_term_count
 ):
@@ -246,3 +246,15 @@ def test_last_controller_terminates_silent_machines_although_it_offers_its_lease
     world.markets["r0"].capacity["on-demand"] = 0
     machine.is_silent = True
     world.run_until(lambda: not machine.is_running, 800)
+
+
+def test_leader_with_half_of_the_markets_regains_the_lease_from_one_with_none(start_world):
+    controllers = {f"controller-{index}": ControllerConfig("", "") for index in range(2)}
+    world = start_world(build_config(4, 2, controllers=controllers))
+    leader = world.leader
+    for controller in world.controllers.values():
+        controller.unreachable_peers |= {"controllers", "r1", *([] if controller is leader else ["r0"])}
+    world.run_for(80)
+    term_count = count_terms(world)
+    world.run_for(100)
+    assert (world.leader, count_terms(world)) == (leader, term_count)

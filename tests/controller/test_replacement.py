@@ -333,3 +333,13 @@ def test_brief_hangs_that_successors_share_end_no_serving_replica(start_world, m
         world.run_for(1)
         assert len(world.list_ready_machines()) >= 4
     assert len(world.list_machines()) == machine_count
+
+
+def test_full_fleet_replaces_the_one_engine_that_keeps_hanging_briefly(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=3))
+    world.run_for(15)
+    machine = world.list_machines()[0]
+    for second in range(70):
+        set_fault([machine], "hang", is_faulty=second % 6 < 4)
+        world.run_for(1)
+    assert not machine.is_running and world.holds_floor()

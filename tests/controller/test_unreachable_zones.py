@@ -372,3 +372,18 @@ def test_restart_does_not_prove_a_revision_that_blocks_the_routers(start_world):
             world.markets[machine.identity.offering.region].reclaim_machine(machine, 0)
     world.run_for(1)
     world.run_until(lambda: count_usable_machines(world) >= 6, 30)
+
+
+def test_absence_of_routers_proves_no_revision_that_blocks_them(start_world):
+    world = start_world(build_floor_config())
+    world.run_for(10)
+    old_machines = world.list_running_machines()
+    block_revision(world, "2")
+    world.change_settings(revision="2")
+    world.run_for(40)
+    world.restart_controllers()
+    world.run_for(1.01)
+    for controller in world.controllers.values():
+        controller.unreachable_peers.add("routers")
+    world.run_for(150)
+    assert set(old_machines) <= set(world.list_ready_machines())

@@ -388,10 +388,13 @@ class HealthMonitor:
         if now - hung_since < timeout_s:
             return
         if now - agent.working_at < LOSS_TIMEOUT_S:
-            # It serves between its hangs, and a successor may do no better.
-            if 1 - agent.hung_share < SLOW_SPEED_SHARE:
-                assessment.failing[record.slot_id] = "its engine keeps hanging"
-        elif self._can_replace(record) and self._take_token():
+            if 1 - agent.hung_share >= SLOW_SPEED_SHARE * self._compute_typical_working_share(now):
+                return
+            # It serves between its hangs, so it waits for its successor unless that needs the slot.
+            assessment.failing[record.slot_id] = "its engine keeps hanging"
+            if not is_fleet_full:
+                return
+        if self._can_replace(record) and self._take_token():
             assessment.expired.append((record, f"its engine has been hanging for {timeout_s:.0f} s"))
 
     def _assess_serving_replicas(

@@ -28,6 +28,8 @@ OFFER_DURATION_S = 3.0
 MIN_OFFER_INTERVAL_S = 300.0
 """A leader with poor connectivity whose peers do not answer cannot compare itself with them, so it leaves the
 election to them for OFFER_DURATION_S. The interval doubles, because a new term restarts the timeouts."""
+NO_MARKET_DELAY_S = OFFER_DURATION_S + 1
+"""After an offer, a controller that reaches no market waits this much longer than one that can buy."""
 UNKNOWN_PEER = ""
 
 logger = logging.getLogger(__name__)
@@ -80,13 +82,17 @@ class Candidate:
         get_time = self._observer.get_time
         held_at, delay_s = get_time(), OFFER_DURATION_S
         while self._next_offer_at > -math.inf and self._measure_connectivity() <= MIN_CONNECTIVITY:
+            has_market = any(market.is_reachable for market in self._observer.markets.values())
+            extra_delay_s = 0.0 if has_market else NO_MARKET_DELAY_S
             with contextlib.suppress(StoreUnavailableError):
                 if (value := await read_value(self._store, LEADER_KEY)) is not None:
                     held_at = get_time()
                     if parse_leader_name(value) != self.name:
                         # A peer can lead, so the next offer is due. That peer goes first after its own offer.
                         self._next_offer_at, delay_s = held_at, 2 * OFFER_DURATION_S
-                elif get_time() - held_at >= delay_s and (leadership := await election.try_acquire()):
+                elif get_time() - held_at >= delay_s + extra_delay_s and (
+                    leadership := await election.try_acquire()
+                ):
                     return leadership
             await asyncio.sleep(MAX_POLL_INTERVAL_S)
         self._next_offer_at, self._offer_interval_s = -math.inf, MIN_OFFER_INTERVAL_S

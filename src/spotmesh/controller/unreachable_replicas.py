@@ -36,9 +36,9 @@ class UnreachableReplicas:
             item.identity.slot_id: item.identity for item in agent_reports if item.router_link_count == 0
         }
         zones = {format_zone(item.offering) for item in linked}
-        # Only a link shows a recovery.
         revisions = {item.revision for item in unlinked.values()} - {item.revision for item in linked}
-        self.unlinked_revisions = revisions if is_dialed else revisions & self.unlinked_revisions
+        self.unlinked_revisions = revisions
+        # Only a link shows a recovery.
         self.durations_s = {
             slot_id: item for slot_id, item in self.durations_s.items() if slot_id in unlinked
         }
