@@ -25,6 +25,6 @@ the date forward: unused UUIDv7 IDs from before that date get 400.
 counted without a limit. One of two routers that restarted 2 hours ahead then refused every UUIDv7, and prevented the trim that
 would have ended this. Those are the same readings as a slow host beside one correct router, so no rule on clocks serves both.
 The control store's record already protects the slow host, unless it is lost too. So a clock now counts only up to 15 minutes
-beyond the server's and half of the routers'. The test is
+beyond the server's and both medians. (With only the high median, one of two hosts still had two votes: witnesses-2.) The test is
 `test_one_clock_that_is_hours_ahead_after_a_recovery_refuses_no_current_id`. The late router's test is expected to fail for a host that
 stays 3 hours behind.

@@ -197,7 +197,9 @@ def test_clock_that_jumps_ahead_after_a_recovery_leaves_no_trace(shard, router_s
     assert shard.commit(shard.start_log(), format_uuid7(shard.time.get_wall_s()), 1) is Verdict.GRANTED
 
 
-@pytest.mark.parametrize(("skew_s", "router_skews_s"), [(0, [0, 7200]), (0, [7200]), (7200, [0])])
+@pytest.mark.parametrize(
+    ("skew_s", "router_skews_s"), [(0, [0, 7200]), (0, [7200]), (7200, [0]), (7200, [0, 7200])]
+)
 def test_one_clock_that_is_hours_ahead_after_a_recovery_refuses_no_current_id(shard, skew_s, router_skews_s):
     recover_shard(shard)
     shard.advance(shard.start_log(), 200, interval_s=100)

@@ -157,6 +157,12 @@ def test_leader_that_hangs_without_stepping_down_is_not_ready(monkeypatch):
             await asyncio.sleep(SETTLE_DURATION_S)
             assert "check this member's disk" in lifecycle.get_unready_reason()
             assert not lifecycle.report.is_leader
+            other_names = [key for key in world.names if key != name]
+            for key in other_names:
+                await world.kill_member(key)
+            await asyncio.sleep(10)
+            assert not lifecycle.report.is_leader
+            await world.start_and_settle(other_names)
         world.cuts.clear()
         await asyncio.sleep(SETTLE_DURATION_S)
         assert lifecycle.get_unready_reason() is None

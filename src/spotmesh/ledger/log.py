@@ -172,9 +172,10 @@ class RequestLog:
         return max(self.head.watermark_ms, self._get_latest_clock_ms() - age_ms + MAX_ID_LEAD_MS)
 
     def _get_latest_clock_ms(self) -> int:
-        """Ignore a clock that is over MAX_WATERMARK_LEAD_MS ahead of this server or of most routers."""
-        times_ms = self.wall_clocks.get_times_ms()
-        return self.wall_clocks.get_latest_below_ms(min(times_ms[0], times_ms[-1]) + MAX_WATERMARK_LEAD_MS)
+        """Ignore a clock that is over MAX_WATERMARK_LEAD_MS ahead of this server or of half of the routers."""
+        return self.wall_clocks.get_latest_below_ms(
+            self.wall_clocks.get_earliest_ms() + MAX_WATERMARK_LEAD_MS
+        )
 
     def _get_expiry_log_time_ms(self) -> int:
         """Keep a recovery's batch until the IDs that it lost are too old by the earliest clock too."""

@@ -87,7 +87,7 @@ class Lifecycle:
         self._running_ids: set[int | None] = set()
         self._failed_read_count = 0
         self._leader_term = 0
-        """The term of the latest leader in the last reports."""
+        """The term of the latest leader that has reported since etcd started."""
         self._is_stop_requested = False
         self._remaining_hold_passes = 0
         self._stopped_lock = asyncio.Lock()
@@ -393,7 +393,7 @@ class Lifecycle:
                     await asyncio.sleep(POLL_INTERVAL_S)
                     continue
             reports = await self._collect_reports()
-            self._leader_term = decision.find_leader_term(view, reports)
+            self._leader_term = max(self._leader_term, decision.find_leader_term(view, reports))
             for name in self._peer_names:
                 unreachable_passes[name] = 0 if name in reports else unreachable_passes[name] + 1
             if reason := decision.find_stop_reason(
