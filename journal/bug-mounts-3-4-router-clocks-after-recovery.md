@@ -25,6 +25,6 @@ before, and 0 of 10 after.
 `test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_are_all_slow`.
 
 **Costs and limits.** Any fast router lengthens a recovery's refusals by up to 15 minutes. Workers of ce442ee send no name, and
-keep a vote each. `--discard-log` on an empty store ignores the record, so that IDs dated far ahead can still be forgotten. If the record is lost
+keep a vote each. `--discard-log` ignores the record if the store has had no UUIDv7, so that IDs dated far ahead can still be forgotten. If the record is lost
 too and every clock stays slow, nothing that is left shows the error: `test_lost_id_stays_refused_while_every_clock_stays_slow`
 is expected to fail.

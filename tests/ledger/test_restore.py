@@ -151,8 +151,10 @@ async def test_deposed_writer_does_not_replace_a_later_checkpoint():
 
 
 async def test_discarding_an_empty_store_forgets_an_id_that_is_far_ahead():
-    header = await recover_log(MemoryStore(), 0, 1, 1, discards_log=True, max_id_time_ms=10**12)
-    assert header.watermark_ms < 10**12
+    store = MemoryStore()
+    for _ in range(2):
+        header = await recover_log(store, 0, 1, 1, discards_log=True, max_id_time_ms=10**12)
+        assert header.watermark_ms < 10**12
 
 
 @pytest.mark.parametrize("discards_log", [False, True])
@@ -161,6 +163,7 @@ async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_
 ):
     deployment.config = replace(deployment.config, control_store=SqliteConfig(str(tmp_path / "control.db")))
     store, request_id, now_s = deployment.stores[0], format_uuid7(time.time()), time.time()
+    await commit_and_stop(deployment, format_uuid7(now_s - 600))
     store.values = await commit_and_stop(deployment, request_id)
     monkeypatch.setattr(factory, "open_store", lambda *_: store)
     with monkeypatch.context() as patch:

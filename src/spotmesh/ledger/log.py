@@ -172,7 +172,7 @@ class RequestLog:
         return max(self.head.watermark_ms, self._get_latest_clock_ms() - age_ms + MAX_ID_LEAD_MS)
 
     def _get_latest_clock_ms(self) -> int:
-        """Ignore a clock that is over MAX_WATERMARK_LEAD_MS ahead of this server or of half of the routers."""
+        """Ignore a clock that is over MAX_WATERMARK_LEAD_MS ahead of this server or a median."""
         return self.wall_clocks.get_latest_below_ms(
             self.wall_clocks.get_earliest_ms() + MAX_WATERMARK_LEAD_MS
         )
