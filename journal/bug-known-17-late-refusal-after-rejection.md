@@ -27,6 +27,9 @@ round trips of up to 230 ms:
 | Late refusals of longer prompts | 9 | 14 |
 | All refusals | 3,327 | 3,562 |
 
+On real processes, a short request went to a router 230 ms from the only replica, and within 0.1 s a prompt of 3 s went to a near one.
+At ce442ee the short one got a 429 after 1.6 s, in 6 of 6 trials. Now it completed after 0.45 s in all six, and the long one took 3.44 s instead of 3.21 s.
+
 ## Still open
 
 Two far workers can send such a long prompt to the last idle replica within one round trip. The second learns of its rejection

@@ -24,9 +24,24 @@ was invalid because a generator lagged.
   a controller, so the killed store and the launches can have delayed it only through the host. The four refusals of 254 ms were at
   three routers, which share nothing else. That these runs had such stalls is inferred, since their records are gone.
 - Stalls of up to 1.5 s do not explain known-31. A timeout needs 10 s of silence, and its runs had generators that were seconds behind.
-  The 12 error events remain untraced.
 
-Nothing reproduced without an injected stall, so there is no test.
+## The error events of known-31
+
+The first attempt left out the scenario's kill at 30 s. A second paused 8 of about 25 replicas for 1.6 s, every 2 s from 10 to 22 s, and then killed 12.
+The run was valid. 30 streams ended with `replica_failed`, all at the kill, and 25 of them had begun from 9 to 18 s. Each had already left three replicas
+that were silent or slow. So stalls used up the three failures that a stream survives, and the kill was the fourth. The original 12 streams, which began from 10 to 21 s
+under heavy steal, fit this. Their records are gone, so that is inferred. The limit is documented, and was not changed.
+
+## The late refusals of known-32
+
+A generator's stall is recorded as the router's delay. In a run of stream-faults at full fleet, 16 refusals of 0.20 to 0.29 s were one generator's.
+They came from nine routers, and ended within 21 ms. The four refusals of 254 ms, sent in one millisecond to three routers, have that pattern.
+[known-10](bug-known-10-refusals-after-a-pause.md) has a packet capture of the same effect, and a stall inside the worker that is now fixed.
+
+Flex storm 1003 ran at a twentieth of the fleet and of the streams. Alone on four cores, its first 780 s were valid, and the slowest of 6,425 refusals took 45 ms.
+Sharing those cores with storm 1001, both were invalid, with 1,319 and 955 late refusals.
+
+Nothing reproduced without a stall or a lack of CPU time, so there is no test. The client timeouts remain untraced.
 
 ## known-50
 
