@@ -15,4 +15,4 @@ build, as does its control.
 
 **Other options.** Holding trailing whitespace would miss `><`. Sending the held `<` from the agent would hide it from the next parser.
 
-**Cost.** A sampled stream that is cut at such a token may end with an error.
+**Cost.** A sampled stream that is cut at such a token may need several samples (tokens-3).

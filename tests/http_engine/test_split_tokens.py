@@ -37,3 +37,25 @@ async def test_continuation_that_does_not_repeat_the_start_of_the_token_is_an_er
 async def test_text_without_token_ids_never_ends_inside_a_token(endpoint, group_size):
     async with open_server(is_vllm=False, script=TEXT, group_sizes=[group_size]) as (server, engine):
         await check_every_cut(server, engine, endpoint, build_body(endpoint, **FIELDS))
+
+
+@pytest.mark.parametrize("fields", [{}, {"seed": 1}])
+async def test_continuation_that_does_not_repeat_the_start_of_the_token_is_sampled_again(fields):
+    body = build_body("chat", **FIELDS, **fields)
+    async with open_server(is_vllm=True, script=TEXT, group_sizes=[2]) as (server, engine):
+        create_answer = server.create_answer
+
+        def diverge_twice(path, request):
+            server.script = "#include(stdio)" if len(server.requests) in (1, 2) else TEXT
+            return create_answer(path, request)
+
+        server.cut_counts, server.create_answer = [2], diverge_twice
+        check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+    assert len({request.get("seed") for request in server.requests}) == (4 if fields else 1)
+
+
+@pytest.mark.xfail(reason="tokens-4", strict=True)
+async def test_run_of_punctuation_does_not_arrive_at_once():
+    async with open_server(is_vllm=False, script="So" + "|-" * 10 + " it") as (_, engine):
+        generation = await run_attempts(engine, "chat", build_body("chat", **FIELDS))
+    assert len(generation.outputs) > 10

@@ -11,6 +11,10 @@ class MislabelledContinuationError(NotResumableError):
     """The engine's parser takes the continued content for reasoning."""
 
 
+class EchoMismatchError(NotResumableError):
+    """The continuation does not begin with the end of the prefix that it must repeat."""
+
+
 class ContinuationVerifier:
     """Every method raises NotResumableError if the engine does not continue the prefix."""
 
@@ -45,7 +49,7 @@ class ContinuationVerifier:
             text = delta.pop(self._echoed_label, "")
             length = min(len(text), len(self._echoed_text))
             if not length or text[:length] != self._echoed_text[:length]:
-                raise NotResumableError("the echo differs from the prefix")
+                raise EchoMismatchError("the echo differs from the prefix")
             self._echoed_text = self._echoed_text[length:]
             if text[length:]:
                 delta[self._echoed_label] = text[length:]

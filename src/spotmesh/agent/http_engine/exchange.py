@@ -19,7 +19,7 @@ from spotmesh.agent.answer.request import get_single_prompt
 from spotmesh.agent.answer.sampling import add_frequency_bias, get_output_penalty, replace_seed
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
-from spotmesh.agent.answer.verifier import MislabelledContinuationError
+from spotmesh.agent.answer.verifier import EchoMismatchError, MislabelledContinuationError
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
 from spotmesh.agent.http_engine.endings import rule_out_abort
@@ -30,6 +30,7 @@ from spotmesh.agent.http_engine.tokenizer import fetch_token_ids, has_special_to
 from spotmesh.config.engine import WithheldOutput
 
 MAX_HIDDEN_TOKENS = 8
+MAX_ECHO_RETRIES = 7
 _NO_THINKING_OPTIONS = {"enable_thinking": False, "thinking": False}
 
 
@@ -86,7 +87,7 @@ class Exchange:
             answer.finish(Ending("length", 0))
             return
         try:
-            await self._relay_continuation(fields)
+            await self._sample_continuation(fields)
         except (MislabelledContinuationError, RequestRejectedError):
             # vLLM rejects logit_bias under speculative decoding, for example.
             if answer.has_new_output or not await self._try_replay():
@@ -99,6 +100,22 @@ class Exchange:
             return None
         fields = await self._plan_from_token_ids() or await self._plan_from_text()
         return None if fields is None or answer.is_at_limit else await self._restore_sampler_state(fields)
+
+    async def _sample_continuation(self, fields: JsonObject) -> None:
+        """After a cut inside a token, sample until the first token begins with the delivered part."""
+        is_sampled = "kv_transfer_params" in fields and fields.get("temperature") != 0
+        for retry_index in range(MAX_ECHO_RETRIES if is_sampled and self._request.uses_token_ids else 0):
+            try:
+                await self._relay_continuation(fields)
+                return
+            except EchoMismatchError:
+                if self._answer.has_new_output:
+                    raise
+            self._answer.discard_attempt()
+            if not await self._plan_from_token_ids():
+                raise NotResumableError("the prefix's token IDs no longer match its text")
+            fields = replace_seed(fields, self._traits, retry_index)
+        await self._relay_continuation(fields)
 
     async def _relay_continuation(self, fields: JsonObject) -> None:
         try:

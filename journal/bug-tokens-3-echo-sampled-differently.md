@@ -1,0 +1,13 @@
+# A sampled stream failed after a cut inside a token (tokens-3)
+
+**Found by.** An independent model tester, as a regression of the fix of callers-5.
+
+**How it showed.** On vLLM with tools at temperature 1, 12 of 179 cuts ended with `replica_failed`.
+
+**Cause.** The continuation must begin with the part of the token that the client has, and its one sample did not.
+
+**Fix.** The agent takes up to eight samples, each with another seed if there is one. The first that matches has the right distribution.
+
+**Test.** `tests/http_engine/test_split_tokens.py`, `test_continuation_that_does_not_repeat_the_start_of_the_token_is_sampled_again`.
+
+**Cost.** A few short requests. An unlikely token can still end the stream with an error.
