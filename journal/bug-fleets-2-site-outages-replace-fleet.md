@@ -10,6 +10,6 @@ An independent model tester found this regression at bf54ba4, on real processes.
 
 **Left.** The tester's script still counted 10 launches, but the fleet ended as it began, with no replica retired as flapping. Those launches start 20 s into any
 outage of the site, as documented, because the whole fleet's death looks the same. They take effect if the network returns before the calls are given up, and are
-retired once the old agents report.
+retired once the old agents report. The last test of tests/controller/test_floor_recovery.py shows this, and is expected to fail.
 
 **Cost.** If the whole fleet is in one flapping region, an outage is recorded only once a successor elsewhere reports, after about 25 s.

@@ -18,6 +18,10 @@ fleet's upper quartile, as a slow replica's speed is. The same test shows it.
 That left such an engine in a fleet at `max_replicas` for good (offers-3, from a further model tester). There it is terminated, if it is below its peers
 (`test_full_fleet_replaces_the_one_engine_that_keeps_hanging_briefly`).
 
+The same tester found two more faults. An engine that hung too often to recover, but too little to be retired, stayed uncounted and blocked rollouts
+(offers-4). After the timeout it is now retired once it can be spared, or counts again in a full fleet. And a new replica raised the quartile, so one loss bought
+a whole fleet (offers-5). Replicas ready for under 40 s are now omitted. The last two tests of the same file show both.
+
 **Test.** `tests/controller/test_replacement.py`, `test_engine_that_keeps_hanging_briefly_gets_a_successor`.
 
 **Cost.** An engine that is wrongly taken for hung for over a quarter of the time (known-12) is replaced too.

@@ -559,3 +559,13 @@ def test_replicas_of_a_sold_out_cloud_block_no_rollout_or_cordon_in_another(star
     assert len(list_machines("r1")) >= 4 and len(list_machines("r2")) == 4
     set_capacity(world, "r2", 100)
     world.run_until(lambda: list_revisions(world) == {"2"}, 200)
+
+
+@pytest.mark.xfail(reason="fleets-2: the loss of the whole fleet looks the same", strict=True)
+def test_outage_between_a_healthy_fleet_and_the_controllers_site_buys_no_machine(start_world):
+    world = start_world(build_single_cloud_config(6, 3, min_ready_replicas=6))
+    for machine in world.list_machines():
+        machine.is_silent = True
+    world.routers["router"] = {"ready_replica_count": 0}
+    world.run_for(27)
+    assert len(world.list_machines()) == 6

@@ -343,3 +343,27 @@ def test_full_fleet_replaces_the_one_engine_that_keeps_hanging_briefly(start_wor
         set_fault([machine], "hang", is_faulty=second % 6 < 4)
         world.run_for(1)
     assert not machine.is_running and world.holds_floor()
+
+
+@pytest.mark.parametrize("max_replicas", [4, 16])
+def test_engine_that_never_recovers_fully_from_a_hang_blocks_no_rollout(start_world, max_replicas):
+    world = start_world(build_config(4, 1, min_ready_replicas=3, max_replicas=max_replicas))
+    world.run_for(15)
+    machine = world.list_machines()[0]
+    for second in range(300):
+        set_fault([machine], "hang", is_faulty=second < 8 or second % 13 < 2)
+        world.run_for(1)
+        if second == 20:
+            world.change_settings(revision="2")
+    assert not machine.is_running
+
+
+def test_new_replica_is_no_measure_of_the_brief_hangs_that_all_engines_share(start_world):
+    world = start_world(build_config(4, 1, min_ready_replicas=4))
+    world.run_for(45)
+    for second in range(200):
+        set_fault(world.list_ready_machines(), "hang", is_faulty=second % 6 < 3)
+        world.run_for(1)
+        if second == 60:
+            world.markets["r0"].reclaim_machine(world.list_machines()[0], 0)
+    assert len(world.list_machines()) == 5

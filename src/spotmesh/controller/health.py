@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
-from spotmesh.controller.agents import REPORT_TIMEOUT_S, Agent
+from spotmesh.controller.agents import HUNG_SHARE_SMOOTHING_S, REPORT_TIMEOUT_S, Agent
 from spotmesh.controller.boot_failures import has_never_loaded
 from spotmesh.controller.markets import MAX_LISTING_DELAY_S, Listing
 from spotmesh.controller.observer import Observer
@@ -172,12 +172,19 @@ class HealthMonitor:
         return assessment
 
     def _compute_typical_working_share(self, now: float) -> float:
-        """Return the upper quartile, so that brief hangs which all engines share replace none."""
+        """Return the upper quartile, so that brief hangs which all engines share replace none.
+
+        A new replica has had no time to hang, so it is omitted.
+        """
         agents = self._observer.registry.agents.values()
         shares = sorted(
-            1 - item.hung_share for item in agents if item.report.state == "ready" and item.is_reporting(now)
+            1 - item.hung_share
+            for item in agents
+            if item.report.state == "ready"
+            and item.is_reporting(now)
+            and now - item.state_since >= 2 * HUNG_SHARE_SMOOTHING_S
         )
-        return shares[len(shares) * 3 // 4] if shares else 1.0
+        return shares[len(shares) * 3 // 4] if shares else 0.0
 
     def select_silent_slots(self, floor_deficit: int, target_deficit: int, now: float) -> list[SlotRecord]:
         """Return the silent slots that a fleet at max_replicas needs. The floor's are not rate-limited."""
@@ -388,7 +395,12 @@ class HealthMonitor:
         if now - hung_since < timeout_s:
             return
         if now - agent.working_at < LOSS_TIMEOUT_S:
-            if 1 - agent.hung_share >= SLOW_SPEED_SHARE * self._compute_typical_working_share(now):
+            if (
+                is_fleet_full
+                and 1 - agent.hung_share >= SLOW_SPEED_SHARE * self._compute_typical_working_share(now)
+            ):
+                # It is not worth a termination, and no successor can start beside it.
+                assessment.missing.discard(record.slot_id)
                 return
             # It serves between its hangs, so it waits for its successor unless that needs the slot.
             assessment.failing[record.slot_id] = "its engine keeps hanging"
