@@ -59,3 +59,19 @@ async def test_run_of_punctuation_does_not_arrive_at_once():
     async with open_server(is_vllm=False, script="So" + "|-" * 10 + " it") as (_, engine):
         generation = await run_attempts(engine, "chat", build_body("chat", **FIELDS))
     assert len(generation.outputs) > 10
+
+
+@pytest.mark.xfail(reason="tokens-3", strict=True)
+async def test_cut_inside_a_token_that_is_never_sampled_again_resumes():
+    body, unlikely_script = build_body("chat", **FIELDS), "#include <stdio>"
+    async with open_server(is_vllm=True, script=unlikely_script, group_sizes=[2]) as (server, engine):
+        create_answer = server.create_answer
+
+        def choose_script(path, request):
+            prompt_ids = request.get("kv_transfer_params", {}).get("prompt_token_ids", [])
+            is_undecided = server.decode_ids(prompt_ids).endswith("#include")
+            server.script = "#include(stdio)" if is_undecided else unlikely_script
+            return create_answer(path, request)
+
+        server.cut_counts, server.create_answer = [2], choose_script
+        check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
