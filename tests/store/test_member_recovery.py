@@ -4,8 +4,15 @@ import asyncio
 import copy
 
 import pytest
+from msgspec.structs import replace
 
-from spotmesh.store.member.recovery import RecoveryError, describe_reports, recover_store, wait_for_seed
+from spotmesh.store.member.recovery import (
+    RecoveryError,
+    check_recovery_is_possible,
+    describe_reports,
+    recover_store,
+    wait_for_seed,
+)
 from tests.store.member_model import SETTLE_DURATION_S, Disk, FakeNode, FakePeers, run_world
 
 
@@ -294,6 +301,25 @@ def test_recovery_passes_over_a_member_whose_killed_etcd_does_not_exit(monkeypat
         assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in world.names[:2])
 
     run_world(0, operate)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_recovery_is_refused_only_while_the_leader_may_have_a_quorum(member_count):
+    async def operate(world):
+        leader_name = next(name for name, process in world.processes.items() if process.leader is process)
+        reports = {name: lifecycle.report for name, lifecycle in world.lifecycles.items()}
+        with pytest.raises(RecoveryError, match="needs no recovery"):
+            check_recovery_is_possible(world.names, {leader_name: reports[leader_name]})
+        for index, name in enumerate(name for name in world.names if name != leader_name):
+            status = None if index % 2 else replace(reports[name].status, has_leader=False)
+            reports[name] = replace(reports[name], status=status)
+            if index < member_count // 2:
+                with pytest.raises(RecoveryError, match="needs no recovery"):
+                    check_recovery_is_possible(world.names, reports)
+            else:
+                check_recovery_is_possible(world.names, reports)
+
+    run_world(0, operate, member_count=member_count)
 
 
 def test_recovery_names_a_slow_member_that_may_hold_the_only_copy_of_a_write(monkeypatch):

@@ -113,8 +113,11 @@ async def wait_for_seed(peers: Peers, seed: decision.Seed) -> None:
 
 
 def check_recovery_is_possible(names: Collection[str], reports: decision.Reports) -> None:
+    # A leader that is blocked in a write never steps down, so the other members' reports count too.
+    leaderless_count = sum(not (report.status and report.status.has_leader) for report in reports.values())
+    may_have_quorum = len(names) - leaderless_count >= decision.get_quorum_size(len(names))
     for name, report in reports.items():
-        if report.status and report.is_leader and not report.status.is_gated:
+        if may_have_quorum and report.status and report.is_leader and not report.status.is_gated:
             raise RecoveryError(f"{name} leads a quorum, so the store needs no recovery")
     required_count = min(decision.MIN_VOTER_COUNT, len(names))
     usable_count = sum(not (report.disk and report.disk.write_error) for report in reports.values())
