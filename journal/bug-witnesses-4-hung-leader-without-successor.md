@@ -13,3 +13,6 @@ still count for the leader, so an operator who reaches only a healthy leader is 
 **Test.** `tests/store/test_member_recovery.py`, `test_recovery_is_refused_only_while_the_leader_may_have_a_quorum`.
 
 **Cost.** None known.
+
+**Limits.** The original script passed in seven runs, but in none did the hung etcd still claim to lead, so only the test shows the fix. While a follower's
+supervisor is unreachable, the command still refuses; stop the hung member then.

@@ -367,3 +367,26 @@ def test_new_replica_is_no_measure_of_the_brief_hangs_that_all_engines_share(sta
         if second == 60:
             world.markets["r0"].reclaim_machine(world.list_machines()[0], 0)
     assert len(world.list_machines()) == 5
+
+
+def collect_machines_during_hangs(world, get_machines, is_hanging):
+    machines = set()
+    for second in range(400):
+        set_fault(get_machines(), "hang", is_faulty=is_hanging(second))
+        world.run_for(1)
+        machines.update(item.identity.machine_id for item in world.list_machines())
+    return machines
+
+
+def test_successor_in_the_last_slot_is_not_bought_again_and_again(start_world):
+    world = start_world(build_config(4, 1, min_ready_replicas=3, max_replicas=5))
+    world.run_for(15)
+    first = world.list_machines()[:1]
+    assert len(collect_machines_during_hangs(world, lambda: first, lambda s: s < 8 or s % 13 < 2)) == 5
+
+
+@pytest.mark.xfail(reason="hangs-2", strict=True, raises=AssertionError)
+def test_long_hangs_that_all_engines_share_replace_each_at_most_once(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=6))
+    world.run_for(45)
+    assert len(collect_machines_during_hangs(world, world.list_ready_machines, lambda s: s % 18 < 8)) <= 6

@@ -388,6 +388,7 @@ class HealthMonitor:
         self, record: SlotRecord, agent: Agent, is_fleet_full: bool, assessment: Assessment, now: float
     ) -> None:
         hung_since = self._hung_since[record.slot_id]
+        has_other_fault = record.slot_id in assessment.missing
         assessment.missing.add(record.slot_id)
         if hung_since - record.state_changed_at < PROVING_DURATION_S:
             assessment.failed_boots.append((record, "the engine hung as soon as it was ready"))
@@ -399,8 +400,11 @@ class HealthMonitor:
                 is_fleet_full
                 and 1 - agent.hung_share >= SLOW_SPEED_SHARE * self._compute_typical_working_share(now)
             ):
-                # It is not worth a termination, and no successor can start beside it.
-                assessment.missing.discard(record.slot_id)
+                # It is not worth a termination, and no successor can start beside it. Its hang is
+                # forgotten, or the slot that a retired successor frees would buy another.
+                del self._hung_since[record.slot_id]
+                if not has_other_fault:
+                    assessment.missing.discard(record.slot_id)
                 return
             # It serves between its hangs, so it waits for its successor unless that needs the slot.
             assessment.failing[record.slot_id] = "its engine keeps hanging"
