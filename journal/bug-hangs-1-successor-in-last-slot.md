@@ -6,8 +6,8 @@
 
 **Cause.** A full fleet counts such an engine again. That made its successor surplus, and the freed slot made the engine missing again.
 
-**Fix.** When the engine counts again, its hang is forgotten, so only a new long hang starts a successor. A replica with another fault stays missing;
-that part has no test.
+**Fix.** When the engine counts again, its hang is forgotten, so only a new long hang starts a successor. It counts from the next pass, which judges
+its other faults as usual.
 
 **Test.** `tests/controller/test_replacement.py`, `test_successor_in_the_last_slot_is_not_bought_again_and_again`.
 

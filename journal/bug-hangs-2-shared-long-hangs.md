@@ -1,12 +1,27 @@
-# hangs-2: long hangs that all engines share cause endless launches (open)
+# hangs-2: long hangs that all engines shared caused endless launches
 
-**Found by.** An independent model tester.
+**Found by.** An independent model tester. It was a regression of 3972842.
 
 **Symptom.** With every engine hanging for 8 s in every 18 s, a floor of 3 and `max_replicas` 6, the controller launched 17 to 20 machines in 190 s.
 
-**Cause.** Each hang of over 5 s starts successors. They fill the fleet, the hanging engines count again, and the successors are retired.
+**Cause.** Each hang of over 5 s started successors. They filled the fleet, the hanging engines counted again between two hangs, and the successors were retired as surplus.
 
-**Attempts.** In 400 s of virtual time, bf54ba4 used 20 machines and terminated 14. 3972842 used 82, and the fix of hangs-1 uses 69, with no
-termination. Comparing with the peers in a fleet that is not full changed nothing. Left to try: do not count the fleet as full because of the engines' own successors.
+**Fix.** In a full fleet, an engine that is no worse than its peers counts again only after 20 s without a hang of 5 s. Until then it keeps its slot, unless one hang
+lasts 15 s, or a rollout or cordon must replace it. While over three quarters of the engines have long hangs, none is judged by its share of hung time.
 
-**Test.** `test_long_hangs_that_all_engines_share_replace_each_at_most_once` in `tests/controller/test_replacement.py` is expected to fail.
+**Attempts.** Machines used in 400 s of virtual time:
+
+| Version | Simultaneous hangs | Staggered hangs |
+| --- | --- | --- |
+| bf54ba4, which terminated serving engines | 13 | 20 |
+| bc56f0f | 69 | 7 |
+| The fix without its last rule | 6 | 19 |
+| The fix | 6 | 6 |
+
+Comparing with the peers in a fleet that is not full changed nothing. Undoing the mechanism would have restored the terminations: with `max_replicas` 3 and a load of 90 s,
+bf54ba4 had 0.35 engines generating on average, against 1.65. At bc56f0f a rollout never replaced such a fleet, and now does.
+
+**Tests.** `test_long_hangs_that_all_engines_share_replace_each_at_most_once` and the three tests after it in `tests/controller/test_replacement.py`.
+
+**Cost.** A full fleet whose engines all keep hanging is replaced only by a rollout, even if new machines would work. As in every earlier version, an engine
+that generates for over 15 s between long hangs has recovered, so each of its hangs starts a successor that is then retired.

@@ -385,8 +385,42 @@ def test_successor_in_the_last_slot_is_not_bought_again_and_again(start_world):
     assert len(collect_machines_during_hangs(world, lambda: first, lambda s: s < 8 or s % 13 < 2)) == 5
 
 
-@pytest.mark.xfail(reason="hangs-2", strict=True, raises=AssertionError)
 def test_long_hangs_that_all_engines_share_replace_each_at_most_once(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=6))
     world.run_for(45)
     assert len(collect_machines_during_hangs(world, world.list_ready_machines, lambda s: s % 18 < 8)) <= 6
+
+
+def test_long_hangs_that_all_engines_have_at_different_times_end_no_replica(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=6))
+    world.run_for(45)
+    for second in range(200):
+        for index, machine in enumerate(world.list_ready_machines()):
+            set_fault([machine], "hang", is_faulty=(second + 5 * index) % 18 < 8)
+        world.run_for(1)
+    assert len(world.list_machines()) == len(world.list_running_machines()) == 6
+
+
+@pytest.mark.parametrize("max_replicas", [3, 6])
+def test_rollout_replaces_a_full_fleet_whose_engines_all_keep_hanging(start_world, max_replicas):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=max_replicas))
+    world.run_for(45)
+    for second in range(220):
+        outdated_machines = [item for item in world.list_ready_machines() if item.identity.revision == "1"]
+        set_fault(outdated_machines, "hang", is_faulty=second % 18 < 8)
+        world.run_for(1)
+        if second == 60:
+            world.change_settings(revision="2")
+    assert [machine.identity.revision for machine in world.list_running_machines()] == ["2"] * 3
+    assert len(world.list_machines()) == max_replicas + 3
+
+
+def test_engine_that_stops_for_good_during_shared_hangs_is_terminated(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=3))
+    world.run_for(45)
+    machine, *other_machines = world.list_machines()
+    for second in range(80):
+        set_fault(other_machines, "hang", is_faulty=second % 18 < 8)
+        set_fault([machine], "hang", is_faulty=second % 18 < 8 or second >= 54)
+        world.run_for(1)
+    assert [item.is_running for item in (machine, *other_machines)] == [False, True, True]

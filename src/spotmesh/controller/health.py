@@ -82,6 +82,12 @@ class Assessment:
     """Where a listing may confirm that a machine is gone."""
 
 
+def _compute_typical_working_share(agents: list[Agent]) -> float:
+    """Return the upper quartile, so that brief hangs which all engines share replace none."""
+    shares = sorted(1 - item.hung_share for item in agents)
+    return shares[len(shares) * 3 // 4] if shares else 0.0
+
+
 class HealthMonitor:
     def __init__(self, observer: Observer, outages: OutageHistory) -> None:
         load_time_s = observer.config.replica.load_time_s
@@ -99,6 +105,8 @@ class HealthMonitor:
         self._slow_since: dict[str, float] = {}
         self._hung_since: dict[str, float] = {}
         """For the slots that have a successor because of a hang."""
+        self._long_hang_at: dict[str, float] = {}
+        """For those slots, when each had last been hung for LOSS_TIMEOUT_S without a break."""
         self._lost_at: dict[str, float] = {}
         """For the slots that were missing because of silence, when each was last silent."""
         self._outages = outages
@@ -150,11 +158,17 @@ class HealthMonitor:
         assessment.silent_regions.update(self._region_silent_at)
         assessment.flapping_regions.update(self._outages.flapping_regions)
         hung_since, self._hung_since = self._hung_since, {}
-        min_working_share = SLOW_SPEED_SHARE * self._compute_typical_working_share(now) if suspects else 0.0
+        self._long_hang_at = {key: time for key, time in self._long_hang_at.items() if key in hung_since}
+        peers = self._list_established_agents(now) if suspects else []
+        min_working_share = SLOW_SPEED_SHARE * _compute_typical_working_share(peers)
+        # Long hangs at different times make hung_share too noisy to compare.
+        long_hang_count = sum(item.report.identity.slot_id in self._long_hang_at for item in peers)
+        are_long_hangs_shared = long_hang_count > len(peers) * 3 // 4
         serving = []
         for record, agent in suspects:
             is_recovering = record.slot_id in hung_since and now - agent.hung_at < HANG_RECOVERY_S
-            is_failing = now - agent.working_at >= LOSS_TIMEOUT_S or 1 - agent.hung_share < min_working_share
+            is_below_peers = 1 - agent.hung_share < min_working_share
+            is_failing = now - agent.working_at >= LOSS_TIMEOUT_S or is_below_peers
             if agent.failure_count:
                 self._assess_engine_failures(record, agent, is_fleet_full, assessment, now)
             if record.state == "loading":
@@ -164,27 +178,23 @@ class HealthMonitor:
                     assessment.offerings_at_risk.add(record.offering)
             elif is_recovering or (agent.is_hung and is_failing):
                 self._hung_since[record.slot_id] = hung_since.get(record.slot_id, agent.working_at)
-                self._assess_hang(record, agent, is_fleet_full, assessment, now)
+                is_typical = are_long_hangs_shared or not is_below_peers
+                self._assess_hang(record, agent, is_fleet_full, is_typical, assessment, now)
             elif agent.is_ready(now) and record.slot_id not in assessment.missing:
                 serving.append((record, agent))
         self._assess_serving_replicas(serving, assessment, now)
         self._previous = assessment
         return assessment
 
-    def _compute_typical_working_share(self, now: float) -> float:
-        """Return the upper quartile, so that brief hangs which all engines share replace none.
-
-        A new replica has had no time to hang, so it is omitted.
-        """
-        agents = self._observer.registry.agents.values()
-        shares = sorted(
-            1 - item.hung_share
-            for item in agents
+    def _list_established_agents(self, now: float) -> list[Agent]:
+        """Omit a new replica, which has had no time to hang."""
+        return [
+            item
+            for item in self._observer.registry.agents.values()
             if item.report.state == "ready"
             and item.is_reporting(now)
             and now - item.state_since >= 2 * HUNG_SHARE_SMOOTHING_S
-        )
-        return shares[len(shares) * 3 // 4] if shares else 0.0
+        ]
 
     def select_silent_slots(self, floor_deficit: int, target_deficit: int, now: float) -> list[SlotRecord]:
         """Return the silent slots that a fleet at max_replicas needs. The floor's are not rate-limited."""
@@ -210,10 +220,14 @@ class HealthMonitor:
             for name, router in self._observer.config.routers.items()
         )
 
+    def _is_outdated(self, record: SlotRecord) -> bool:
+        cordoned_regions = self._observer.mirror.settings.cordoned_regions
+        return record.revision != self._observer.revision or record.offering.region in cordoned_regions
+
     def _should_retire_flapping_replica(self, record: SlotRecord) -> bool:
         """One that shares its region with a router may be all that serves its clients during an outage."""
         observer, region = self._observer, record.offering.region
-        if record.revision != observer.revision or region in observer.mirror.settings.cordoned_regions:
+        if self._is_outdated(record):
             return True
         return self._outages.get_total_duration(record.slot_id) >= FULL_FLEET_SILENCE_TIMEOUT_S and all(
             router.region != region for router in observer.config.routers.values()
@@ -385,27 +399,32 @@ class HealthMonitor:
             assessment.expired.append((record, cause))
 
     def _assess_hang(
-        self, record: SlotRecord, agent: Agent, is_fleet_full: bool, assessment: Assessment, now: float
+        self,
+        record: SlotRecord,
+        agent: Agent,
+        is_fleet_full: bool,
+        is_typical: bool,
+        assessment: Assessment,
+        now: float,
     ) -> None:
-        hung_since = self._hung_since[record.slot_id]
-        has_other_fault = record.slot_id in assessment.missing
+        hung_since, hang_duration_s = self._hung_since[record.slot_id], now - agent.working_at
+        if hang_duration_s >= LOSS_TIMEOUT_S:
+            self._long_hang_at[record.slot_id] = now
         assessment.missing.add(record.slot_id)
         if hung_since - record.state_changed_at < PROVING_DURATION_S:
             assessment.failed_boots.append((record, "the engine hung as soon as it was ready"))
         timeout_s = FULL_FLEET_RECOVERY_TIMEOUT_S if is_fleet_full else self._recovery_timeout_s
         if now - hung_since < timeout_s:
             return
-        if now - agent.working_at < LOSS_TIMEOUT_S:
-            if (
-                is_fleet_full
-                and 1 - agent.hung_share >= SLOW_SPEED_SHARE * self._compute_typical_working_share(now)
-            ):
-                # It is not worth a termination, and no successor can start beside it. Its hang is
-                # forgotten, or the slot that a retired successor frees would buy another.
+        if is_fleet_full and is_typical:
+            # It is no worse than its peers, and no successor can start beside it. While long hangs recur it
+            # stays missing, or its successor would be retired as surplus and bought again after each.
+            if now - self._long_hang_at.get(record.slot_id, -math.inf) >= HANG_RECOVERY_S + LOSS_TIMEOUT_S:
                 del self._hung_since[record.slot_id]
-                if not has_other_fault:
-                    assessment.missing.discard(record.slot_id)
+            # A rollout or a cordon cannot retire a missing replica, so a long hang ends an outdated one.
+            if hang_duration_s < (LOSS_TIMEOUT_S if self._is_outdated(record) else timeout_s):
                 return
+        elif hang_duration_s < LOSS_TIMEOUT_S:
             # It serves between its hangs, so it waits for its successor unless that needs the slot.
             assessment.failing[record.slot_id] = "its engine keeps hanging"
             if not is_fleet_full:
