@@ -5,6 +5,7 @@ import math
 import pytest
 
 from spotmesh.config.policy import PolicyConfig
+from spotmesh.providers.base import ThrottledError
 from tests.support.control_plane.world import build_config
 from tests.support.policy import POLICY_NAMES
 
@@ -429,3 +430,22 @@ def test_dead_records_of_an_old_backup_end_no_loading_successor(start_world, res
     world.run_until(world.holds_floor, 30)
     world.run_until(world.is_converged, 60)
     assert world.list_running_machines() == machines
+
+
+@pytest.mark.parametrize("restarts_controllers", [False, True])
+def test_launching_records_of_an_old_backup_do_not_exceed_max_replicas(start_world, restarts_controllers):
+    config = build_config(4, 2, min_ready_replicas=4, max_replicas=4, load_time_s=60)
+    world = start_world(config, is_converged=False)
+    world.markets["r0"].launch_error = ThrottledError("rate limit exceeded")
+    world.run_for(8)
+    assert [record.state for record in world.read_records()].count("launching") == 2
+    backup = {key: value for key, value in world.store.values.items() if key != "controller/leader"}
+    world.run_until(world.is_converged, 300)
+    world.markets["r0"].launch_error = None
+    machines = world.list_running_machines()
+    if restarts_controllers:
+        world.restart_controllers()
+    world.store.restore(backup)
+    world.run_for(45)
+    assert world.list_machines() == world.list_ready_machines() == machines
+    assert world.is_converged()

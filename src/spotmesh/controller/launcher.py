@@ -273,6 +273,8 @@ class Launcher:
         offering, settings = pending.record.offering, self._observer.mirror.settings
         if settings.mode != "running" or offering.region in settings.cordoned_regions:
             return False
+        if pending.reason is None and not self._has_slots_for_inherited_launches():
+            return False
         market = self._observer.markets[offering.region]
         is_refused = self._was_refused_since(offering, pending.queued_at)
         if pending.uncertain_at is None:
@@ -280,6 +282,11 @@ class Launcher:
         # A stockout answers a replay at once. Without complete listings, only a replay can resolve the slot.
         is_region_failing = is_refused and any(item.region == offering.region for item in self._failures)
         return not (pending.is_overdue or is_region_failing) or not market.has_complete_listing
+
+    def _has_slots_for_inherited_launches(self) -> bool:
+        """A restored backup's launches may not fit beside the machines that agents' reports add to it."""
+        observer = self._observer
+        return observer.has_agent_reports() and len(self._table.records) <= observer.config.max_replicas
 
     def _has_other_market(self, region: str) -> bool:
         """Whether a usable region other than `region` has an offering whose last launch was not refused."""
