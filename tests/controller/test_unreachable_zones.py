@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.router import RouterConfig
+from spotmesh.providers.base import QuotaExceededError
 from spotmesh.router.subset import MIN_LINK_COUNT
 from tests.support.control_plane.world import build_config
 from tests.support.policy import POLICY_NAMES
@@ -387,3 +388,19 @@ def test_absence_of_routers_proves_no_revision_that_blocks_them(start_world):
         controller.unreachable_peers.add("routers")
     world.run_for(150)
     assert set(old_machines) <= set(world.list_ready_machines())
+
+
+@pytest.mark.xfail(reason="fleet-lead-unreachable-quota", strict=True, raises=AssertionError)
+def test_rollout_replaces_unreachable_replicas_that_hold_the_whole_quota(start_world):
+    world = start_world(build_config(4, 1, min_ready_replicas=4))
+    market = world.markets["r0"]
+    for machine in market.machines:
+        machine.router_link_count = 0
+    world.routers["router"] = {"unready_reason": "no ready replica is reachable"}
+    market.launch_error = QuotaExceededError("the quota is 4 machines")
+    world.change_settings(revision="2")
+    for _ in range(400):
+        if len(world.list_running_machines()) < 4:
+            market.launch_error = None
+        world.run_for(1)
+    assert count_usable_machines(world)
