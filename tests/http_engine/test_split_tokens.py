@@ -54,11 +54,20 @@ async def test_continuation_that_does_not_repeat_the_start_of_the_token_is_sampl
     assert len({request.get("seed") for request in server.requests}) == (4 if fields else 1)
 
 
-@pytest.mark.xfail(reason="tokens-4", strict=True)
-async def test_run_of_punctuation_does_not_arrive_at_once():
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+async def test_run_of_punctuation_does_not_arrive_at_once(endpoint):
     async with open_server(is_vllm=False, script="So" + "|-" * 10 + " it") as (_, engine):
-        generation = await run_attempts(engine, "chat", build_body("chat", **FIELDS))
+        generation = await run_attempts(engine, endpoint, build_body(endpoint, **FIELDS))
     assert len(generation.outputs) > 10
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+@pytest.mark.parametrize("group_size", [1, 2, 3])
+@pytest.mark.parametrize("fields", [{}, {"limit": 9}, {"stop": ["-|:"]}, {"stop": ["-|?"]}])
+async def test_cut_in_a_run_of_punctuation_is_continued(endpoint, group_size, fields):
+    script = '<think>So |-><-.\n</think>|--|:><|- <-|\n|=><<call>run {"a": 1}</call>'
+    async with open_server(is_vllm=False, script=script, group_sizes=[group_size]) as (server, engine):
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, **FIELDS, **fields))
 
 
 @pytest.mark.xfail(reason="tokens-3", strict=True)

@@ -263,7 +263,7 @@ class Answer:
         has_output = False
         if self._state is _State.WITHHOLDING:
             self._withhold_delta(piece.delta)
-        elif pieces := self._held.add_piece(piece):
+        elif pieces := self._held.take_unsplit_pieces(piece) + self._held.add_piece(piece):
             has_output = True
             self._deliver_pieces(pieces)
         self._generation.record_tokens(token_count, self._output if has_output else None)

@@ -13,6 +13,8 @@ _PUNCTUATION = tuple(string.punctuation)
 _WORD_SEPARATORS = string.punctuation + "".join(_WHITESPACE)
 _SEPARATOR_CHARACTERS = frozenset(_WORD_SEPARATORS)
 MARKUP_OPENERS = frozenset("<[{")
+_PLAIN_PUNCTUATION = tuple("-=|:+*_~.,;)]}")
+"""No parser's markup begins with one of these. Besides MARKUP_OPENERS, some begins with `>` or a backtick."""
 _MAX_MARKUP_LENGTH = 24
 _find_partial_markup = re.compile(r'[<\[{][\w/|\uff5c\u2581":=-]*\Z').search
 
@@ -35,7 +37,7 @@ class HeldText:
     The next engine would miss a stop string that spans the cut, and its parser would send the markup again.
     Tokenizers merge whitespace with what follows, so whitespace waits for the next visible text, and
     punctuation with a newline for one more token. Of a token such as `><`, a parser of tool calls sends only
-    the start. Without token IDs to show that, punctuation waits for a word too.
+    the start. Without token IDs to show that, punctuation waits for a word, or for take_unsplit_pieces().
     """
 
     def __init__(
@@ -85,6 +87,20 @@ class HeldText:
         self.pieces.append(Piece({label: self._text}, 0))
         return pieces
 
+    def take_unsplit_pieces(self, next_piece: Piece) -> list[Piece]:
+        """Return the held pieces if next_piece, which is yet to be added, shows that they end with a token.
+
+        What a parser has held of their last token would be the start of next_piece.
+        """
+        if not (self._has_tools and self.pieces and self._text.endswith(_PUNCTUATION)):
+            return []
+        labels = next_piece.delta.keys()
+        if len(labels) != 1 or not labels <= TEXT_LABELS or labels != self.pieces[-1].delta.keys():
+            return []
+        (text,) = next_piece.delta.values()
+        is_unsplit = text.removeprefix(" ").startswith(_PLAIN_PUNCTUATION)
+        return self.take_pieces() if is_unsplit and not self._ends_in_partial_match(self._text) else []
+
     def take_pieces(self) -> list[Piece]:
         pieces, self.pieces, self._text = self.pieces, [], ""
         return pieces
@@ -92,6 +108,9 @@ class HeldText:
     def _is_ambiguous(self, text: str) -> bool:
         if self._has_tools and text.endswith(_PUNCTUATION) and not self.pieces[-1].token_ids:
             return True
+        return self._ends_in_partial_match(text)
+
+    def _ends_in_partial_match(self, text: str) -> bool:
         return text.endswith(self._stop_prefixes) or bool(
             self._has_parser and _find_partial_markup(text[-_MAX_MARKUP_LENGTH:])
         )

@@ -158,6 +158,9 @@ class TypedRelay:
     def _add_text(self, event: JsonObject, text: Text) -> None:
         label = _LABELS[text.kind]
         piece = Piece({label: text.text} if text.text else {}, 1)
+        ends_in_text = self._text_event_count == len(self._held_events) and not self._is_withholding
+        if ends_in_text and self._held_text.take_unsplit_pieces(piece):
+            self._release_events(0)
         is_released = bool(self._held_text.add_piece(piece))
         self._token_count += 1
         self._is_withholding |= text.kind in self._withheld
@@ -194,7 +197,10 @@ class TypedRelay:
         self.has_output, token_count = True, estimate_token_count(text)
         if self._is_withholding or not is_released:
             self._generation.record_tokens(token_count, None)
-            return
+        else:
+            self._release_events(token_count)
+
+    def _release_events(self, token_count: int) -> None:
         if not self._is_held_resumable:
             self._output.seal()
             self._held_entries.clear()
