@@ -16,6 +16,10 @@ earlier time, so no check can tell them apart. Waiting without a limit for every
 outage the ledger's. Refusing all earlier UUIDv7 IDs after each full restart was rejected: it would refuse valid IDs, and
 protect no others. Remembering other IDs forever, or after their record is lost, needs unbounded or lost data.
 
+An unreachable control store is the same case for a starting server, if a worker has stayed up but missed the lost commits: nothing that the
+server can reach differs from an ordinary restart. It could only wait, and then every ledger restart during a control store's outage would refuse all
+IDs. Writing the copy before each grant, to cover the last second, would make every such outage the ledger's.
+
 **Test.** In `tests/ledger/test_service.py`, `test_control_store_shows_a_rollback_after_every_process_has_stopped` and
 `test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback`. The latter's case without the wait, and
 `test_rollback_that_no_process_witnessed_is_detected`, are expected to fail.

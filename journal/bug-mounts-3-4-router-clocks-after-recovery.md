@@ -24,7 +24,16 @@ before, and 0 of 10 after.
 **Tests.** In `tests/ledger/test_restore.py`, `test_workers_of_a_slow_router_do_not_outvote_another_router` and
 `test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_are_all_slow`.
 
+**Third fix (mounts-4).** `--discard-log` ignored the record if the store had had no UUIDv7, so that an operator could forget IDs dated far
+ahead ([witnesses-3](bug-witnesses-3-repeated-discard.md)). But an ID that is far ahead looks the same as clocks that are all slow, and the command chose
+the unsafe reading. It also never read the record of a removed shard. On real processes, with every clock 150 s behind, 10 of 10 IDs completed
+twice in each case. The command now always applies the shard's record and those of other layouts. Only `--discard-checkpoint` forgets them.
+The test is `test_discarding_the_log_protects_a_uuid7_while_every_clock_is_slow` in `tests/ledger/test_recover_command.py`.
+
 **Costs and limits.** Any fast router lengthens a recovery's refusals by up to 15 minutes. Workers of ce442ee send no name, and
-keep a vote each. `--discard-log` ignores the record if the store has had no UUIDv7, so that IDs dated far ahead can still be forgotten. If the record is lost
-too and every clock stays slow, nothing that is left shows the error: `test_lost_id_stays_refused_while_every_clock_stays_slow`
+keep a vote each. The remedy for storage-12 needs one more option. The record can lack the last second before a kill. If the control store is
+unavailable, the command warns and continues, because it is also the remedy for a shard that waits for that store.
+
+**What no fix can cover.** If the record is lost too and every clock stays slow, the stores and clocks are exactly those of a correct recovery at
+the earlier time, after which the same ID would be new and must be served. `test_lost_id_stays_refused_while_every_clock_stays_slow`
 is expected to fail.

@@ -7,8 +7,11 @@
 **Cause.** The control store's record keeps its latest UUIDv7 time until the next commit. The first command ignored it because the store was
 empty. The second found the first one's batch, and applied it.
 
-**Fix.** `--discard-log` ignores the record while the store has had no UUIDv7.
+**First fix.** `--discard-log` ignored the record while the store had had no UUIDv7. That left an emptied store to the clocks alone, and IDs
+completed twice if those were all slow ([mounts-4](bug-mounts-3-4-router-clocks-after-recovery.md)).
 
-**Test.** `tests/ledger/test_restore.py`, `test_discarding_an_empty_store_forgets_an_id_that_is_far_ahead`.
+**Fix.** The remedy adds `--discard-checkpoint`, which deletes the record, so no later command finds it.
 
-**Cost.** With `--discard-log`, a backup from before the first UUIDv7 is protected by the clocks alone (mounts-4).
+**Test.** `tests/ledger/test_recover_command.py`, `test_discarding_the_checkpoint_forgets_an_id_that_is_far_ahead`.
+
+**Cost.** One more option. Until the next commit, the control store shows no rollback of that shard.

@@ -4,6 +4,7 @@ import itertools
 import time
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from spotmesh.cli import ledger as ledger_commands
@@ -12,13 +13,15 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger import recovery
+from spotmesh.ledger.clocks import Clock
 from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.witness import Witness, open_witness_store, read_max_id_time_ms
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
 from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.factory import open_store
 from spotmesh.store.sqlite import SqliteStore
 from tests.support.ledger_cluster import create_security, create_service_config, create_shard_config
-from tests.support.ledger_model import format_uuid7, make_records
+from tests.support.ledger_model import MemoryStore, format_uuid7, make_records
 from tests.support.store_members import wait_until
 
 ARGUMENTS = [*RECOVERY_COMMAND.split()[1:], "--config", "service.yaml"]
@@ -69,6 +72,71 @@ async def test_discarding_the_old_shard_also_protects_an_added_one(config, tmp_p
     config.ledger.shards.append(create_shard_config(SqliteConfig(str(tmp_path / "added.db")), 1, "added"))
     await ledger_commands.recover_shard(config, 0, discards_log=True)
     assert [await commit_id(shard_index, 2) for shard_index in range(2)] == [Verdict.EXPIRED] * 2
+
+
+@pytest.fixture
+def witnessed_config(config, tmp_path, monkeypatch):
+    config = replace(config, control_store=SqliteConfig(str(tmp_path / "control.db")))
+    monkeypatch.setattr(ledger_commands, "read_config", lambda _: config)
+    return config
+
+
+async def commit_id_to_lost_store(config, id_time_s, shard_index=0, shard_count=1):
+    """Only the control store keeps a record of the commit."""
+    log = RequestLog(MemoryStore(), shard_index, shard_count, 3600, Clock(lambda: id_time_s))
+    store = open_witness_store(config)
+    witness = Witness(store, log, is_required=False)
+    await witness._try_read()
+    assert list(await log.commit_records(make_records([(format_uuid7(id_time_s), 1)]))) == [Verdict.GRANTED]
+    await witness._try_write()
+    await store.close()
+
+
+async def get_verdict_at_id_time(config, id_time_s):
+    """The server's clock runs from the current time to id_time_s."""
+    store, start_time_s, elapsed_s = (
+        open_store(config.ledger.shards[0].store, config.security),
+        time.time(),
+        0,
+    )
+    clock = Clock(lambda: start_time_s + elapsed_s, lambda: elapsed_s)
+    log = RequestLog(store, 0, len(config.ledger.shards), 3600, clock)
+    await log.commit_records(make_records([]))
+    elapsed_s = id_time_s - start_time_s
+    (verdict,) = await log.commit_records(make_records([(format_uuid7(id_time_s), 2)]))
+    await store.close()
+    return verdict
+
+
+def run_command(*options):
+    result = CliRunner().invoke(create_app(), [*ARGUMENTS, "--yes", *options])
+    assert result.exit_code == 0, result.output
+
+
+@pytest.mark.parametrize("layout", [(0, 1), (1, 2)], ids=["emptied store", "removed shard"])
+def test_discarding_the_log_protects_a_uuid7_while_every_clock_is_slow(witnessed_config, layout):
+    id_time_s = time.time() + 3 * 3600
+    asyncio.run(commit_id_to_lost_store(witnessed_config, id_time_s, *layout))
+    run_command("--discard-log")
+    assert asyncio.run(get_verdict_at_id_time(witnessed_config, id_time_s)) == Verdict.EXPIRED
+
+
+@pytest.mark.parametrize("layout", [(0, 1), (1, 2)])
+def test_discarding_the_checkpoint_forgets_an_id_that_is_far_ahead(witnessed_config, layout):
+    asyncio.run(commit_id_to_lost_store(witnessed_config, time.time() + 8 * 3600, *layout))
+    run_command("--discard-log", "--discard-checkpoint")
+    run_command("--discard-log")
+    run_command()
+    assert asyncio.run(get_verdict_at_id_time(witnessed_config, time.time() + 120)) == Verdict.GRANTED
+
+
+def test_recovery_neither_applies_nor_deletes_the_checkpoint_of_another_shard(witnessed_config, tmp_path):
+    config, id_time_s = witnessed_config, int(time.time()) + 8 * 3600
+    config.ledger.shards.append(create_shard_config(SqliteConfig(str(tmp_path / "other.db")), 1, "other"))
+    asyncio.run(commit_id_to_lost_store(config, id_time_s, shard_index=1, shard_count=2))
+    run_command("--shard", "0", "--discard-checkpoint")
+    assert asyncio.run(get_verdict_at_id_time(config, time.time() + 120)) == Verdict.GRANTED
+    assert asyncio.run(read_max_id_time_ms(config, 1)) == id_time_s * 1000
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

@@ -150,13 +150,6 @@ async def test_deposed_writer_does_not_replace_a_later_checkpoint():
     assert witnesses[0].checkpoints == [logs[1].head.get_checkpoint()]
 
 
-async def test_discarding_an_empty_store_forgets_an_id_that_is_far_ahead():
-    store = MemoryStore()
-    for _ in range(2):
-        header = await recover_log(store, 0, 1, 1, discards_log=True, max_id_time_ms=10**12)
-        assert header.watermark_ms < 10**12
-
-
 @pytest.mark.parametrize("discards_log", [False, True])
 async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_are_all_slow(
     deployment, tmp_path, monkeypatch, discards_log

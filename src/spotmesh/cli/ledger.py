@@ -15,18 +15,22 @@ if TYPE_CHECKING:
 COMPACTION_TIMEOUT_S = 600
 
 
-async def recover_shard(config: "ServiceConfig", shard_index: int, discards_log: bool) -> None:
+async def recover_shard(
+    config: "ServiceConfig", shard_index: int, discards_log: bool, discards_checkpoint: bool = False
+) -> None:
     import asyncio
 
     from spotmesh.ledger.format import LogFormatError
     from spotmesh.ledger.recovery import recover_added_shards, recover_log
-    from spotmesh.ledger.witness import read_max_id_time_ms
+    from spotmesh.ledger.witness import delete_records, read_max_id_time_ms
     from spotmesh.protocol.ledger import MAX_ID_LEAD_MS
     from spotmesh.store.base import StoreFullError, StoreUnavailableError
     from spotmesh.store.factory import open_store
 
     shards = config.ledger.shards
     try:
+        if discards_checkpoint:
+            await delete_records(config, shard_index)
         max_id_time_ms = await read_max_id_time_ms(config, shard_index)
     except StoreUnavailableError as error:
         typer.echo(f"Warning: the control store is unavailable, so only the clocks protect lost IDs: {error}")
@@ -87,6 +91,13 @@ def recover_ledger(
         bool,
         typer.Option("--discard-log", help="Forget every ID: for a gap, a full store or resharding."),
     ] = False,
+    discards_checkpoint: Annotated[
+        bool,
+        typer.Option(
+            "--discard-checkpoint",
+            help="Forget the latest UUIDv7 time in the control store: for IDs that were dated far ahead.",
+        ),
+    ] = False,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Resume a ledger whose store has lost commits."""
@@ -101,7 +112,7 @@ def recover_ledger(
     if not is_confirmed:
         lost_ids = "Every ID" if discards_log else "An ID in a lost commit"
         typer.confirm(f"{lost_ids} can complete a second time, unless it is a UUIDv7. Continue?", abort=True)
-    asyncio.run(recover_shard(config, shard_index, discards_log))
+    asyncio.run(recover_shard(config, shard_index, discards_log, discards_checkpoint))
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -46,7 +46,6 @@ async def recover_log(
     own and the routers' clocks. That also makes it safe to reset a watermark far ahead of wall_time_ms.
     Other IDs in lost or discarded batches can complete again.
     max_id_time_ms is the latest UUIDv7 time in lost batches, or in a shard whose IDs move to this one.
-    discards_log ignores it if the store has had no UUIDv7, so that emptying it forgets IDs dated far ahead.
     On StoreFullError with discards_log, repeat the call once the store has compacted.
     """
     while True:
@@ -54,8 +53,7 @@ async def recover_log(
         head = decode_header(value) if value is not None else Header(shard_index, shard_count)
         if not discards_log:
             check_layout(head, shard_index, shard_count)
-        if head.max_id_time_ms or not discards_log:
-            head = replace(head, max_id_time_ms=max(head.max_id_time_ms, max_id_time_ms))
+        head = replace(head, max_id_time_ms=max(head.max_id_time_ms, max_id_time_ms))
         if can_reset_watermark(head, wall_time_ms):
             head = replace(head, watermark_ms=0)
         head = halt_head(head, wall_time_ms)

@@ -14,12 +14,13 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import Checkpoint
-from spotmesh.store.base import Compare, Put, Store, StoreUnavailableError, read_value
+from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, get_prefix_end, read_value
 from spotmesh.store.factory import open_store
 from spotmesh.store.sqlite import SqliteStore
 
 INTERVAL_S = 1.0
 FLUSH_TIMEOUT_S = 2.0
+RECORD_KEY_PREFIX = "ledger-checkpoint/"
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +48,7 @@ class WitnessRecord(msgspec.Struct, array_like=True, frozen=True):
 
 
 def _get_record_key(shard_index: int, shard_count: int) -> str:
-    return f"ledger-checkpoint/{shard_index}-of-{shard_count}"
+    return f"{RECORD_KEY_PREFIX}{shard_index}-of-{shard_count}"
 
 
 async def _read_record(store: Store, shard_index: int, shard_count: int) -> WitnessRecord:
@@ -64,15 +65,40 @@ def _decode_record(key: str, value: bytes | None) -> WitnessRecord:
 
 
 async def read_max_id_time_ms(config: ServiceConfig, shard_index: int) -> int:
-    """Return 0 without a record. Creates no file, because the servers may run as another user."""
-    store_config = config.control_store
-    if isinstance(store_config, SqliteConfig) and not os.path.exists(_get_witness_file(store_config)):
+    """Return 0 without a record."""
+    if not _has_witness_store(config):
         return 0
     store = open_witness_store(config)
     try:
-        return (await _read_record(store, shard_index, len(config.ledger.shards))).max_id_time_ms
+        records = await _read_shard_records(store, shard_index, len(config.ledger.shards))
     finally:
         await store.close()
+    return max((record.max_id_time_ms for record in records.values()), default=0)
+
+
+async def delete_records(config: ServiceConfig, shard_index: int) -> None:
+    """Delete the records from which read_max_id_time_ms() reads."""
+    if not _has_witness_store(config):
+        return
+    store = open_witness_store(config)
+    try:
+        for key in await _read_shard_records(store, shard_index, len(config.ledger.shards)):
+            await store.commit([], [Delete(key)])
+    finally:
+        await store.close()
+
+
+def _has_witness_store(config: ServiceConfig) -> bool:
+    """A command must not create the file, because the servers may run as another user."""
+    store_config = config.control_store
+    return not isinstance(store_config, SqliteConfig) or os.path.exists(_get_witness_file(store_config))
+
+
+async def _read_shard_records(store: Store, shard_index: int, shard_count: int) -> dict[str, WitnessRecord]:
+    """Return the shard's record, and those of other layouts, whose IDs may have moved to it."""
+    other_keys = {_get_record_key(index, shard_count) for index in range(shard_count) if index != shard_index}
+    entries = (await store.read_range(RECORD_KEY_PREFIX, get_prefix_end(RECORD_KEY_PREFIX))).entries
+    return {item.key: _decode_record(item.key, item.value) for item in entries if item.key not in other_keys}
 
 
 class Witness:
