@@ -14,5 +14,11 @@ still count for the leader, so an operator who reaches only a healthy leader is 
 
 **Cost.** None known.
 
-**Limits.** The original script passed in seven runs, but in none did the hung etcd still claim to lead, so only the test shows the fix. While a follower's
-supervisor is unreachable, the command still refuses; stop the hung member then.
+**While a follower is unreachable**, the command still answered that the store "needs no recovery", in 3 of 3 tries with the leader's file system
+frozen. The supervisor already knew that its etcd served no reads. It now reports that, and the command names the member to stop. The test is
+`test_recovery_names_a_hung_leader_while_a_follower_is_unreachable`.
+
+**Rejected.** Continuing by itself in that case. Fewer than a majority of the other members are then reachable and without a leader, so the hung disk may hold
+the only reachable copy of a write, and the command would have to name it anyway (mounts-7).
+
+**Limits.** The original script passed in seven runs, but in none did the hung etcd still claim to lead, so only the test shows the first fix.

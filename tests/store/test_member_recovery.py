@@ -322,6 +322,23 @@ def test_recovery_is_refused_only_while_the_leader_may_have_a_quorum(member_coun
     run_world(0, operate, member_count=member_count)
 
 
+def test_recovery_names_a_hung_leader_while_a_follower_is_unreachable(monkeypatch):
+    async def operate(world):
+        leader_name = next(name for name, process in world.processes.items() if process.leader is process)
+        await world.kill_member(next(name for name in world.names if name != leader_name))
+        peers = FakePeers(world, "operator")
+        with monkeypatch.context() as patch:
+            patch.setattr(FakeNode, "is_progressing", lambda node: asyncio.sleep(2, False))
+            await asyncio.sleep(15)
+            with pytest.raises(RecoveryError, match=f"{leader_name} claims to lead.*stop that member"):
+                await recover_store(peers, world.names, None)
+        await asyncio.sleep(5)
+        with pytest.raises(RecoveryError, match="needs no recovery"):
+            await recover_store(peers, world.names, None)
+
+    run_world(0, operate)
+
+
 def test_recovery_names_a_slow_member_that_may_hold_the_only_copy_of_a_write(monkeypatch):
     async def operate(world):
         await world.kill_all_members()

@@ -85,7 +85,6 @@ class Lifecycle:
         self._failure_rank = 0
         self._max_failure_rank = 0
         self._running_ids: set[int | None] = set()
-        self._failed_read_count = 0
         self._leader_term = 0
         """The term of the latest leader that has reported since etcd started."""
         self._is_stop_requested = False
@@ -150,7 +149,7 @@ class Lifecycle:
             return "etcd has no leader; " + RECOVERY_ADVICE.format(name=self._name)
         if status.is_gated:
             return "the store refuses clients until more members have joined"
-        if self._failed_read_count > MAX_FAILED_READS:
+        if self.report.is_stalled:
             return "etcd does not keep up with the leader; check this member's disk and network"
         if status.has_space_alarm:
             return "the store refuses writes because its database reached quota_bytes"
@@ -286,7 +285,7 @@ class Lifecycle:
 
     async def _start_etcd(self, order: _SeedOrder | Invitation) -> ClusterView:
         self._is_stop_requested = self._has_joined = False
-        self._leader_term = self._failed_read_count = 0
+        self._leader_term = 0
         if isinstance(order, Invitation):
             self._set_wait_reason(f"joining as learner {order.member_id:x}")
             self.start_counts["learner"] += 1
@@ -327,12 +326,14 @@ class Lifecycle:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _check_reads(self) -> None:
+        failed_read_count = 0
         while True:
             await asyncio.sleep(READ_CHECK_INTERVAL_S)
             status = self.report.status
             is_serving = status and status.has_leader and not (status.is_learner or status.is_gated)
             has_failed = is_serving and not await self._node.is_progressing()
-            self._failed_read_count = self._failed_read_count + 1 if has_failed else 0
+            failed_read_count = failed_read_count + 1 if has_failed else 0
+            self.report = replace(self.report, is_stalled=failed_read_count > MAX_FAILED_READS)
 
     async def _refresh_status(self) -> EtcdStatus | None:
         try:

@@ -132,6 +132,8 @@ class Report(msgspec.Struct, frozen=True):
     """The last generation that this supervisor failed to seed."""
     member_names: tuple[str, ...] = ()
     """The members in this supervisor's configuration. Empty up to ce442ee."""
+    is_stalled: bool = False
+    """etcd reports a leader, but keeps failing linearizable reads."""
 
     @property
     def is_leader(self) -> bool:

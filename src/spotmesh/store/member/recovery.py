@@ -118,6 +118,11 @@ def check_recovery_is_possible(names: Collection[str], reports: decision.Reports
     may_have_quorum = len(names) - leaderless_count >= decision.get_quorum_size(len(names))
     for name, report in reports.items():
         if may_have_quorum and report.status and report.is_leader and not report.status.is_gated:
+            if report.is_stalled:
+                raise RecoveryError(
+                    f"{name} claims to lead, but serves no reads; if its disk hangs, stop that member and "
+                    "repeat the command"
+                )
             raise RecoveryError(f"{name} leads a quorum, so the store needs no recovery")
     required_count = min(decision.MIN_VOTER_COUNT, len(names))
     usable_count = sum(not (report.disk and report.disk.write_error) for report in reports.values())
