@@ -12,13 +12,7 @@ still count for the leader, so an operator who reaches only a healthy leader is 
 
 **Test.** `tests/store/test_member_recovery.py`, `test_recovery_is_refused_only_while_the_leader_may_have_a_quorum`.
 
-**Cost.** None known.
+**Cost.** Counting the configured members instead of the voters caused [holds-2](bug-holds-2-repeated-recovery-stops-store.md).
 
-**While a follower is unreachable**, the command still answered that the store "needs no recovery", in 3 of 3 tries with the leader's file system
-frozen. The supervisor already knew that its etcd served no reads. It now reports that, and the command names the member to stop. The test is
-`test_recovery_names_a_hung_leader_while_a_follower_is_unreachable`.
-
-**Rejected.** Continuing by itself in that case. Fewer than a majority of the other members are then reachable and without a leader, so the hung disk may hold
-the only reachable copy of a write, and the command would have to name it anyway (mounts-7).
-
-**Limits.** The original script passed in seven runs, but in none did the hung etcd still claim to lead, so only the test shows the first fix.
+**Limits.** The original script passed in seven runs, but in none did the hung etcd still claim to lead, so only the test shows the fix. For an unreachable
+follower, see [holds-3](bug-holds-3-hung-leader-with-dead-member.md).

@@ -322,6 +322,24 @@ def test_recovery_is_refused_only_while_the_leader_may_have_a_quorum(member_coun
     run_world(0, operate, member_count=member_count)
 
 
+def test_repeated_recovery_leaves_a_serving_minority_running():
+    async def operate(world):
+        for name in world.names[2:]:
+            await world.kill_member(name)
+            for log in world.disks[name].logs.values():
+                log.cluster_id += 1
+        await asyncio.sleep(10)
+        peers = FakePeers(world, "operator")
+        await wait_for_seed(peers, await recover_store(peers, world.names, None))
+        await world.start_and_settle(world.names[2:])
+        with pytest.raises(RecoveryError, match="needs no recovery"):
+            await recover_store(peers, world.names, None)
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert list(filter(world.is_serving, world.names)) == world.names[:2]
+
+    run_world(0, operate, member_count=5)
+
+
 def test_recovery_names_a_hung_leader_while_a_follower_is_unreachable(monkeypatch):
     async def operate(world):
         leader_name = next(name for name, process in world.processes.items() if process.leader is process)

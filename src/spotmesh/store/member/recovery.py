@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from spotmesh.store.member import decision
 from spotmesh.store.member.lifecycle import POLL_INTERVAL_S, list_missing_promises
-from spotmesh.store.member.messages import GENERATIONS_PER_RECOVERY, Proposal
+from spotmesh.store.member.messages import GENERATIONS_PER_RECOVERY, ClusterView, Proposal
 from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.verification import describe_disk_faults, find_suspect_databases
 
@@ -113,11 +113,9 @@ async def wait_for_seed(peers: Peers, seed: decision.Seed) -> None:
 
 
 def check_recovery_is_possible(names: Collection[str], reports: decision.Reports) -> None:
-    # A leader that is blocked in a write never steps down, so the other members' reports count too.
-    leaderless_count = sum(not (report.status and report.status.has_leader) for report in reports.values())
-    may_have_quorum = len(names) - leaderless_count >= decision.get_quorum_size(len(names))
     for name, report in reports.items():
-        if may_have_quorum and report.status and report.is_leader and not report.status.is_gated:
+        status = report.status
+        if status and status.is_leader and not status.is_gated and _may_have_quorum(status.view, reports):
             if report.is_stalled:
                 raise RecoveryError(
                     f"{name} claims to lead, but serves no reads; if its disk hangs, stop that member and "
@@ -131,6 +129,15 @@ def check_recovery_is_possible(names: Collection[str], reports: decision.Reports
             f"{usable_count} reachable members have a writable disk, and {required_count} are required; "
             "start `spotmesh store` for another member, with an empty disk if necessary"
         )
+
+
+def _may_have_quorum(view: ClusterView, reports: decision.Reports) -> bool:
+    """A leader that is blocked in a write never steps down, so the reports of its voters count too."""
+    leaderless_names = {
+        name for name, report in reports.items() if not (report.status and report.status.has_leader)
+    }
+    possible_follower_count = sum(voter.name not in leaderless_names for voter in view.voters)
+    return possible_follower_count >= decision.get_quorum_size(len(view.voters))
 
 
 def _select_source(reports: decision.Reports, source_name: str | None) -> decision.Seed:
