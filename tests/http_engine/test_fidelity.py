@@ -187,6 +187,23 @@ async def test_usage_and_limit_count_tokens_where_events_have_no_counts(endpoint
         await check_every_cut(server, engine, endpoint, build_body(endpoint, limit=limit))
 
 
+@pytest.mark.parametrize("is_baseline", [False, True])
+@pytest.mark.parametrize("limit", [None, 7])
+async def test_message_counts_its_tokens_although_a_stream_of_one_token_has_no_count(is_baseline, limit):
+    async with open_server(is_vllm=False, script="b c d e f g h i j", group_sizes=[3]) as (server, engine):
+        create_answer = server.create_answer
+
+        def omit_message_start(path, fields):
+            is_affected = fields["max_tokens"] == 1 and is_baseline == ("'a'" in str(fields["messages"]))
+            answer = create_answer(path, fields)
+            if is_affected and fields["stream"]:
+                del answer[0], answer[-2]["usage"]["input_tokens"]
+            return answer
+
+        server.create_answer = omit_message_start
+        await check_every_cut(server, engine, "messages", build_body("messages", limit=limit))
+
+
 @pytest.mark.parametrize("endpoint", PATHS)
 async def test_text_that_spells_a_special_token_never_returns_in_a_prompt(endpoint):
     async with open_server(is_vllm=False, script="pad = (<|endoftext|>) and so much more") as (

@@ -194,9 +194,20 @@ class TypedExchange:
     async def _fetch_prompt_count(self, prefix: Prefix) -> int:
         dialect_type = type(self._dialect)
         fields = build_continuation(dialect_type, self._fields, prefix) if prefix.blocks else self._fields
-        result = await generate_one_token(self._client, dialect_type, fields)
+        token_count = (await generate_one_token(self._client, dialect_type, fields)).prompt_token_count
         self._generation.record_activity()
-        return result.prompt_token_count
+        if not token_count:
+            # If the token is part of a character, llama.cpp omits message_start, which has the count.
+            dialect = dialect_type(self._dialect.identity)
+            fields = fields | {"stream": False, dialect.limit_field: 1}
+            body = await self._client.fetch_body(dialect.path, fields)
+            with convert_malformed_reply():
+                dialect.read_reply(decode_reply(body))
+            token_count = dialect.counts.prompt_tokens
+            self._generation.record_activity()
+        if not token_count:
+            raise NotResumableError("the engine reported no token count for the prompt")
+        return token_count
 
     def _get_token_limit(self, fields: JsonObject) -> float:
         limits = (fields.get(name) for name in (self._dialect.limit_field, "max_tokens", "n_predict"))
