@@ -187,6 +187,24 @@ async def test_usage_and_limit_count_tokens_where_events_have_no_counts(endpoint
         await check_every_cut(server, engine, endpoint, build_body(endpoint, limit=limit))
 
 
+@pytest.mark.parametrize(
+    "options", [{}, {"group_sizes": [3]}, {"group_sizes": [20]}, {"accepts_token_ids": False}]
+)
+@pytest.mark.parametrize("script", ["The <call> tag wraps it.", "So it ends in <call>", "<call>"])
+async def test_whole_reply_keeps_text_that_the_streams_parser_takes_for_a_call(options, script):
+    async with open_server(is_vllm=True, script=script, **options) as (server, engine):
+        await check_every_cut(server, engine, "chat", build_body("chat", stream=False, tools=TOOLS))
+
+
+@pytest.mark.parametrize("group_size", [1, 2, 20])
+@pytest.mark.parametrize("script", ["So it is.\n", f"So{CALL}", ""])
+async def test_whole_reply_without_dropped_text_is_generated_once(group_size, script):
+    body = build_body("chat", stream=False, tools=TOOLS)
+    async with open_server(is_vllm=True, script=script, group_sizes=[group_size]) as (server, engine):
+        check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+    assert len(server.requests) == 1
+
+
 @pytest.mark.parametrize("is_baseline", [False, True])
 @pytest.mark.parametrize("limit", [None, 7])
 async def test_message_counts_its_tokens_although_a_stream_of_one_token_has_no_count(is_baseline, limit):

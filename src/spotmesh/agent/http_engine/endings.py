@@ -6,7 +6,7 @@ import re
 import time
 from collections import defaultdict
 
-from spotmesh.agent.answer.deltas import is_json
+from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject, is_json
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
@@ -25,6 +25,38 @@ class CallArguments:
 
     def has_invalid_json(self) -> bool:
         return not all(is_json("".join(parts) or "{}") for parts in self._parts_by_index.values())
+
+
+class OutputTail:
+    """The last event with output, and the tokens from there on."""
+
+    def __init__(self) -> None:
+        self._text = ""
+        self._token_ids: list[int] = []
+        self._silent_token_count = 0
+        self._has_call = False
+
+    def add_event(self, delta: JsonObject, token_count: int, token_ids: list[int]) -> None:
+        if delta:
+            self._has_call |= not delta.keys() <= TEXT_LABELS
+            self._text = "".join(text for label, text in delta.items() if label in TEXT_LABELS)
+            self._token_ids, self._silent_token_count = [], 0
+        else:
+            self._silent_token_count += token_count
+        self._token_ids += token_ids
+
+    async def detect_dropped_text(self, client: ServerClient) -> bool:
+        """Return whether the parser took text for the start of a call, although the answer has none.
+
+        The answer must have ended with the end-of-turn token, which has no text.
+        """
+        if self._has_call:
+            return False
+        if len(self._token_ids) < 2:
+            return self._silent_token_count > 1
+        text = await client.fetch_token_text(self._token_ids[:-1])
+        # The first token may be the end of a character.
+        return text.lstrip("\ufffd").strip() not in self._text
 
 
 async def rule_out_abort(client: ServerClient, generation: Generation, traits: EngineTraits) -> None:

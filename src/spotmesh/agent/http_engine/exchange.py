@@ -212,7 +212,11 @@ class Exchange:
         )
         await self._read_stream(fields, relay)
         token_id = relay.get_stop_token_id()
-        if not self._request.is_streaming and (relay.may_end_inside_call() or relay.has_invalid_call()):
+        tail = relay.get_output_tail()
+        has_damaged_call = not self._request.is_streaming and (
+            relay.may_end_inside_call() or relay.has_invalid_call()
+        )
+        if has_damaged_call or (tail and await tail.detect_dropped_text(self._client)):
             # vLLM has another parser for whole replies, which returns a damaged call as text.
             await self._relay_opaque_answer()
             return

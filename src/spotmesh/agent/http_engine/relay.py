@@ -12,7 +12,7 @@ from spotmesh.agent.answer.deltas import (
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
-from spotmesh.agent.http_engine.endings import CallArguments
+from spotmesh.agent.http_engine.endings import CallArguments, OutputTail
 from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
 from spotmesh.agent.http_engine.tokenizer import is_conventional_special_token
 
@@ -64,6 +64,9 @@ class StreamRelay:
                 self._hidden_fields |= {field}
         self.has_output = False
         self._arguments = CallArguments()
+        # llama.cpp has one parser for streams and whole replies.
+        has_two_parsers = request.fields.get("tools") and not (request.is_streaming or traits.has_timings)
+        self._tail = OutputTail() if has_two_parsers and not traits.lacks_running_counts else None
         self._pending_piece: Piece | None = None
         """The latest text, while it may be the part of a token that precedes a stop string."""
         self._token_count = 0
@@ -112,6 +115,10 @@ class StreamRelay:
             self._is_truncated() and bool(self._answer.request.fields.get("tools")) and not self._ends_in_text
         )
 
+    def get_output_tail(self) -> OutputTail | None:
+        """Return None unless the model ended an answer whose whole reply could have more text."""
+        return self._tail if self._last_choice and not self._is_truncated() else None
+
     def _is_truncated(self) -> bool:
         choice = self._last_choice
         return choice is not None and (
@@ -159,6 +166,8 @@ class StreamRelay:
             # The last of several tokens may have opened a call, of which the parser shows nothing yet.
             may_hide_markup = token_count > 1 and choice.finish_reason != "stop"
             self._ends_in_text = bool(delta) and delta.keys() <= TEXT_LABELS and not may_hide_markup
+        if self._tail:
+            self._tail.add_event(delta, token_count, choice.token_ids or [])
         token_ids = (request.uses_token_ids and choice.token_ids) or ()
         return Piece(delta, token_count, token_ids, may_hide_tokens=token_count > 1)
 
