@@ -32,6 +32,10 @@ RANDOM_SEED = 2**32 - 1
         ("chat", {"default_repetition_penalty": 1.05}, {}),
         ("chat", {"default_repetition_penalty": 1.05}, {"frequency_penalty": 1, "repetition_penalty": 1}),
         ("chat", {"is_sglang": True}, {"repetition_penalty": 1}),
+        ("chat", {"is_sglang": True}, {}),
+        ("chat", {"is_sglang": True, "accepts_logit_bias": False}, {}),
+        ("chat", {"is_sglang": True, "default_repetition_penalty": 1.05}, {"repetition_penalty": 1}),
+        ("completions", {"is_sglang": True, "default_repetition_penalty": 1.05}, {}),
     ],
 )
 async def test_continuation_keeps_the_samplers_state_without_a_replay(endpoint, options, fields):
@@ -102,11 +106,18 @@ async def test_sampled_stream_with_a_presence_penalty_resumes():
         await check_every_cut(server, engine, "chat", build_body("chat", presence_penalty=1, temperature=1))
 
 
-@pytest.mark.xfail(reason="known-13", strict=True)
 async def test_default_repetition_penalty_that_counts_only_output_does_not_start_again():
     options = {"is_sglang": True, "default_repetition_penalty": 1.05}
     async with open_server(is_vllm=True, script="So it is", **options) as (server, engine):
         await check_every_cut(server, engine, "chat", build_body("chat", seed=1))
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+@pytest.mark.parametrize("penalty", [0.99, 1, 1.01])
+async def test_sampled_stream_is_sealed_if_a_default_penalty_counts_only_output(endpoint, penalty):
+    options = {"is_sglang": True, "default_repetition_penalty": penalty}
+    async with open_server(is_vllm=True, script="So it is", **options) as (_, engine):
+        assert (await run_attempts(engine, endpoint, build_body(endpoint))).is_sealed == (penalty != 1)
 
 
 @pytest.mark.xfail(reason="answers-3", strict=True)

@@ -105,6 +105,8 @@ class ParsingServer:
         if fields.get("stream"):
             return [*events, "[DONE]"]
         choice = events[-2]["choices"][0]
+        if self.is_sglang and fields.get("top_logprobs"):
+            choice["logprobs"] = self._format_logprobs(fields)
         if "delta" in choice:
             choice["message"] = {"role": "assistant", **choice.pop("delta")}
             text = self._last_text
@@ -119,6 +121,17 @@ class ParsingServer:
             if choice["finish_reason"] == "abort" and "tool_calls" in choice["message"]:
                 choice["finish_reason"] = "tool_calls"
         return events[-1] | {"choices": [choice]}
+
+    def _get_repetition_penalty(self, fields):
+        has_default = "messages" in fields or not self.is_sglang
+        return fields.get("repetition_penalty", self.default_repetition_penalty if has_default else 1)
+
+    def _format_logprobs(self, fields):
+        """The one token of logit_bias has a logit of 20 and is repeated. Each request has other rounding."""
+        (bias,) = fields["logit_bias"].values()
+        logits = [20] + [20 / self._get_repetition_penalty(fields)] * (fields["max_tokens"] - 1)
+        margins = [logit + bias - 20 + len(self.requests) % 3 / 32 for logit in logits]
+        return {"content": [{"top_logprobs": [{"logprob": 0}, {"logprob": -margin}]} for margin in margins]}
 
     async def _handle_request(self, request):
         if request.path == "/v1/models":
@@ -170,7 +183,7 @@ class ParsingServer:
         if not (given_ids and self.is_vllm):
             return True
         fields = self.default_penalties | fields
-        repetition_penalty = fields.get("repetition_penalty", self.default_repetition_penalty)
+        repetition_penalty = self._get_repetition_penalty(fields)
         if self.is_sglang and repetition_penalty != 1:
             return False
         penalty, biases = fields.get("frequency_penalty", 0), fields.get("logit_bias", {})
@@ -181,7 +194,7 @@ class ParsingServer:
 
     def _choose_biased_token(self, prompt_ids, fields):
         """Return the greedy choice among the tokens of logit_bias. Each has an arbitrary positive logit."""
-        penalty = fields.get("repetition_penalty", self.default_repetition_penalty)
+        penalty = self._get_repetition_penalty(fields)
         logits = {int(key): int(key) * 2.7 % 20 + bias for key, bias in fields["logit_bias"].items()}
         penalized_ids = () if self.is_sglang else prompt_ids
         return max(logits, key=lambda key: logits[key] / (penalty if key in penalized_ids else 1))
@@ -193,7 +206,7 @@ class ParsingServer:
         given_ids = prompt_ids[len(self.encode_text(head + separator)) :]
         if QUESTION not in prompt:
             if fields.get("logit_bias") and self.accepts_logit_bias:
-                return given_ids, [self._choose_biased_token(prompt_ids, fields)]
+                return given_ids, [self._choose_biased_token(prompt_ids, fields)] * fields["max_tokens"]
             return given_ids, self.encode_text(self.filler)
         if self.sampled_scripts and not given_ids and fields.get("max_tokens") != 1:
             index = fields.get("seed", len(self.requests))

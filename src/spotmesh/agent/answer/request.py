@@ -135,7 +135,7 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         uses_token_ids=is_chat and traits.continues_token_ids and _accepts_token_ids(fields, messages),
         is_opaque=is_opaque,
         is_deterministic=is_deterministic,
-        needs_replay=loses_sampler_state(fields, traits),
+        needs_replay=loses_sampler_state(fields, traits, is_completion=not is_chat),
     )
 
 

@@ -28,7 +28,7 @@ def get_output_penalty(fields: JsonObject, traits: EngineTraits, name: str) -> o
     return traits.default_penalties.get(name, 0) if fields.get(name) is None else fields[name]
 
 
-def loses_sampler_state(fields: JsonObject, traits: EngineTraits) -> bool:
+def loses_sampler_state(fields: JsonObject, traits: EngineTraits, *, is_completion: bool = False) -> bool:
     """Return whether every continuation would sample from another distribution than the uncut answer.
 
     No logit_bias can restore presence_penalty: a token of the prefix would be penalized twice once it recurs.
@@ -36,7 +36,9 @@ def loses_sampler_state(fields: JsonObject, traits: EngineTraits) -> bool:
     if any(map(fields.get, _STATEFUL_FIELDS)) or get_output_penalty(fields, traits, "presence_penalty"):
         return True
     repetition = fields.get("repetition_penalty")
-    has_repetition_penalty = traits.has_repetition_penalty if repetition is None else repetition != 1
+    # SGLang does not apply the model's defaults to /v1/completions.
+    has_default = traits.has_repetition_penalty and not (is_completion and traits.penalizes_only_output)
+    has_repetition_penalty = has_default if repetition is None else repetition != 1
     if has_repetition_penalty and traits.penalizes_only_output:
         return True
     penalty = get_output_penalty(fields, traits, "frequency_penalty")

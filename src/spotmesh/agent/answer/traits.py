@@ -38,7 +38,7 @@ class EngineTraits:
     default_penalties: dict[str, float] = field(default_factory=dict)
     """The non-zero penalties of a request that sets none, as far as /v1/responses reports them."""
     has_repetition_penalty: bool = False
-    """It applies a repetition_penalty to a request that sets none, and that scales logit_bias (vLLM)."""
+    """It applies a repetition_penalty to a request that sets none. On vLLM, that scales logit_bias."""
     penalizes_only_output: bool = False
     """Its repetition_penalty does not count the prompt (SGLang)."""
     has_random_seed: bool = False

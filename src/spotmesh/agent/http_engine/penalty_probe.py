@@ -1,10 +1,16 @@
-"""Detects a default repetition_penalty, which vLLM takes from the model's files and reports nowhere.
+"""Detects a default repetition_penalty, which vLLM and SGLang take from the model's files and never report.
 
 vLLM adds logit_bias first, and then divides the logit of each token of the prompt by the penalty. Two tokens
 get large biases at which they tie without a penalty. Only one is in the prompt, so a default breaks the tie.
+
+SGLang penalizes only generated tokens, and its log probabilities include the penalty. A large bias makes it
+repeat one token, whose margin over the next best is then smaller than without a penalty.
 """
 
-from spotmesh.agent.http_engine.client import ServerClient
+import statistics
+
+from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
+from spotmesh.agent.http_engine.replies import parse_reply
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
 
 OTHER_TEXT = " four"
@@ -14,6 +20,9 @@ MAX_BIAS = 100.0
 MAX_LOGIT_DIFFERENCE = 32.0
 LOGIT_TOLERANCE = 0.25
 """With these biases, a penalty of 1.01 moves a logit by more than twice as much."""
+REPEATED_TOKEN_COUNT = 8
+MARGIN_TOLERANCE = 0.125
+"""One step of bfloat16 at a logit of 16. A penalty of 1.01 moves such a logit by more."""
 
 
 async def probe_default_repetition_penalty(client: ServerClient) -> bool:
@@ -41,3 +50,29 @@ async def probe_default_repetition_penalty(client: ServerClient) -> bool:
         await generate_token(high + LOGIT_TOLERANCE) == [new_id]
         or await generate_token(low - LOGIT_TOLERANCE) == [repeated_id]
     )
+
+
+async def probe_default_output_penalty(client: ServerClient) -> bool:
+    """Return False also without log probabilities. Raise EngineError or RequestRejectedError."""
+    fields = {
+        "model": client.model,
+        "messages": [{"role": "user", "content": PROMPT}],
+        "temperature": 0,
+        "max_tokens": REPEATED_TOKEN_COUNT,
+        "logit_bias": {str(token_id): MAX_BIAS for token_id in (await fetch_token_ids(client, PROMPT))[-1:]},
+        "logprobs": True,
+        "top_logprobs": 2,
+    }
+
+    async def measure_margin(**options: object) -> float:
+        reply, _ = parse_reply(await client.fetch_body(CHAT_PATH, fields | options))
+        ranks = [token["top_logprobs"] for token in reply["choices"][0]["logprobs"]["content"]]
+        return statistics.fmean(best["logprob"] - second["logprob"] for best, second in ranks)
+
+    try:
+        # The first request fills the prefix cache, which changes the arithmetic of the others.
+        baselines = [await measure_margin(repetition_penalty=1) for _ in range(2)]
+        margin = await measure_margin()
+    except (LookupError, TypeError, ValueError):
+        return False
+    return not min(baselines) - MARGIN_TOLERANCE <= margin <= max(baselines) + MARGIN_TOLERANCE

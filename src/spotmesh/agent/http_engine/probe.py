@@ -20,7 +20,10 @@ from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject, 
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
-from spotmesh.agent.http_engine.penalty_probe import probe_default_repetition_penalty
+from spotmesh.agent.http_engine.penalty_probe import (
+    probe_default_output_penalty,
+    probe_default_repetition_penalty,
+)
 from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
 from spotmesh.agent.http_engine.replies import Choice, parse_reply
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
@@ -154,8 +157,10 @@ async def probe_server(client: ServerClient) -> EngineTraits:
         reasons_by_default=not counted.message.keys().isdisjoint(REASONING_LABELS),
         penalizes_only_output=(await _fetch_model(client)).owned_by == "sglang",
     )
-    if traits.has_tokenizer and not traits.has_timings:
-        with _ignore_refusal():
+    with _ignore_refusal():
+        if traits.penalizes_only_output:
+            return replace(traits, has_repetition_penalty=await probe_default_output_penalty(client))
+        if traits.has_tokenizer and not traits.has_timings:
             return replace(traits, has_repetition_penalty=await probe_default_repetition_penalty(client))
     return traits
 
