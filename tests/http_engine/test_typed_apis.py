@@ -209,7 +209,8 @@ async def test_text_is_delivered_without_the_trailing_whitespace_that_a_template
         cut = await run_generation(engine, "messages", body)
         server.requests.clear()
         ending = {"type": "message_delta", "delta": {"stop_reason": "end_turn"}}
-        server.scripted_reply = 200, format_events([ending, {"type": "message_stop"}])
+        opening = {"type": "message_start", "message": {"usage": {"input_tokens": 9}}}
+        server.scripted_reply = 200, format_events([opening, ending, {"type": "message_stop"}])
         resumed = await run_generation(engine, "messages", body, cut)
     assert [events.count(b"text_delta") for events, _ in cut.outputs] == [1, 2, 4]
     assert resumed.outcome.result() == "finished"
