@@ -15,5 +15,9 @@ A read is now skipped while the file is much shorter than before and its size is
 
 **Cost.** A request hashes its key. A change of a key's tier takes two reads, as its removal does.
 
-**Open.** The whole file is still parsed when it has an invalid line, when a key near the edit is listed twice, or when both of its ends change.
-With 500,000 keys and an invalid line, a tester measured about 5 s. That case is expected to fail.
+An invalid line used to force a parse of the whole file, which took about 5 s for 500,000 keys. The numbers of invalid lines are now shifted by the edit instead.
+
+**Open.** The whole file is still parsed when a key near the edit is listed twice, or when both of its ends change. The latter is expected to fail.
+
+**Failed streams.** In one tester's run, 2 of 232 streams failed during a change, and its records are gone. 3,008 streams then ran during seven kinds of change,
+in files of 10 and 500,000 keys. Only a copy in place that took 2 s failed any: 88 got 401. A key that is missing for 0.6 s cannot be told from a revoked one, so replace the file atomically.

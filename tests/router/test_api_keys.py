@@ -107,7 +107,7 @@ async def test_key_changes_once_two_reads_agree_about_it(monkeypatch, reads, exp
 
 LINES = [
     *(name * 16 + option for name in (b"a", b"b", b"c", b"d", b"e") for option in (b"", b" flex")),
-    *(b"", b"# \xc3\xa9", b"invalid line", b"a" * 17, b"b" * 16 + b"\r"),
+    *(b"", b"# \xc3\xa9", b"invalid line", b"a" * 17, b"b" * 16 + b"\r", b"x\ry\x0c\xe2"),
 ]
 
 
@@ -137,12 +137,7 @@ def test_reload_after_any_edits_equals_a_first_read(edits, block_size):
     [
         pytest.param([], b"", id="renamed"),
         pytest.param([0, 300_000, 700_000], b"", id="copied in place"),
-        pytest.param(
-            [],
-            b"Team Alpha\n",
-            id="invalid line",
-            marks=pytest.mark.xfail(reason="operators-1: the whole file is parsed", strict=True),
-        ),
+        pytest.param([], b"Team Alpha\n", id="invalid line"),
     ],
 )
 async def test_edit_of_a_large_file_parses_and_sends_little(tmp_path, monkeypatch, partial_sizes, heading):
@@ -162,3 +157,13 @@ async def test_edit_of_a_large_file_parses_and_sends_little(tmp_path, monkeypatc
     task.cancel()
     assert messages == [ApiKeys(frozenset(), removed_keys=frozenset([removed_secret]))]
     assert split_line.call_count < 2000
+
+
+@pytest.mark.xfail(reason="operators-1: all lines between are parsed", raises=AssertionError, strict=True)
+def test_edit_of_two_distant_lines_parses_little(tmp_path, monkeypatch):
+    path, secrets = tmp_path / "keys", [b"sk-%048d" % index for index in range(20_000)]
+    path.write_bytes(b"\n".join(secrets))
+    keys_file = read_keys_file(str(path))
+    path.write_bytes(b"\n".join(secrets[1:-1]))
+    monkeypatch.setattr(api_keys, "split_line", split_line := Mock(wraps=api_keys.split_line))
+    assert keys_file.reload() == {secrets[0], secrets[-1]} and split_line.call_count < 2000

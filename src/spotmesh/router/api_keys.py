@@ -49,8 +49,15 @@ def _parse_lines(content: bytes) -> _Lines:
     return result
 
 
-def _trim_common_lines(old: bytes, new: bytes) -> tuple[bytes, bytes]:
-    """Remove from both the lines at their start and end that they share, except for about one block."""
+def _count_lines(content: bytes) -> int:
+    return len(content.decode(errors="replace").splitlines())
+
+
+def _trim_common_lines(old: bytes, new: bytes) -> tuple[int, bytes, bytes]:
+    """Remove from both the lines at their start and end that they share, except for about one block.
+
+    Return the size of the removed start too.
+    """
     size, step = min(len(old), len(new)), _COMPARED_BLOCK_BYTES
     start = end_size = 0
     while start + step <= size and old.startswith(new[start : start + step], start):
@@ -61,8 +68,8 @@ def _trim_common_lines(old: bytes, new: bytes) -> tuple[bytes, bytes]:
         end_size += step
     start = new.rfind(b"\n", 0, start) + 1
     newline_index = new.find(b"\n", len(new) - end_size)
-    end_size = len(new) - newline_index if newline_index >= 0 else 0
-    return old[start : len(old) - end_size], new[start : len(new) - end_size]
+    end_size = len(new) - newline_index - 1 if newline_index >= 0 else 0
+    return start, old[start : len(old) - end_size], new[start : len(new) - end_size]
 
 
 class KeysFile:
@@ -105,13 +112,11 @@ class KeysFile:
 
     def _apply_content(self, content: bytes) -> set[bytes]:
         """Parse only the edited lines if their effect depends on no other. A million lines take seconds."""
-        old, new = map(_parse_lines, _trim_common_lines(self._content, content))
+        start, old_content, new_content = _trim_common_lines(self._content, content)
+        old, new = _parse_lines(old_content), _parse_lines(new_content)
         lines, self._content = self._lines, content
-        if (
-            lines.invalid_line_numbers
-            or new.invalid_line_numbers
-            or not lines.repeated_secrets.isdisjoint(old.keys)
-            or any(secret in lines.keys and secret not in old.keys for secret in new.keys)
+        if not lines.repeated_secrets.isdisjoint(old.keys) or any(
+            secret in lines.keys and secret not in old.keys for secret in new.keys
         ):
             old, new = lines, _parse_lines(content)
             self._lines = new
@@ -120,6 +125,13 @@ class KeysFile:
                 del lines.keys[secret]
             lines.keys.update(new.keys)
             lines.repeated_secrets |= new.repeated_secrets
+            if (numbers := lines.invalid_line_numbers) or new.invalid_line_numbers:
+                offset, old_count, new_count = map(_count_lines, (content[:start], old_content, new_content))
+                lines.invalid_line_numbers = [
+                    *(number for number in numbers if number <= offset),
+                    *(number + offset for number in new.invalid_line_numbers),
+                    *(number + new_count - old_count for number in numbers if number > offset + old_count),
+                ]
         secrets = itertools.chain(old.keys, new.keys)
         return {secret for secret in secrets if old.keys.get(secret) != new.keys.get(secret)}
 
