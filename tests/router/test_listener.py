@@ -194,6 +194,39 @@ async def test_sibling_serves_what_waits_for_a_stopped_worker():
         assert router.group.get_weight() == 0.5
 
 
+@pytest.mark.xfail(reason="known-32: siblings take over only after 0.5 s", raises=AssertionError, strict=True)
+async def test_sibling_answers_within_200_ms_for_a_worker_that_has_stalled(monkeypatch):
+    with start_router(2) as router, monkeypatch.context() as patcher:
+        stalled_at = time.monotonic()
+        patcher.setattr(time, "monotonic", lambda: stalled_at)
+        router.set_loads(0.5, 0.5)
+        router.stop_worker(0)
+        with socket.create_server(("127.0.0.1", 0)) as other_listener:
+            router.address = other_listener.getsockname()
+            router.connect(b"/path")
+            with other_listener.accept()[0] as accepted:
+                accepted.recv(1, socket.MSG_PEEK)
+                router.group.siblings[0].send_connection(accepted.fileno())
+        patcher.setattr(time, "monotonic", lambda: stalled_at + 0.2)
+        router.listeners[1].run_tick(0.5, 1.0)
+        assert router.count_requests(b"/path") == [0, 1]
+
+
+@pytest.mark.xfail(reason="drains-1: it is in the accept queue", raises=ConnectionResetError, strict=True)
+async def test_connection_that_arrives_as_the_listener_closes_is_not_reset():
+    def connect_and_stop_listening():
+        clients.append(router.connect(b"/path"))
+        stop_listening()
+
+    with start_router() as router, pytest.MonkeyPatch.context() as patcher:
+        sibling, clients = router.group.siblings[0], []
+        stop_listening = sibling.stop_listening
+        patcher.setattr(type(sibling), "stop_listening", lambda _: connect_and_stop_listening())
+        patcher.setattr(router.group, "close", lambda: None)
+        router.listeners[0].close()
+        assert await asyncio.to_thread(clients[0].recv, 4096)
+
+
 def slow_down(application):
     """Each request takes a millisecond of CPU time."""
     handle_request = application.handle_request

@@ -4,6 +4,7 @@ import datetime
 import json
 import logging
 import os
+import re
 import select
 import signal
 import socket
@@ -32,6 +33,7 @@ from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
 from tests.support.data_plane import API_KEY, MODEL, OTHER_API_KEY, create_config, format_request, wait_until
 from tests.support.etcd import reserve_address
+from tests.support.store_members import REPOSITORY_DIRECTORY
 
 
 class ControllerEnd(Link):
@@ -286,6 +288,18 @@ async def test_copy_that_starts_or_drains_leaves_the_weight_port_to_another(tmp_
             router.cancel()
             await poll_until(lambda: get_status_code(config), None)
             assert await read_weights() == {b"ready"}
+
+
+async def test_draining_router_listens_until_haproxy_has_read_its_weight_port(tmp_path):
+    """A connection that arrives as the listener closes is reset, and HAProxy answers 502."""
+    haproxy_config = (REPOSITORY_DIRECTORY / "deploy/haproxy.cfg").read_text()
+    check_interval_s = int(re.search(r"agent-inter (\d+)ms", haproxy_config)[1]) / 1000
+    config = create_config(tmp_path, router={"weight_port": split_address(reserve_address())[1]})
+    async with run_router(config) as router:
+        signalled_at = time.monotonic()
+        router.cancel()
+        await poll_until(lambda: get_status_code(config), None)
+        assert time.monotonic() - signalled_at > 1.5 * check_interval_s
 
 
 def block_until_readable(client, timeout_s):

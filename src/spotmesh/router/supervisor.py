@@ -38,6 +38,9 @@ from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
 SUCCESSOR_POLL_INTERVAL_S = 0.2
+DRAIN_ANNOUNCEMENT_S = 1.0
+"""Two of HAProxy's agent-checks. Closing a listener resets the connections that are not accepted yet, so the
+workers listen for this long after weight_port has begun to answer "drain"."""
 EXPIRED_REASON = "a certificate of the client port has expired; replace it and restart the router"
 EXPIRED_ANCESTOR_WARNING = "the client port's chain has an expired certificate, which some clients may need"
 
@@ -105,7 +108,7 @@ class Supervisor:
             except asyncio.CancelledError:
                 logger.info("draining: open streams have %g s to finish", self._router.drain_timeout_s)
                 self._draining.set()
-                self._pool.stop()
+                self._pool.stop(DRAIN_ANNOUNCEMENT_S if self._router.weight_port else 0.0)
                 await asyncio.wait([workers])
                 for task in background:
                     task.cancel()

@@ -113,8 +113,12 @@ class WorkerPool:
                 for index in range(router.worker_count):
                     tasks.create_task(self._supervise_worker(tasks, group, index))
 
-    def stop(self) -> None:
+    def stop(self, delay_s: float) -> None:
+        """Replace no worker from now on, and drain all after delay_s."""
         self.is_stopping = True
+        asyncio.get_running_loop().call_later(delay_s, self._terminate_workers)
+
+    def _terminate_workers(self) -> None:
         for process in self._workers.values():
             process.terminate()
 
