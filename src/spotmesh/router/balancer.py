@@ -2,6 +2,7 @@
 
 import math
 import time
+import zlib
 from collections.abc import Iterator
 from operator import attrgetter
 
@@ -43,6 +44,11 @@ MAX_SLOWDOWN_S = 2.0
 saves. It gets others only as a last resort."""
 
 _get_total_stream_count = attrgetter("load.total_stream_count")
+
+
+def _get_flex_rank(link: ReplicaLink) -> tuple[bool, bool, int]:
+    load = link.load
+    return load.remaining_s != NO_NOTICE, load.relative_speed < 1, zlib.crc32(link.entry.slot_id.encode())
 
 
 class Balancer:
@@ -235,7 +241,9 @@ class Balancer:
     def _choose_by_load(
         self, request: CompletionRequest, duration_s: float, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
-        sample = self._cell.sample_lasting_links() if request.affinity_key else sample_links(self.links)
+        links = self._list_flex_links(request) if request.is_flex else self.links
+        is_cell_sampled = request.affinity_key and links is self.links
+        sample = self._cell.sample_lasting_links() if is_cell_sampled else sample_links(links)
         for link in sorted(sample, key=_get_total_stream_count if request.is_flex else get_cost):
             if (
                 link is not failed_link
@@ -246,8 +254,20 @@ class Balancer:
         if request.is_flex and len(self.links) > SAMPLE_SIZE:
             # Flex is refused most of the time, and a search of all links for each refusal would be costly.
             return None
-        links = [link for link in self.links if link is not failed_link] if failed_link else self.links
+        links = [link for link in links if link is not failed_link] if failed_link else links
         return self._search_links(links, request, duration_s, elapsed_s)
+
+    def _list_flex_links(self, request: CompletionRequest) -> list[ReplicaLink]:
+        """A long prompt closes a replica to standard requests, and is not evicted before its first token.
+
+        So it may use only half of the replicas that standard streams do not need. All workers choose the same
+        ones, since they learn of each other's requests too late.
+        """
+        bounds = self._bounds
+        if request.prompt_token_count <= bounds.target_prefill_wait_s * bounds.prefill_tokens_per_s:
+            return self.links
+        spare_count = len(self.links) * (1 - self._stream_utilization)
+        return sorted(self.links, key=_get_flex_rank)[: max(1, int(spare_count / 2))]
 
     def _search_links(
         self,

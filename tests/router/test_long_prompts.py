@@ -1,0 +1,62 @@
+"""One client's long prompts beside another client's requests, in simulated time."""
+
+import itertools
+import random
+
+import pytest
+
+from tests.support.simulated_data_plane import compute_refused_share, count_outcomes, simulate_data_plane
+
+
+@pytest.mark.parametrize("has_reuse", [False, True])
+@pytest.mark.parametrize(
+    "tier",
+    [
+        "flex",
+        pytest.param(
+            "default", marks=pytest.mark.xfail(reason="loads-4", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_batches_of_long_prompts_leave_replicas_for_another_keys_short_ones(tmp_path, tier, has_reuse):
+    with simulate_data_plane(tmp_path, 8, prefill_tokens_per_s=1000) as plane:
+        workers = [plane.add_worker(has_reuse=has_reuse) for _ in range(4)]
+        attempts = plane.schedule_load(
+            10, 20, lambda: plane.send_request(random.choice(workers), api_key_id=1)
+        )
+        long_attempts = []
+        for _ in range(4):
+            long_attempts += [plane.send_request(worker, 4000, service_tier=tier) for worker in workers * 4]
+            plane.loop.run_for(5)
+    assert count_outcomes(long_attempts)["complete"] >= 8
+    assert compute_refused_share(attempts) == 0
+
+
+@pytest.mark.parametrize("replica_count", [1, 2, 20])
+def test_idle_fleet_takes_a_long_flex_prompt(tmp_path, replica_count):
+    with simulate_data_plane(tmp_path, replica_count, prefill_tokens_per_s=1000) as plane:
+        attempt = plane.send_request(plane.add_worker(has_reuse=True), 4000, service_tier="flex")
+        plane.loop.run_for(5)
+    assert attempt.outcome == "complete"
+
+
+@pytest.mark.xfail(reason="loads-1: the only replica is not kept free", raises=AssertionError, strict=True)
+def test_long_flex_prompt_on_the_only_replica_causes_no_standard_refusal(tmp_path):
+    with simulate_data_plane(tmp_path, 1, prefill_tokens_per_s=1000) as plane:
+        worker = plane.add_worker()
+        plane.send_request(worker, 4000, service_tier="flex")
+        plane.loop.run_for(0.5)
+        assert compute_refused_share([plane.send_request(worker)]) == 0
+
+
+@pytest.mark.parametrize(
+    "light_token_count",
+    [50, pytest.param(700, marks=pytest.mark.xfail(reason="loads-2", raises=AssertionError, strict=True))],
+)
+def test_light_key_is_served_in_a_prefill_shortage(tmp_path, light_token_count):
+    with simulate_data_plane(tmp_path, 6, prefill_tokens_per_s=1000) as plane:
+        workers = itertools.cycle([plane.add_worker() for _ in range(2)])
+        plane.schedule_load(45, 40, lambda: plane.send_request(next(workers), 200))
+        plane.loop.run_for(10)
+        attempts = plane.send_requests(30, 1, lambda: plane.send_request(next(workers), light_token_count, 1))
+    assert compute_refused_share(attempts) < 0.2
