@@ -5,6 +5,7 @@ objects that it touches. In the usual case it touches only the client's socket.
 """
 
 import itertools
+import time
 from typing import Protocol
 
 import msgspec
@@ -81,6 +82,8 @@ class ReplicaLink(Link[AgentFrame]):
         self._transcripts: list[tuple[list[int], bytes]] = []
         self._active_ids: set[int] = set()
         """The streams that had output since take_silent_streams()."""
+        self._silent_since: dict[int, float] = {}
+        """For the streams that its last call returned: the first of the calls in a row that did."""
 
     @property
     def slot_id(self) -> str:
@@ -130,9 +133,18 @@ class ReplicaLink(Link[AgentFrame]):
         """Return the streams without output since the previous call. The caller may write to them."""
         silent_ids = self.streams.keys() - self._active_ids
         self._active_ids.clear()
+        now = time.monotonic()
+        self._silent_since = {stream_id: self._silent_since.get(stream_id, now) for stream_id in silent_ids}
         for stream_id in silent_ids:
             self._senders.pop(stream_id, None)
         return [self.streams[stream_id] for stream_id in silent_ids]
+
+    def get_silent_s(self, stream: Stream) -> float:
+        """Return the time without output, as far as take_silent_streams() has observed it."""
+        silent_since = self._silent_since.get(stream.stream_id)
+        if silent_since is None or stream.stream_id in self._active_ids:
+            return 0.0
+        return time.monotonic() - silent_since
 
     def handle_message(self, message: AgentFrame) -> None:
         # After a pause, the event loop may deliver all stale frames before it runs the next tick.

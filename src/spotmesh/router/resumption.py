@@ -229,9 +229,15 @@ class Resumer:
         return failures.is_cause_of_outage(index)
 
     def _is_worth_prefill(self, stream: Stream, link: ReplicaLink) -> bool:
-        """Leave once slowness has cost as much as a cold prefill: at worst twice the delay of hindsight."""
+        """Leave once slowness has cost as much as the move would: at worst twice the delay of hindsight.
+
+        A move costs a cold prefill, and the output that the agent has withheld is generated again.
+        """
         token_count = stream.request.prompt_token_count + stream.token_count
-        return link.health.accumulated_delay_s > link.load.estimate_prefill_s(token_count)
+        delay_s = link.health.accumulated_delay_s
+        may_be_withheld = stream.is_served or not stream.request.is_streaming
+        withheld_s = max(0.0, link.get_silent_s(stream) - delay_s) if may_be_withheld else 0.0
+        return delay_s > link.load.estimate_prefill_s(token_count) + withheld_s
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
         """In a shortage, a slow replica keeps its streams: the slack is for those that have none."""

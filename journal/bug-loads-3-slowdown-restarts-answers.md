@@ -1,0 +1,11 @@
+# A short slowdown restarted nearly finished answers (loads-3)
+
+**Found.** An independent model tester slowed a replica for 2 s. Answers of 20 s whose output is withheld, such as structured output, then took 37 s.
+
+**Cause.** A stream left a slow replica once the delay had reached the time of a new prefill. The output that a move discards was not counted.
+
+**Fix.** The time for which the stream has had no output, less the replica's delay, adds to the cost of a move. Those answers now take 21.3 s.
+
+**Test.** `tests/router/test_slow_replica.py`.
+
+**Cost.** Such an answer stays on a replica that keeps at least half of its speed. The silence is sampled every 1.5 s, so up to 3 s of work can still be discarded.

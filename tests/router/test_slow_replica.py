@@ -1,0 +1,39 @@
+"""A stream leaves a slow replica only if that saves time. In simulated time."""
+
+import pytest
+
+from tests.support.simulated_data_plane import simulate_data_plane
+
+
+def set_speed(replica, speed):
+    replica.engine.set_speed(speed)
+    replica.meter.speed = speed
+
+
+@pytest.mark.parametrize(("withheld_s", "slow_s", "is_moved"), [(0, 2, True), (15, 2, False), (15, 60, True)])
+def test_move_off_a_slow_replica_weighs_the_withheld_output(
+    tmp_path, monkeypatch, withheld_s, slow_s, is_moved
+):
+    with simulate_data_plane(tmp_path, 2, tokens_per_s=20) as plane:
+        worker = plane.add_worker()
+        attempt = plane.send_request(worker, max_tokens=1000)
+        plane.loop.run_for(1)
+        (replica,) = [each for each in plane.replicas if each.stream_count]
+        if withheld_s:
+            # As during a tool call, the agent counts the engine's tokens but forwards none.
+            (generation,) = replica.sessions[0].generations.values()
+            record_tokens = type(generation).record_tokens
+            monkeypatch.setattr(
+                type(generation),
+                "record_tokens",
+                lambda each, count, source: record_tokens(
+                    each, count, None if each is generation else source
+                ),
+            )
+        plane.loop.run_for(withheld_s)
+        set_speed(replica, 0.25)
+        plane.loop.run_for(slow_s)
+        set_speed(replica, 1.0)
+        plane.loop.run_for(60)
+    assert attempt.outcome == "complete"
+    assert worker.counters.totals["resumes"] == is_moved
