@@ -160,8 +160,8 @@ class Api:
         admission, dispatcher = self._admission, self._dispatcher
         if admission.is_overloaded():
             is_flex = request.api_key.is_flex or b'"flex"' in request.body
-            if not is_flex:
-                self._count_demand(request, key, len(request.body) // BYTES_PER_TOKEN)
+            if not is_flex and self._count_attempt(request, key):
+                self._counters.totals["prompt_tokens"] += len(request.body) // BYTES_PER_TOKEN
             self._reject_request(connection, request, errors.ROUTER_OVERLOADED, is_flex=is_flex)
             return
         endpoint = cast(Endpoint, request.endpoint)
@@ -180,17 +180,19 @@ class Api:
             )
             raise ApiError(400, "http_version_not_supported", message)
         completion.trace_id = trace_id
-        if not completion.is_flex:
-            self._count_demand(request, key, completion.prompt_token_count)
+        is_demand = not completion.is_flex and self._count_attempt(request, key)
+        demand_token_count = completion.prompt_token_count if is_demand else 0
         tenant = Tenant(completion.api_key_id, completion.user)
         has_ledger = key is None or dispatcher.ledger.is_available_for(key)
         link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
         if isinstance(link, ApiError):
+            self._counters.totals["prompt_tokens"] += demand_token_count
             self._reject_request(connection, request, link, completion, is_flex=completion.is_flex)
             return
         self._counters.totals["flex_admitted" if completion.is_flex else "admitted"] += 1
         completion_id = _COMPLETION_ID_FORMATS[endpoint] % serial_number
         stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
+        stream.demand_token_count = demand_token_count
         dispatcher.add_stream(stream, link, key)
 
     def _reject_request(
@@ -227,16 +229,17 @@ class Api:
         invites_retry = error is not errors.ROUTER_OVERLOADED or self._admission.can_afford_retries()
         connection.respond_error(error, headers, invites_retry=invites_retry)
 
-    def _count_demand(self, request: HttpRequest, key: RequestKey | None, prompt_token_count: int) -> None:
+    def _count_attempt(self, request: HttpRequest, key: RequestKey | None) -> bool:
+        """Return whether the request counts as demand."""
         counters = self._counters
         if key is None:
             # OpenAI's and Anthropic's SDKs send no request ID, but they number their retries.
             if request.headers.get(b"x-stainless-retry-count", b"0") != b"0":
-                return
+                return False
         elif (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
             counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))
         counters.totals["attempts"] += 1
-        counters.totals["prompt_tokens"] += prompt_token_count
+        return True
 
     def _get_resource(self, path: bytes) -> bytes:
         if path in routes.PROBE_PATHS:

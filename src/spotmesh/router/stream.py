@@ -87,6 +87,7 @@ class Stream:
         "attached_at",
         "completion_id",
         "created",
+        "demand_token_count",
         "entry_count",
         "failed_link",
         "failures",
@@ -119,6 +120,8 @@ class Stream:
         self.tenant = tenant
         self.completion_id = completion_id
         self.created = int(time.time())
+        self.demand_token_count = 0
+        """Counted as demand at the first token or the end, unless the engine rejects the prompt."""
         self.admitted_at = self.attached_at = time.monotonic()
         self.state = State.WAITING
         self.transcript = bytearray()
@@ -246,6 +249,7 @@ class Stream:
             self._begin_response()
         if self._ttft_s is None:
             self._ttft_s = time.monotonic() - self.admitted_at
+            self._count_demand()
             if not self.request.is_flex:
                 self._owner.counters.record_ttft(self._ttft_s)
         return connection.send if self._has_head and self._has_output and not connection.unsent else None
@@ -282,6 +286,7 @@ class Stream:
 
     def reject(self, response: Response) -> None:
         """Pass on the error with which the engine blamed the request."""
+        self.demand_token_count = 0
         error = errors.create_engine_rejection(response.status, response.body)
         if self._has_head:
             self.fail(error)
@@ -330,6 +335,10 @@ class Stream:
             elapsed_s=time.monotonic() - self.admitted_at,
             ttft_s=self._ttft_s,
         )
+
+    def _count_demand(self) -> None:
+        self._owner.counters.totals["prompt_tokens"] += self.demand_token_count
+        self.demand_token_count = 0
 
     def _move_to(self, state: State) -> None:
         if state not in TRANSITIONS[self.state]:
@@ -407,6 +416,7 @@ class Stream:
     def _end(self, outcome: str) -> None:
         self._move_to(State.ENDED)
         self._owner.counters.totals[outcome] += 1
+        self._count_demand()
         if self._claim_timer is not None:
             self._claim_timer.cancel()
         if self._key is not None:
