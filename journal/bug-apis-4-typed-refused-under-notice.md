@@ -14,3 +14,7 @@ rules, in `protocol/resumability.py`.
 
 **Cost.** A new field in the agent's status. The original script also expects 200 on /v1/messages, which its server, like vLLM,
 cannot continue. That stream is still refused, since the end of the notice could cut it.
+
+**Open.** No rule admits that stream safely. At admission, an answer of 3 s and one that uses its whole limit are the same request. Admitting both would cut the second
+at the end of the notice, which the routing guide rules out. A lower limit would truncate it, and withholding it until its end would miss the TTFT target.
+`test_idle_fleet_under_notice_admits_a_stream_with_a_large_token_limit` in `tests/router/test_spare_capacity.py` is expected to fail.

@@ -79,7 +79,7 @@ ramp. In one with the fixes, the second loss hit a loading machine: it had 12 ba
 `test_conversations_keep_their_caches_on_a_fleet_that_a_loss_has_filled` in tests/router/test_spare_capacity.py,
 `test_conversation_stays_on_a_busy_replica_while_the_fleet_is_nearly_full` in tests/router/test_balancer.py, and
 `test_admitted_request_survives_its_replicas_death_while_all_queues_are_long` in tests/router/test_refusal_deadline.py fail without
-the fixes. The first file has an expected failure for the last open point.
+the fixes. The first file has an expected failure for each open point.
 
 ## Cost
 

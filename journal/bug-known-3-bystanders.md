@@ -20,3 +20,4 @@ other's suspects.
 healthy request that meets two unrelated failures, which must survive. For the same reason, a healthy request that meets three
 hung engines on an idle fleet still fails. An expected failure in the same file shows it. Its first three engines behave exactly as those in
 `test_request_that_takes_replicas_down_reaches_only_three`, so no rule can pass both.
+`tests/router/test_failure_limits.py` has the expected failure for known-47.

@@ -41,7 +41,13 @@ They came from nine routers, and ended within 21 ms. The four refusals of 254 ms
 Flex storm 1003 ran at a twentieth of the fleet and of the streams. Alone on four cores, its first 780 s were valid, and the slowest of 6,425 refusals took 45 ms.
 Sharing those cores with storm 1001, both were invalid, with 1,319 and 955 late refusals.
 
-Nothing reproduced without a stall or a lack of CPU time, so there is no test. The client timeouts remain untraced.
+Nothing reproduced without a stall or a lack of CPU time. The client timeouts remain untraced.
+
+## Expected failures
+
+- known-31: `tests/router/test_failure_limits.py` has three stalls and then a kill. The timeouts have no test, since no cause in the product is known.
+- known-32: `tests/router/test_listener.py` has a stalled worker, whose siblings take over only after 0.5 s. A stall of the client or of the whole host
+  can have no test: no code of the product runs during it, so no change could make one pass.
 
 ## known-50
 

@@ -172,3 +172,44 @@ def test_stream_that_agents_under_notice_reject_goes_to_a_lasting_replica(tmp_pa
         plane.loop.run_for(15)
     assert count_outcomes(attempts) == {"complete": 20}
     assert sum(replica.start_counts["new"] for replica in plane.replicas[4:]) == 20
+
+
+@pytest.mark.parametrize(
+    "prompt_token_count",
+    [10, pytest.param(2000, marks=pytest.mark.xfail(reason="runs-1", raises=AssertionError, strict=True))],
+)
+def test_no_turn_is_refused_just_after_a_loss_that_leaves_enough_streams(tmp_path, prompt_token_count):
+    with simulate_data_plane(tmp_path, 8, tokens_per_s=5, prefill_tokens_per_s=2000) as plane:
+        worker, keys = plane.add_worker(has_reuse=True), itertools.cycle(map(str, range(200)))
+
+        def send_turn():
+            return plane.send_request(worker, prompt_token_count, prompt_cache_key=next(keys), max_tokens=10)
+
+        plane.send_requests(200, 0.15, send_turn)
+        plane.send_requests(400, 1 / 30, send_turn)
+        earlier_attempts = plane.send_requests(200, 1 / 30, send_turn)
+        for replica in plane.replicas[:2]:
+            plane.kill_replica(replica)
+        attempts = plane.send_requests(400, 1 / 30, send_turn)
+    if compute_refused_share(earlier_attempts):
+        pytest.fail("turns were refused before the loss")
+    assert compute_refused_share(attempts) == 0
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        pytest.param(
+            {"logprobs": True}, marks=pytest.mark.xfail(reason="apis-4", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_idle_fleet_under_notice_admits_a_stream_with_a_large_token_limit(tmp_path, fields):
+    """Most such answers are short. With logprobs, one that did outlast the notice could not continue."""
+    with simulate_data_plane(tmp_path, 2, tokens_per_s=10) as plane:
+        for replica in plane.replicas:
+            replica.handover_at = plane.loop.time() + 120
+        attempt = plane.send_request(plane.add_worker(), max_tokens=32_000, **fields)
+        plane.loop.run_for(1)
+        assert attempt.outcome == "open" and attempt.ttft_s is not None

@@ -1,0 +1,46 @@
+"""How many replicas one stream may lose, in simulated time."""
+
+import pytest
+
+from tests.support.simulated_data_plane import simulate_data_plane
+
+
+def get_serving_replica(plane):
+    (stream,) = plane.workers[0].streams
+    return next(each for each in plane.replicas if each.identity.slot_id == stream.slot_id)
+
+
+@pytest.mark.parametrize(
+    "stall_count",
+    [2, pytest.param(3, marks=pytest.mark.xfail(reason="known-31", raises=AssertionError, strict=True))],
+)
+def test_stream_survives_one_death_after_stalls_from_which_the_replicas_recovered(tmp_path, stall_count):
+    with simulate_data_plane(tmp_path, 6, tokens_per_s=20) as plane:
+        attempt = plane.send_request(plane.add_worker(), max_tokens=400)
+        for _ in range(stall_count):
+            plane.loop.run_for(2)
+            replica = get_serving_replica(plane)
+            plane.silence_replica(replica)
+            plane.loop.run_for(1.6)
+            plane.kill_replica(replica)
+            plane.reconnect_replica(plane.workers[0], replica)
+        plane.loop.run_for(2)
+        plane.kill_replica(get_serving_replica(plane))
+        plane.loop.run_for(30)
+    assert attempt.outcome == "complete"
+
+
+@pytest.mark.parametrize(
+    "max_lost_count",
+    [3, pytest.param(2, marks=pytest.mark.xfail(reason="known-47", raises=AssertionError, strict=True))],
+)
+def test_request_that_kills_every_machine_in_its_prefill_is_stopped(tmp_path, max_lost_count):
+    with simulate_data_plane(tmp_path, 6, prefill_tokens_per_s=1000) as plane:
+        attempt, lost_count = plane.send_request(plane.add_worker(), 1000), 0
+        while attempt.outcome == "open":
+            replica = get_serving_replica(plane)
+            plane.loop.run_for(0.3)
+            plane.kill_replica(replica)
+            lost_count += 1
+            plane.loop.run_for(0.1)
+    assert attempt.outcome == "engine_failed" and lost_count <= max_lost_count
