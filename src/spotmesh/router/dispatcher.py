@@ -35,6 +35,7 @@ def _count_standard_sequences(stream: Stream) -> int:
 class Dispatcher:
     def __init__(self, config: ServiceConfig, ledger: LedgerClient) -> None:
         self.ledger = ledger
+        self.id_retention_s = config.ledger.retention_s
         self.bounds = derive_replica_bounds(config)
         self.counters = Counters()
         self.send_queue = SendQueue(1 / config.replica.tokens_per_s)

@@ -30,6 +30,11 @@ FLEX_EVICTED = ApiError(429, "flex_evicted", "Standard requests needed the capac
 CLIENT_TOO_SLOW = ApiError(400, "client_too_slow", "The client stopped reading the response.")
 ROUTER_STOPPED = ApiError(503, "router_stopped", "The router stopped before the answer was complete.")
 INTERNAL_ERROR = ApiError(500, "internal_error", "The router failed on this request. Its log has the cause.")
+CURRENT_ID_REFUSED = ApiError(
+    400,
+    "request_id_expired",
+    "The ledger refuses a UUIDv7 with this time, as it does for 60 s after a recovery.",
+)
 
 VERDICT_ERRORS = {
     Verdict.COMPLETED: ApiError(409, "request_completed", "A request with this ID has already completed."),

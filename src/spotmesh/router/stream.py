@@ -15,7 +15,7 @@ from typing import Protocol
 
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.protocol.frames import Finish, Response, format_chunk
-from spotmesh.protocol.ledger import RequestKey, Verdict
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RequestKey, Verdict
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
 from spotmesh.router.connection import HttpConnection
@@ -56,6 +56,7 @@ TRANSITIONS = {
 class StreamOwner(Protocol):
     ledger: LedgerClient
     counters: Counters
+    id_retention_s: float
 
     def remove_stream(self, stream: "Stream") -> None: ...
 
@@ -372,7 +373,17 @@ class Stream:
             self._stop_holding()
         else:
             self.count_event("duplicates")
-            self.fail(errors.VERDICT_ERRORS[verdict])
+            if verdict is Verdict.EXPIRED and self._has_current_id():
+                # A recovery has raised the ledger's watermark. The request is valid, so it counts as demand.
+                self.count_event("refused")
+                self.fail(errors.CURRENT_ID_REFUSED)
+            else:
+                self.fail(errors.VERDICT_ERRORS[verdict])
+
+    def _has_current_id(self) -> bool:
+        """Whether the UUIDv7 is neither older than the retention nor too far ahead, by this host's clock."""
+        assert self._key is not None
+        return -MAX_ID_LEAD_MS / 1000 < time.time() - self._key.time_ms / 1000 < self._owner.id_retention_s
 
     def _request_grant(self, key: RequestKey, is_released: bool = False) -> None:
         if is_released:
@@ -407,7 +418,8 @@ class Stream:
         self.fail(errors.CLIENT_TOO_SLOW)
 
     def _end_with_error(self, error: ApiError) -> None:
-        self.log_event("refused" if error is errors.OVER_CAPACITY else "failed", error.code)
+        is_refusal = error is errors.OVER_CAPACITY or error is errors.CURRENT_ID_REFUSED
+        self.log_event("refused" if is_refusal else "failed", error.code)
         self._end_as_failed()
 
     def _end_as_failed(self) -> None:
