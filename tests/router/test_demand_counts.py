@@ -15,6 +15,7 @@ ENGINE_ERROR = ApiError(400, "context_length_exceeded", "The prompt is too long.
 
 
 def write_answer(generation):
+    generation.answer.record_prompt(PROMPT_TOKEN_COUNT, 0)
     generation.add_text("a")
     generation.finish()
 
@@ -41,6 +42,7 @@ async def test_prompt_counts_once_unless_the_engine_rejects_it(
         assert (await plane.exchange(format_request(BODY | fields))).split()[1] == expected_status
         totals = plane.worker.dispatcher.counters.totals
         assert round(totals["prompt_tokens"] / PROMPT_TOKEN_COUNT) == is_counted
+        assert bool(totals["engine_prompt_tokens"]) == (is_counted and expected_status == b"200")
 
 
 async def test_prompt_counts_before_its_answer_ends_and_when_it_is_refused(tmp_path):

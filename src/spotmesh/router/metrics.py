@@ -21,7 +21,7 @@ _TOTALS = {
     "handovers": "Streams that left a replica before its reclaim or shutdown.",
     "rejections": "New requests that an agent rejected.",
     "tokens": "Tokens of the streams that have ended.",
-    "engine_prompt_tokens": "Prompt tokens of finished answers, as the engines counted them.",
+    "engine_prompt_tokens": "Prompt tokens of finished answers without flex, as the engines counted them.",
     "cached_prompt_tokens": "The part of engine_prompt_tokens that the engines found in their caches.",
     "handoffs": "Connections that a busy worker passed to a sibling.",
     "flex_admitted": "Flex requests admitted.",

@@ -273,8 +273,10 @@ class Stream:
         self._finish = finish
         totals = self._owner.counters.totals
         totals["tokens"] += finish.completion_tokens
-        totals["engine_prompt_tokens"] += finish.prompt_tokens
-        totals["cached_prompt_tokens"] += finish.cached_tokens or 0
+        if not self.request.is_flex:
+            # Controllers apply this hit rate to the demand, which excludes flex.
+            totals["engine_prompt_tokens"] += finish.prompt_tokens
+            totals["cached_prompt_tokens"] += finish.cached_tokens or 0
         if self._key is None:
             self._handle_commit_verdict(Verdict.GRANTED)
         elif self._connection.is_behind():
