@@ -2,6 +2,7 @@
 
 import pytest
 
+from spotmesh.router.failures import EngineFailure, FailureHistory
 from tests.support.simulated_data_plane import simulate_data_plane
 
 
@@ -44,3 +45,11 @@ def test_request_that_kills_every_machine_in_its_prefill_is_stopped(tmp_path, ma
             lost_count += 1
             plane.loop.run_for(0.1)
     assert attempt.outcome == "engine_failed" and lost_count <= max_lost_count
+
+
+@pytest.mark.xfail(reason="loads-7", raises=AssertionError, strict=True)
+def test_whole_reply_is_not_blamed_for_two_unrelated_crashes():
+    history = FailureHistory()
+    for duration_s in (5, 4):
+        failure = EngineFailure(duration_s, had_token=False, has_progress=False, withheld_token_count=0)
+        assert not history.add_engine_failure(failure)

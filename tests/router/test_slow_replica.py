@@ -37,3 +37,23 @@ def test_move_off_a_slow_replica_weighs_the_withheld_output(
         plane.loop.run_for(60)
     assert attempt.outcome == "complete"
     assert worker.counters.totals["resumes"] == is_moved
+
+
+@pytest.mark.parametrize(
+    ("is_streaming", "silent_s", "is_moved"), [(True, 0.9, True), (False, 0.9, False), (False, 1.3, True)]
+)
+def test_short_silence_moves_only_a_stream_that_awaits_its_first_token(
+    tmp_path, is_streaming, silent_s, is_moved
+):
+    with simulate_data_plane(tmp_path, 2, prefill_tokens_per_s=1000) as plane:
+        worker = plane.add_worker()
+        attempt = plane.send_request(worker, 5000, stream=is_streaming)
+        plane.loop.run_for(1)
+        (link,) = [each for each in worker.links if each.streams]
+        link.health.silent_s, link.handle_message = 0.0, lambda _: None
+        plane.loop.run_for(silent_s)
+        del link.handle_message
+        link.health.silent_s = 0.0
+        plane.loop.run_for(10)
+    assert attempt.outcome == "complete"
+    assert worker.counters.totals["resumes"] == is_moved

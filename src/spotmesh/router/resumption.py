@@ -132,7 +132,9 @@ class Resumer:
         for stream in _iterate_attached_streams(link):
             with stream.isolate_errors():
                 # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
-                if health.stalled_s and (health.requires_evacuation or not stream.has_first_token):
+                # A whole reply may have no token until its end.
+                is_urgent = stream.request.is_streaming and not stream.has_first_token
+                if health.stalled_s and (health.requires_evacuation or is_urgent):
                     self.handle_stall(stream, link, health.stalled_s)
                 elif health.requires_evacuation and has_target and self._is_worth_prefill(stream, link):
                     self._move_stream(stream, link, "slow")
