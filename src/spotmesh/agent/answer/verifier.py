@@ -1,5 +1,7 @@
 """Checks that an engine's output continues the prefix. A wrong continuation is worse than an error."""
 
+import msgspec
+
 from spotmesh.agent.answer.continuation import Continuation
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import NotResumableError
@@ -13,6 +15,42 @@ class MislabelledContinuationError(NotResumableError):
 
 class EchoMismatchError(NotResumableError):
     """The continuation does not begin with the end of the prefix that it must repeat."""
+
+
+class MisparsedContinuationError(NotResumableError):
+    """The engine's parser takes the continued content for a tool call."""
+
+
+class ContinuationOpening:
+    """A continuation's output up to its first visible text or call.
+
+    Some parsers take all output that begins with `[`, `{` or `<` for a call, and do not see the prefix. They
+    then send nothing, or a call of whatever function the text names.
+    """
+
+    def __init__(self, tools: object) -> None:
+        self._tools = tools
+        self._is_open = True
+        self._blank_event_count = 0
+        self._call_name: object = None
+
+    def add_text(self, text: str) -> None:
+        self._blank_event_count += bool(text)
+        self._is_open &= not text.strip()
+
+    def add_call(self, name: object) -> None:
+        if self._is_open:
+            self._is_open, self._call_name = False, name
+
+    def check_end(self, token_count: int) -> None:
+        """token_count is what the engine generated, including the end-of-turn token."""
+        if self._is_open and token_count - self._blank_event_count > 1:
+            raise MisparsedContinuationError("the engine's parser dropped the continuation")
+        if self._call_name:
+            # Each API nests the names in its own way.
+            tools = msgspec.json.encode(self._tools)
+            if b'"name":' in tools and b'"name":' + msgspec.json.encode(self._call_name) not in tools:
+                raise MisparsedContinuationError("the continuation begins with a call of an undeclared tool")
 
 
 class ContinuationVerifier:

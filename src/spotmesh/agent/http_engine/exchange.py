@@ -19,7 +19,12 @@ from spotmesh.agent.answer.request import get_single_prompt
 from spotmesh.agent.answer.sampling import add_frequency_bias, get_output_penalty, replace_seed
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
-from spotmesh.agent.answer.verifier import EchoMismatchError, MislabelledContinuationError
+from spotmesh.agent.answer.verifier import (
+    ContinuationOpening,
+    EchoMismatchError,
+    MislabelledContinuationError,
+    MisparsedContinuationError,
+)
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
 from spotmesh.agent.http_engine.endings import rule_out_abort
@@ -88,7 +93,7 @@ class Exchange:
             return
         try:
             await self._sample_continuation(fields)
-        except (MislabelledContinuationError, RequestRejectedError):
+        except (MislabelledContinuationError, MisparsedContinuationError, RequestRejectedError):
             # vLLM rejects logit_bias under speculative decoding, for example.
             if answer.has_new_output or not await self._try_replay():
                 raise
@@ -206,9 +211,21 @@ class Exchange:
         self._generation.record_activity()
         return token_count
 
+    def _create_opening(self) -> ContinuationOpening | None:
+        """llama.cpp's parser reads the prefix. A stop string that the server removes has no text either."""
+        request = self._request
+        tools = request.is_chat and self._answer.prefix.content and request.fields.get("tools")
+        hides_stop_text = request.stop_strings and not request.removes_stop_text
+        return (
+            ContinuationOpening(tools)
+            if tools and not (self._traits.has_timings or hides_stop_text)
+            else None
+        )
+
     async def _relay_answer(self, fields: JsonObject, *, is_continuation: bool = False) -> None:
+        generation, opening = self._generation, self._create_opening() if is_continuation else None
         relay = StreamRelay(
-            self._answer, self._traits, self._generation.record_activity, self._generation.record_work
+            self._answer, self._traits, generation.record_activity, generation.record_work, opening
         )
         await self._read_stream(fields, relay)
         token_id = relay.get_stop_token_id()

@@ -4,6 +4,7 @@ from collections.abc import Callable, Set
 
 from spotmesh.agent.answer.answer import Answer, Ending, Piece
 from spotmesh.agent.answer.deltas import (
+    CONTENT,
     TEXT_LABELS,
     JsonObject,
     build_arguments_delta,
@@ -12,6 +13,7 @@ from spotmesh.agent.answer.deltas import (
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.http_engine.endings import CallArguments, OutputTail
 from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
 from spotmesh.agent.http_engine.tokenizer import is_conventional_special_token
@@ -40,7 +42,9 @@ class StreamRelay:
         traits: EngineTraits,
         record_activity: Callable[[], None],
         record_work: Callable[[int], None] = lambda _: None,
+        opening: ContinuationOpening | None = None,
     ) -> None:
+        self._opening = opening
         self._record_work = record_work
         self._record_activity = record_activity
         request = answer.request
@@ -140,6 +144,8 @@ class StreamRelay:
         choice = self._last_choice
         if not (choice and choice.finish_reason):
             raise EngineError("the server sent [DONE] before a finish_reason")
+        if self._opening:
+            self._opening.check_end(self._token_count)
         stop_text = stop_token_text
         if (
             self._includes_stop_text
@@ -166,6 +172,10 @@ class StreamRelay:
             # The last of several tokens may have opened a call, of which the parser shows nothing yet.
             may_hide_markup = token_count > 1 and choice.finish_reason != "stop"
             self._ends_in_text = bool(delta) and delta.keys() <= TEXT_LABELS and not may_hide_markup
+        if self._opening:
+            self._opening.add_text(delta.get(CONTENT, ""))
+            for call in delta.get("tool_calls", ()):
+                self._opening.add_call((call.get("function") or {}).get("name"))
         if self._tail:
             self._tail.add_event(delta, token_count, choice.token_ids or [])
         token_ids = (request.uses_token_ids and choice.token_ids) or ()

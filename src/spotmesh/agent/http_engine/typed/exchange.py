@@ -21,6 +21,7 @@ from spotmesh.agent.answer.request import (
 )
 from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_state, replace_seed
 from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.endings import rule_out_abort
@@ -122,6 +123,9 @@ class TypedExchange:
             has_tools=bool(fields.get("tools")),
             keeps_whitespace=self._traits.keeps_trailing_whitespace,
         )
+        # llama.cpp's parser reads the prefix. A stop string has no text either.
+        tools = prefix.blocks and prefix.blocks[-1].kind == "text" and fields.get("tools")
+        may_be_misparsed = tools and not (self._traits.has_timings or stop_strings)
         relay = TypedRelay(
             generation,
             dialect,
@@ -131,6 +135,7 @@ class TypedExchange:
             withheld=withheld,
             token_limit=token_limit,
             has_stop=bool(stop_strings),
+            opening=ContinuationOpening(tools) if may_be_misparsed else None,
         )
         try:
             await self._client.read_events(

@@ -13,6 +13,7 @@ from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.held_text import HeldText, Piece
 from spotmesh.agent.answer.raw_output import RawOutput
+from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.large_json import decode_object
@@ -71,6 +72,7 @@ class TypedRelay:
         withheld: Collection[str],
         token_limit: int | None,
         has_stop: bool,
+        opening: ContinuationOpening | None,
     ) -> None:
         """shapes are the prefixes that can be continued. withheld holds Kinds, and may hold "tool_calls"."""
         self.has_output = False
@@ -81,6 +83,7 @@ class TypedRelay:
         self._withheld = withheld
         self._token_limit = token_limit
         self._has_stop = has_stop
+        self._opening = opening
         self._pending_events: list[tuple[JsonObject, Text | Role]] = []
         """From the latest text on, which may be the part of a token that precedes a stop string."""
         self._splicer = Splicer(dialect, prefix) if prefix.blocks else None
@@ -104,6 +107,10 @@ class TypedRelay:
                 self._generation.record_activity()
                 return False
             role = self._dialect.read_event(event)
+            if self._opening and isinstance(role, Text):
+                self._opening.add_text(role.text)
+            elif self._opening and role is Role.OTHER:
+                self._opening.add_call((event.get("content_block") or event.get("item") or {}).get("name"))
             if isinstance(role, Text) and not self._splicer:
                 for omitted_event in self._dialect.list_omitted_events(role):
                     self._queue_event(omitted_event, Role.STRUCTURE)
@@ -112,6 +119,8 @@ class TypedRelay:
         return event["type"] in self._dialect.last_event_types
 
     def finish_answer(self) -> None:
+        if self._opening:
+            self._opening.check_end(self._dialect.counts.completion_tokens)
         with convert_malformed_reply():
             self._add_pending_events()
             self._dialect.correct_last_events(self._held_events)
