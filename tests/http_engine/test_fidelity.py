@@ -328,6 +328,26 @@ async def test_configured_limit_bounds_a_request_without_one(
     assert assemble_answer(endpoint, decode_answer(generation))[2] == (10, expected_count)
 
 
+@pytest.mark.parametrize("max_tokens", [None, 20])
+@pytest.mark.parametrize("cut_count", [7, 15])
+async def test_completion_has_the_same_limit_after_a_cut_under_either_name(max_tokens, cut_count):
+    body = build_body("completions", max_tokens=max_tokens, max_completion_tokens=10)
+    async with open_server(is_vllm=True, script=" a" * 100) as (server, engine):
+        server.cut_counts = [cut_count]
+        generation = await run_attempts(engine, "completions", body)
+    message, _, usage = assemble_answer("completions", decode_answer(generation))
+    assert (message["content"], usage[1]) == (" a" * 10, 10)
+
+
+@pytest.mark.parametrize("cut_count", [4, 9])
+async def test_thinking_that_a_continuation_closes_has_a_signature(cut_count):
+    async with open_server(is_vllm=False, script="<think>a b c d e f g h i\n</think>So") as (server, engine):
+        server.cut_counts = [cut_count]
+        events = decode_answer(await run_attempts(engine, "messages", build_body("messages")))
+    closing_index = events.index({"type": "content_block_stop", "index": 0})
+    assert events[closing_index - 1]["delta"] == {"type": "signature_delta", "signature": ""}
+
+
 async def test_completion_with_a_null_limit_gets_the_default():
     async with open_server(is_vllm=False, script=" a" * 100) as (_, engine):
         generation = await run_attempts(engine, "completions", build_body("completions", max_tokens=None))

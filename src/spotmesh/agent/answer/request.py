@@ -168,6 +168,9 @@ def _normalize_token_limit(fields: JsonObject, is_chat: bool, max_tokens: int | 
         # Only llama.cpp knows this name, and a resume needs a limit that the first server also applied.
         fields.pop("max_completion_tokens", None)
         fields["max_tokens"] = limit
+    if not is_chat and (limit := fields.pop("max_completion_tokens", None)) is not None:
+        # On /v1/completions, llama.cpp applies this name and vLLM ignores it.
+        fields["max_tokens"] = limit
     if any(fields.get(name) is not None for name in TOKEN_LIMIT_FIELDS):
         return
     if not is_chat:

@@ -84,7 +84,11 @@ class MessagesDialect(Dialect):
         return {"type": "content_block_delta", "index": index, "delta": delta}
 
     def format_closing(self, index: int, block: Block) -> list[JsonObject]:
-        return [{"type": "content_block_stop", "index": index}]
+        # Anthropic's types require a signature, which llama.cpp sends only here.
+        delta = {"type": "signature_delta", "signature": ""}
+        signature = {"type": "content_block_delta", "index": index, "delta": delta}
+        closing = {"type": "content_block_stop", "index": index}
+        return [signature, closing] if block.kind == "reasoning" else [closing]
 
     def extend_final_event(
         self, event: JsonObject, blocks: list[Block | None], token_count: int, given_count: int
