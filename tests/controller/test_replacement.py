@@ -424,3 +424,33 @@ def test_engine_that_stops_for_good_during_shared_hangs_is_terminated(start_worl
         set_fault([machine], "hang", is_faulty=second % 18 < 8 or second >= 54)
         world.run_for(1)
     assert [item.is_running for item in (machine, *other_machines)] == [False, True, True]
+
+
+@pytest.mark.parametrize("policy", ["risk", "on-demand"])
+@pytest.mark.parametrize(("hang_s", "period_s"), [(13, 60), (7, 25)])
+def test_engine_with_recurring_long_hangs_is_replaced_instead_of_a_healthy_one(
+    start_world, policy, hang_s, period_s
+):
+    config = build_config(3, 1, policy=policy, min_ready_replicas=3, load_time_s=60)
+    world = start_world(config, is_converged=False)
+    world.run_for(400)
+    machine_count = len(world.list_machines())
+    machine, *healthy_machines = world.list_ready_machines()
+    for second in range(300):
+        set_fault([machine], "hang", is_faulty=second % period_s < hang_s)
+        world.run_for(1)
+        assert second < period_s + 70 or world.holds_floor()
+    assert not machine.is_running
+    assert all(item.is_running for item in healthy_machines)
+    assert len(world.list_machines()) <= machine_count + 2
+
+
+@pytest.mark.parametrize(("faulty_count", "period_s"), [(4, 60), (1, 320)])
+def test_long_hangs_that_are_shared_or_far_apart_replace_no_engine(start_world, faulty_count, period_s):
+    world = start_world(build_config(4, 1, min_ready_replicas=4, load_time_s=60))
+    world.run_for(45)
+    machines = world.list_ready_machines()
+    for second in range(450):
+        set_fault(machines[:faulty_count], "hang", is_faulty=second % period_s < 8)
+        world.run_for(1)
+    assert all(machine.is_running for machine in machines)

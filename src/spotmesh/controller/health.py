@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
-from spotmesh.controller.agents import HUNG_SHARE_SMOOTHING_S, REPORT_TIMEOUT_S, Agent
+from spotmesh.controller.agents import HUNG_SHARE_SMOOTHING_S, REPORT_TIMEOUT_S, STABLE_UPTIME_S, Agent
 from spotmesh.controller.boot_failures import has_never_loaded
 from spotmesh.controller.markets import MAX_LISTING_DELAY_S, Listing
 from spotmesh.controller.observer import Observer
@@ -29,6 +29,8 @@ UNSTABLE_LINK_TIMEOUT_S = 40.0
 UNSTABLE_LINK_RETENTION_S = 30.0
 HANG_RECOVERY_S = 15.0
 """A replica that got a successor after a hang counts again once it has generated for this long."""
+LONG_HANG_RECOVERY_S = HANG_RECOVERY_S + LOSS_TIMEOUT_S
+"""In a full fleet, it also counts again after this long without a hang that lasts LOSS_TIMEOUT_S."""
 MIN_REPORTING_SHARE = 0.25
 """With fewer agents reporting, silence more likely shows a fault of this controller."""
 ISOLATED_SILENCE_TIMEOUT_S = 3600.0
@@ -106,7 +108,9 @@ class HealthMonitor:
         self._hung_since: dict[str, float] = {}
         """For the slots that have a successor because of a hang."""
         self._long_hang_at: dict[str, float] = {}
-        """For those slots, when each had last been hung for LOSS_TIMEOUT_S without a break."""
+        """When each slot had last been hung for LOSS_TIMEOUT_S without a break, within STABLE_UPTIME_S."""
+        self._repeated_hang_ids: set[str] = set()
+        """Those of these slots that had two such hangs while most peers had none. They are replaced."""
         self._lost_at: dict[str, float] = {}
         """For the slots that were missing because of silence, when each was last silent."""
         self._outages = outages
@@ -141,6 +145,7 @@ class HealthMonitor:
                 or agent.is_hung
                 or agent.failure_count
                 or record.slot_id in self._hung_since
+                or record.slot_id in self._repeated_hang_ids
                 or agent.capacity < 1
                 or agent.report.is_reclaim_likely
             ):
@@ -158,12 +163,15 @@ class HealthMonitor:
         assessment.silent_regions.update(self._region_silent_at)
         assessment.flapping_regions.update(self._outages.flapping_regions)
         hung_since, self._hung_since = self._hung_since, {}
-        self._long_hang_at = {key: time for key, time in self._long_hang_at.items() if key in hung_since}
+        self._long_hang_at = {key: at for key, at in self._long_hang_at.items() if now - at < STABLE_UPTIME_S}
+        self._repeated_hang_ids &= self._long_hang_at.keys()
         peers = self._list_established_agents(now) if suspects else []
         min_working_share = SLOW_SPEED_SHARE * _compute_typical_working_share(peers)
         # Long hangs at different times make hung_share too noisy to compare.
-        long_hang_count = sum(item.report.identity.slot_id in self._long_hang_at for item in peers)
-        are_long_hangs_shared = long_hang_count > len(peers) * 3 // 4
+        are_long_hangs_shared = (
+            self._count_long_hangs(peers, now - LONG_HANG_RECOVERY_S) > len(peers) * 3 // 4
+        )
+        are_long_hangs_rare = 0 < 2 * self._count_long_hangs(peers, now - STABLE_UPTIME_S) <= len(peers)
         serving = []
         for record, agent in suspects:
             is_recovering = record.slot_id in hung_since and now - agent.hung_at < HANG_RECOVERY_S
@@ -178,6 +186,8 @@ class HealthMonitor:
                     assessment.offerings_at_risk.add(record.offering)
             elif is_recovering or (agent.is_hung and is_failing):
                 self._hung_since[record.slot_id] = hung_since.get(record.slot_id, agent.working_at)
+                if now - agent.working_at >= LOSS_TIMEOUT_S:
+                    self._record_long_hang(record.slot_id, agent, are_long_hangs_rare, now)
                 is_typical = are_long_hangs_shared or not is_below_peers
                 self._assess_hang(record, agent, is_fleet_full, is_typical, assessment, now)
             elif agent.is_ready(now) and record.slot_id not in assessment.missing:
@@ -195,6 +205,23 @@ class HealthMonitor:
             and item.is_reporting(now)
             and now - item.state_since >= 2 * HUNG_SHARE_SMOOTHING_S
         ]
+
+    def _count_long_hangs(self, agents: list[Agent], start_time: float) -> int:
+        """Return how many of `agents` have had a long hang since `start_time`."""
+        return sum(
+            self._long_hang_at.get(item.report.identity.slot_id, -math.inf) > start_time for item in agents
+        )
+
+    def _record_long_hang(self, slot_id: str, agent: Agent, are_long_hangs_rare: bool, now: float) -> None:
+        is_repeated = self._long_hang_at.get(slot_id, math.inf) < agent.working_at
+        if (
+            is_repeated
+            and are_long_hangs_rare
+            and slot_id not in self._repeated_hang_ids
+            and self._take_token()
+        ):
+            self._repeated_hang_ids.add(slot_id)
+        self._long_hang_at[slot_id] = now
 
     def select_silent_slots(self, floor_deficit: int, target_deficit: int, now: float) -> list[SlotRecord]:
         """Return the silent slots that a fleet at max_replicas needs. The floor's are not rate-limited."""
@@ -408,8 +435,6 @@ class HealthMonitor:
         now: float,
     ) -> None:
         hung_since, hang_duration_s = self._hung_since[record.slot_id], now - agent.working_at
-        if hang_duration_s >= LOSS_TIMEOUT_S:
-            self._long_hang_at[record.slot_id] = now
         assessment.missing.add(record.slot_id)
         if hung_since - record.state_changed_at < PROVING_DURATION_S:
             assessment.failed_boots.append((record, "the engine hung as soon as it was ready"))
@@ -419,7 +444,7 @@ class HealthMonitor:
         if is_fleet_full and is_typical:
             # It is no worse than its peers, and no successor can start beside it. While long hangs recur it
             # stays missing, or its successor would be retired as surplus and bought again after each.
-            if now - self._long_hang_at.get(record.slot_id, -math.inf) >= HANG_RECOVERY_S + LOSS_TIMEOUT_S:
+            if now - self._long_hang_at.get(record.slot_id, -math.inf) >= LONG_HANG_RECOVERY_S:
                 del self._hung_since[record.slot_id]
             # A rollout or a cordon cannot retire a missing replica, so a long hang ends an outdated one.
             if hang_duration_s < (LOSS_TIMEOUT_S if self._is_outdated(record) else timeout_s):
@@ -452,7 +477,9 @@ class HealthMonitor:
                 assessment.replaced.add(slot_id)
                 assessment.at_risk.add(slot_id)
                 assessment.offerings_at_risk.add(record.offering)
-            elif is_persistently_slow and (slot_id in self._previous.replaced or self._take_token()):
+            elif slot_id in self._repeated_hang_ids or (
+                is_persistently_slow and (slot_id in self._previous.replaced or self._take_token())
+            ):
                 assessment.replaced.add(slot_id)
 
     def _refill_tokens(self, replica_count: int, now: float) -> None:
