@@ -205,6 +205,34 @@ async def test_whole_reply_without_dropped_text_is_generated_once(group_size, sc
     assert len(server.requests) == 1
 
 
+async def test_whole_reply_whose_streamed_call_has_no_arguments_passes_through():
+    body = build_body("chat", stream=False, tools=TOOLS)
+    async with open_server(is_vllm=True, script="So<call>run ") as (server, engine):
+        generation = await run_attempts(engine, "chat", body)
+    assert decode_answer(generation)["choices"][0]["message"]["content"] == server.script
+
+
+@pytest.mark.parametrize(
+    ("is_default", "fields", "is_raw"),
+    [
+        (False, {"reasoning_format": "none"}, True),
+        (True, {}, True),
+        (True, {"reasoning_format": "deepseek"}, False),
+        (False, {}, False),
+    ],
+)
+async def test_content_that_may_be_reasoning_is_never_continued(is_default, fields, is_raw):
+    body = build_body("chat", temperature=0, **fields)
+    async with open_server(is_vllm=False, script="So it is and was") as (server, engine):
+        engine.traits = replace(engine.traits, has_timings=True, has_raw_reasoning=is_default)
+        server.cut_counts = [3]
+        check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+        assert (server.requests[-1]["messages"] == MESSAGES) == is_raw
+        assert (
+            await run_attempts(engine, "responses", build_body("responses", **fields))
+        ).is_sealed == is_raw
+
+
 @pytest.mark.parametrize("is_baseline", [False, True])
 @pytest.mark.parametrize("limit", [None, 7])
 async def test_message_counts_its_tokens_although_a_stream_of_one_token_has_no_count(is_baseline, limit):

@@ -46,7 +46,7 @@ class AnswerRequest:
     is_deterministic: bool
     """The client asked for temperature 0 or a seed."""
     needs_replay: bool
-    """No continuation can restore the state of the engine's sampler."""
+    """No continuation can restore the state of the engine's sampler, or an open reasoning block."""
 
     @property
     def is_unrepeatable(self) -> bool:
@@ -135,8 +135,15 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         uses_token_ids=is_chat and traits.continues_token_ids and _accepts_token_ids(fields, messages),
         is_opaque=is_opaque,
         is_deterministic=is_deterministic,
-        needs_replay=loses_sampler_state(fields, traits, is_completion=not is_chat),
+        needs_replay=loses_sampler_state(fields, traits, is_completion=not is_chat)
+        or (is_chat and returns_raw_reasoning(fields, traits)),
     )
+
+
+def returns_raw_reasoning(fields: JsonObject, traits: EngineTraits) -> bool:
+    """Return whether the content may be reasoning. A template would render it after a closed block."""
+    name = fields.get("reasoning_format")
+    return traits.has_raw_reasoning if name is None else name == "none" and traits.has_timings
 
 
 def get_single_prompt(fields: JsonObject) -> Any:

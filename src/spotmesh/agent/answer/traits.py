@@ -45,5 +45,7 @@ class EngineTraits:
     """It draws a seed for a request without one, and repeats its sample if given that seed (llama.cpp)."""
     has_fixed_seed: bool = False
     """It has one seed for every request without one. On /v1/messages, no request can set one (llama.cpp)."""
+    has_raw_reasoning: bool = False
+    """It returns reasoning as content, unless the request sets reasoning_format (llama.cpp)."""
     reasons_by_default: bool = False
     """Its answer to a plain question begins with reasoning."""

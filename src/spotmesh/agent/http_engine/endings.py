@@ -6,7 +6,7 @@ import re
 import time
 from collections import defaultdict
 
-from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject, is_json
+from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject, is_json, list_arguments
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
@@ -28,17 +28,19 @@ class CallArguments:
 
 
 class OutputTail:
-    """The last event with output, and the tokens from there on."""
+    """The last event with output, the tokens from there on, and which calls have arguments."""
 
     def __init__(self) -> None:
         self._text = ""
         self._token_ids: list[int] = []
         self._silent_token_count = 0
-        self._has_call = False
+        self._call_indexes: set[object] = set()
+        self._argument_indexes: set[int] = set()
 
     def add_event(self, delta: JsonObject, token_count: int, token_ids: list[int]) -> None:
         if delta:
-            self._has_call |= not delta.keys() <= TEXT_LABELS
+            self._call_indexes.update(call.get("index") for call in delta.get("tool_calls", ()))
+            self._argument_indexes.update(index for index, text in list_arguments(delta) if text)
             self._text = "".join(text for label, text in delta.items() if label in TEXT_LABELS)
             self._token_ids, self._silent_token_count = [], 0
         else:
@@ -46,12 +48,12 @@ class OutputTail:
         self._token_ids += token_ids
 
     async def detect_dropped_text(self, client: ServerClient) -> bool:
-        """Return whether the parser took text for the start of a call, although the answer has none.
+        """Return whether the parser took text for a call, but found no call or no arguments in it.
 
         The answer must have ended with the end-of-turn token, which has no text.
         """
-        if self._has_call:
-            return False
+        if self._call_indexes:
+            return self._call_indexes != self._argument_indexes
         if len(self._token_ids) < 2:
             return self._silent_token_count > 1
         text = await client.fetch_token_text(self._token_ids[:-1])

@@ -141,7 +141,7 @@ class Exchange:
         if not prefix.texts:
             return fields
         if self._request.needs_replay:
-            raise NotResumableError("a continuation would reset the state of the sampler")
+            raise NotResumableError("a continuation would reset the state of the sampler or of the reasoning")
         fields = replace_seed(fields, self._traits, prefix.token_count)
         penalty = get_output_penalty(fields, self._traits, "frequency_penalty")
         if not (penalty and isinstance(penalty, int | float)):

@@ -230,6 +230,11 @@ async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTra
             and PREFIX not in reasoning
             and longer.prompt_token_count > inside.prompt_token_count
         ),
+        has_raw_reasoning=(
+            plain.has_timings
+            and inside.message.keys() == {CONTENT}
+            and longer.prompt_token_count > inside.prompt_token_count
+        ),
         keeps_reasoning=(
             after.prompt_token_count > continued.prompt_token_count and after.message.keys() <= {CONTENT}
         ),

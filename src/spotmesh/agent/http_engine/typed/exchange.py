@@ -18,6 +18,7 @@ from spotmesh.agent.answer.errors import (
 from spotmesh.agent.answer.held_text import HeldText
 from spotmesh.agent.answer.request import (
     decode_fields,
+    returns_raw_reasoning,
 )
 from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_state, replace_seed
 from spotmesh.agent.answer.traits import EngineTraits
@@ -55,6 +56,7 @@ def can_continue(endpoint: Endpoint, fields: JsonObject, traits: EngineTraits) -
         # A continuation would repeat the random draws of the answer's start.
         or (endpoint == "messages" and traits.has_fixed_seed and fields.get("temperature") != 0)
         or loses_sampler_state(fields, traits)
+        or returns_raw_reasoning(fields, traits)
         or get_output_penalty(fields, traits, "frequency_penalty")
     )
 
