@@ -232,6 +232,7 @@ class FakeNode:
         self._configured_names = world.names
         self._disk = world.disks[name]
         self._process = None
+        self.is_defragmenting = False
 
     async def read_disk(self):
         await self._world.delay()

@@ -1,9 +1,13 @@
 """One unfit member does not keep the store down. The real Lifecycle, in virtual time."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from spotmesh.store.base import StoreUnavailableError
+from spotmesh.store.member.node import Node
 from tests.store.member_model import SETTLE_DURATION_S, Disk, FakeNode, run_world
 
 
@@ -220,3 +224,45 @@ def test_one_of_few_members_is_replaced_by_a_rolling_restart(seed, member_count,
         assert world.violation is None
 
     run_world(seed, operate, member_count)
+
+
+@pytest.mark.parametrize("is_member_joining", [False, True])
+def test_leader_keeps_running_through_a_long_defragmentation(monkeypatch, is_member_joining):
+    """The real Node.reclaim_space() runs. Meanwhile etcd answers no status call."""
+    get_status, duration_s = FakeNode.get_status, 100
+
+    async def operate(world):
+        leader_name = next(name for name, process in world.processes.items() if process.leader is process)
+        leader, node = world.processes[leader_name], world.lifecycles[leader_name]._node
+        loop, start_times = asyncio.get_running_loop(), []
+
+        async def defragment(*_, **__):
+            start_times.append(loop.time())
+            await asyncio.sleep(duration_s)
+
+        async def get_full_status():
+            if start_times and loop.time() < start_times[0] + duration_s:
+                await asyncio.sleep(2)
+                raise StoreUnavailableError("timeout")
+            return replace(await get_status(node), has_space_alarm=not start_times, database_bytes=100)
+
+        if is_member_joining:
+            name = next(name for name in world.names if name != leader_name)
+            world.cuts = {("raft", leader_name, name)}
+            await world.kill_member(name)
+            world.start_member(name)
+            await asyncio.sleep(5)
+        member_ids = {name: process.member_id for name, process in world.processes.items()}
+        node._config, node._endpoint = Mock(quota_bytes=100), Mock(maintenance=Mock(Defragment=defragment))
+        node.get_status = get_full_status
+        for method_name in ("reclaim_space", "_defragment_database"):
+            monkeypatch.setattr(FakeNode, method_name, getattr(Node, method_name), raising=False)
+        await asyncio.sleep(duration_s)
+        assert len(start_times) == 1
+        assert {name: process.member_id for name, process in world.processes.items()} == member_ids
+        world.cuts.clear()
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert world.processes[leader_name] is leader
+        assert not any(lifecycle.get_unready_reason() for lifecycle in world.lifecycles.values())
+
+    run_world(0, operate)

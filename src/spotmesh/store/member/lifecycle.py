@@ -339,6 +339,8 @@ class Lifecycle:
         try:
             status = await self._node.get_status()
         except StoreUnavailableError:
+            if self._node.is_defragmenting:
+                return None
             status = None
         if status and status.is_leader and status.view.term < self._leader_term:
             # A leader that is blocked in a write never steps down.
@@ -387,6 +389,10 @@ class Lifecycle:
             status = self.report.status
             if status and status.is_leader:
                 status = await self._refresh_status()
+            if self._node.is_defragmenting:
+                # etcd answers no call until it ends, but still leads. The report keeps the last status.
+                await asyncio.sleep(POLL_INTERVAL_S)
+                continue
             if status and not status.is_learner:
                 view, has_voted = status.view, True
                 if status.has_leader and not status.is_leader:

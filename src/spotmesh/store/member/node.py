@@ -74,6 +74,7 @@ class Node:
         self._member_id = 0
         self._recovery_ids: tuple[int, ...] = ()
         self._next_defragment_at = 0.0
+        self.is_defragmenting = False
         # One thread, so that an operation whose caller was cancelled ends before the next one starts.
         self._disk_executor = ThreadPoolExecutor(1, thread_name_prefix="disk")
 
@@ -263,10 +264,11 @@ class Node:
 
     async def _defragment_database(self) -> None:
         logger.warning("defragmenting the database after a NOSPACE alarm")
-        started_at = time.monotonic()
+        started_at, self.is_defragmenting = time.monotonic(), True
         try:
             await _call(self._endpoint.maintenance.Defragment, rpc.DefragmentRequest(), DEFRAGMENT_TIMEOUT_S)
         finally:
+            self.is_defragmenting = False
             # Defragmentation blocks reads, so it takes at most a tenth of the time.
             now = time.monotonic()
             self._next_defragment_at = now + max(MIN_DEFRAGMENT_INTERVAL_S, 9 * (now - started_at))
