@@ -15,4 +15,5 @@ advanced log.
 the fix.
 
 **Costs and limits.** The change still costs a restart of the store, because a running leader cannot learn a new list. With
-four members that restart starts 15 s later, and can recur. A replacement with the same name costs none.
+four members that restart starts 15 s later, and can recur. A replacement with the same name and addresses costs none; for new addresses, see
+[upgrades-1](bug-upgrades-1-same-name-replacement.md).

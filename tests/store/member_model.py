@@ -107,6 +107,8 @@ class World:
         self.random = random.Random(seed)
         self.names = [f"member-{index}" for index in range(member_count)]
         self.disks = {name: Disk() for name in self.names}
+        self.moved_addresses = {}
+        """The address of each other member is its name."""
         self.processes = {}
         self.lifecycles = {}
         self.tasks = {}
@@ -118,7 +120,8 @@ class World:
         self.violation = None
 
     def start_member(self, name):
-        self.lifecycles[name] = Lifecycle(name, self.names, FakeNode(self, name), FakePeers(self, name))
+        addresses = {key: self.moved_addresses.get(key, key) for key in self.names}
+        self.lifecycles[name] = Lifecycle(name, addresses, FakeNode(self, name), FakePeers(self, name))
         self.tasks[name] = asyncio.create_task(self.lifecycles[name].run())
 
     async def kill_member(self, name):
@@ -395,6 +398,7 @@ class FakeNode:
 class FakePeers:
     def __init__(self, world, name):
         self._world, self._name = world, name
+        self._moved_addresses = dict(world.moved_addresses)
 
     async def collect_reports(self, names):
         reports = await asyncio.gather(*(self._call(name, "handle_report", None) for name in names))
@@ -423,6 +427,8 @@ class FakePeers:
         await world.delay()
         lifecycle = world.lifecycles.get(name)
         if lifecycle is None or ("supervisor", self._name, name) in world.cuts:
+            return None
+        if self._moved_addresses.get(name) != world.moved_addresses.get(name):
             return None
         reply = await getattr(lifecycle, handler_name)(body)
         await world.delay()

@@ -207,13 +207,24 @@ def test_writes_need_a_majority_of_the_configured_members(monkeypatch, do_all_re
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(("member_count", "new_names"), [(3, ["replacement"]), (4, ["replacement"]), (4, [])])
+@pytest.mark.parametrize(
+    ("member_count", "new_names"),
+    [
+        (3, ["replacement"]),
+        (4, ["replacement"]),
+        (4, []),
+        (3, ["member-2"]),
+        (4, ["member-3"]),
+        (5, ["member-4"]),
+    ],
+)
 def test_one_of_few_members_is_replaced_by_a_rolling_restart(seed, member_count, new_names):
     async def operate(world):
         await world.kill_member(world.names[-1])
         kept_names = world.names[:-1]
         world.names = kept_names + new_names
-        world.disks["replacement"] = Disk()
+        for name in new_names:
+            world.disks[name], world.moved_addresses[name] = Disk(), "new-address"
         await world.start_and_settle(new_names)
         for name in world.random.sample(kept_names, len(kept_names)):
             writes = list(world.acknowledged)

@@ -255,7 +255,7 @@ def plan_start(name: str, names: Collection[str], reports: Reports) -> Invitatio
     ]
     if len(lost) >= get_quorum_size(len(names)) and not is_first_start(disks):
         return Wait(f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost", True)
-    seed = select_seed(disks, [key for key in names if not set(reports[key].member_names) <= set(names)])
+    seed = select_seed(disks, [key for key in names if _is_outdated(reports[key], reports)])
     if seed is None:
         return Wait("no member with the current log has a sound disk", True)
     return seed if seed.name == name else Wait(f"waiting for {seed.name} to start from the most advanced log")
@@ -360,4 +360,14 @@ def _is_retired(member: ClusterMember, reports: Reports) -> bool:
 
 
 def has_left_configuration(name: str, reports: Reports) -> bool:
-    return any(report.member_names and name not in report.member_names for report in reports.values())
+    """Return whether a supervisor's configuration omits the member, or two differ in its address."""
+    addresses = {report.member_addresses.get(name) for report in reports.values() if report.member_addresses}
+    return None in addresses or len(addresses) > 1
+
+
+def _is_outdated(report: Report, reports: Reports) -> bool:
+    """Return whether report lists a member that has left or moved. reports has every configured member."""
+    return any(
+        name not in reports or reports[name].member_addresses.get(name, address) != address
+        for name, address in report.member_addresses.items()
+    )

@@ -8,7 +8,7 @@ import collections
 import contextlib
 import logging
 import secrets
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -69,16 +69,16 @@ class _SeedOrder(NamedTuple):
 
 
 class Lifecycle:
-    def __init__(self, name: str, names: Collection[str], node: Node, peers: Peers) -> None:
-        self.report = Report(secrets.token_hex(8), member_names=tuple(names))
+    def __init__(self, name: str, addresses: dict[str, str], node: Node, peers: Peers) -> None:
+        self.report = Report(secrets.token_hex(8), member_addresses=addresses)
         self.start_counts = {"seed": 0, "learner": 0}
         self._name = name
-        self._names = names
-        self._peer_names = [key for key in names if key != name]
+        self._names = list(addresses)
+        self._peer_names = [key for key in addresses if key != name]
         self._node = node
         self._peers = peers
         self._wait_reason = "reading the disk"
-        self._membership = Membership(name, names, node)
+        self._membership = Membership(name, self._names, node)
         self._start_order: _SeedOrder | Invitation | None = None
         self._has_joined = False
         self._start_error: str | None = None
@@ -113,7 +113,7 @@ class Lifecycle:
         self.report = Report(
             secrets.token_hex(8),
             failed_generation=self.report.failed_generation,
-            member_names=tuple(self._names),
+            member_addresses=self.report.member_addresses,
         )
         # The kill is sent before another task runs, but on a hung disk the exit never follows.
         await self._node.stop()

@@ -130,8 +130,8 @@ class Report(msgspec.Struct, frozen=True):
     """Changes while a learner receives entries or a database."""
     failed_generation: int = 0
     """The last generation that this supervisor failed to seed."""
-    member_names: tuple[str, ...] = ()
-    """The members in this supervisor's configuration. Empty up to ce442ee."""
+    member_addresses: dict[str, str] = {}
+    """Each supervisor_address in this supervisor's configuration. Empty up to ce442ee."""
     is_stalled: bool = False
     """etcd reports a leader, but keeps failing linearizable reads."""
 

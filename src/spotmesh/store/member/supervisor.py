@@ -55,7 +55,8 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
             raise ConfigError(f"data_directory {member.data_directory}: {error.strerror}") from None
         await _lock_disk(disk, member.data_directory)
         peers = await stack.enter_async_context(contextlib.aclosing(Peers(config, credentials)))
-        lifecycle = Lifecycle(name, list(config.members), Node(config, name, security.tls, disk), peers)
+        addresses = {key: item.supervisor_address for key, item in config.members.items()}
+        lifecycle = Lifecycle(name, addresses, Node(config, name, security.tls, disk), peers)
         handlers: Handlers = {
             "report": lifecycle.handle_report,
             "promise": lifecycle.handle_promise,
