@@ -37,6 +37,11 @@ revocation gets 409, and a later one succeeds. If the worker dies between the co
 after the kernel took the marker, nobody knows whether it arrived. Freeing that ID could complete it twice, so no fix is
 possible without storing answers. `test_id_of_a_worker_that_died_before_its_marker_can_be_retried` is expected to fail.
 
+**A refused commit.** On overloaded cores, `test_pause_inside_a_sqlite_commit_times_out_commits_and_grants_no_id_twice` once ended with an ID that was
+completed, although one attempt had been refused and the other two had timed out. 131 more runs did not repeat it, so its cause is inferred: a worker sends its open commits again
+to each server that it selects, and it did not revoke one that was refused. If the winner was then revoked, a late copy of the refused commit took the ID, and nobody freed it.
+A worker now revokes every commit that is not granted, at 24 bytes each. `test_late_copy_of_a_refused_commit_does_not_use_up_the_id` fails without that.
+
 **With all ledgers killed**, requests were also admitted for 5 s, and failed 8 s after their last token. A worker now refuses
 IDs as soon as it has lost the links to all of a shard's servers. It still waits 5 s for a lone server, which may be
 restarting, and after its own pause, which closes every link. The cost is 503s while all servers restart at once, where

@@ -22,7 +22,7 @@ from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.server import serve_ledger
 from spotmesh.ledger.witness import open_witness_store
-from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
+from spotmesh.protocol.ledger import RECOVERY_COMMAND, Request, Verdict
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.store.base import StoreUnavailableError, read_value
 from tests.ledger.deployment import wait_for_availability
@@ -413,6 +413,23 @@ async def test_revocation_outlasts_its_server_and_frees_only_its_own_attempt(dep
     assert await complete_id(client, b"id") is Verdict.GRANTED
     client.revoke(make_key(b"id"), token)
     assert await complete_id(client, b"id") is Verdict.COMPLETED
+
+
+async def test_late_copy_of_a_refused_commit_does_not_use_up_the_id(deployment, client):
+    """A worker sends its open commits again to each server that it selects."""
+    key, shard = make_key(b"id"), client._shards[0]
+    winner_token, loser_token = (client.claim(key, lambda _: None) for _ in range(2))
+    assert await commit_id(client, b"id", winner_token) is Verdict.GRANTED
+    assert await commit_id(client, b"id", loser_token) is Verdict.COMPLETED
+    client.revoke(key, winner_token)
+    await wait_until(lambda: asyncio.sleep(0, not client.has_pending_revocations))
+    shard.links["s0-0"].send_request(Request(shard.checkpoint, True, commits={loser_token: key.encoded}))
+    await wait_until(lambda: asyncio.sleep(0, count_records(deployment.stores[0], key) == 2))
+    assert [await complete_id(client, b"id") for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
+
+
+def count_records(store, key):
+    return sum(value.count(key.digest) for value in store.values.values())
 
 
 @pytest.mark.xfail(reason="known-5: nobody knows whether the marker left", strict=True)

@@ -180,7 +180,8 @@ class _ShardClient:
                 continue
             if message.is_commit:
                 if commit := self._commits.pop(token, None):
-                    if code == Verdict.UNAVAILABLE:
+                    # A copy that was sent before a change of server may still be appended.
+                    if code != Verdict.GRANTED:
                         self.revoke(commit[0], token)
                     self._claims.pop(token, None)
                     self._commit_verdicts.add_verdict(token, commit[1], _VERDICTS[code])
@@ -348,7 +349,7 @@ class LedgerClient:
     def release(self, key: RequestKey, token: int) -> None:
         """End the attempt and drop its callbacks. Does nothing if the attempt has ended.
 
-        A commit whose verdict was not yet delivered is revoked, as is one that times out.
+        A commit whose verdict was not yet delivered is revoked, as is one that is refused or times out.
         """
         self._get_shard(key).release(key.encoded, token)
 
