@@ -277,3 +277,49 @@ def test_leader_keeps_running_through_a_long_defragmentation(monkeypatch, is_mem
         assert not any(lifecycle.get_unready_reason() for lifecycle in world.lifecycles.values())
 
     run_world(0, operate)
+
+
+@pytest.mark.parametrize(("load_time_s", "seed_count"), [(200, 1), (3600, 2)])
+def test_restart_waits_for_a_second_voter_that_loads_a_large_database(monkeypatch, load_time_s, seed_count):
+    """Like etcd, it answers neither calls nor Raft messages from its promotion until it has loaded."""
+    get_status, promote_learner, loading_ids = FakeNode.get_status, FakeNode.promote_learner, set()
+
+    async def operate(world):
+        async def get_status_once_loaded(node):
+            if node._process.member_id in loading_ids:
+                raise StoreUnavailableError("timeout")
+            return await get_status(node)
+
+        async def add_slow_learner(node, name, add_learner=FakeNode.add_learner):
+            member_id = await add_learner(node, name)
+            if count_seeds() == 1 and len(node._process.voter_ids) == 1:
+                loading_ids.add(member_id)
+            return member_id
+
+        async def promote_and_block(node, member_id):
+            await promote_learner(node, member_id)
+            if member_id in loading_ids:
+                world.cuts = {("raft", node._name, name) for name in world.names if name != node._name}
+
+        def count_seeds():
+            return sum(lifecycle.start_counts["seed"] for lifecycle in world.lifecycles.values())
+
+        await world.kill_all_members()
+        writes = list(world.acknowledged)
+        monkeypatch.setattr(FakeNode, "get_status", get_status_once_loaded)
+        monkeypatch.setattr(FakeNode, "add_learner", add_slow_learner)
+        monkeypatch.setattr(FakeNode, "promote_learner", promote_and_block)
+        for name in world.names:
+            world.start_member(name)
+        for _ in range(load_time_s):
+            await asyncio.sleep(1)
+            if count_seeds() > 1:
+                break
+        assert world.cuts
+        loading_ids.clear()
+        world.cuts.clear()
+        await asyncio.sleep(SETTLE_DURATION_S)
+        assert all(world.is_serving(name) and world.holds_writes(name, writes) for name in world.names)
+        assert count_seeds() == seed_count
+
+    run_world(0, operate)

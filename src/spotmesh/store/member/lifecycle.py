@@ -40,6 +40,8 @@ SHUTDOWN_GRACE_PERIOD_S = 3.0
 # Limits count passes instead of seconds, so that a paused supervisor does not blame its peers.
 MAX_UNREACHABLE_PASSES = 8
 MAX_LEADERLESS_PASSES = 60
+LOADING_PASS_WEIGHT = 0.025
+"""What a leaderless pass counts for while a member loads its database, which then has 10 minutes."""
 OPERATOR_HOLD_PASSES = 100
 """After an operator's stop request, a member does not seed by itself for this long, at least 5 s."""
 
@@ -345,7 +347,7 @@ class Lifecycle:
         if status and status.is_leader and status.view.term < self._leader_term:
             # A leader that is blocked in a write never steps down.
             status = replace(status, is_leader=False, has_leader=False)
-        self.report = replace(self.report, status=status)
+        self.report = replace(self.report, status=status, is_loading=self.report.is_loading and not status)
         return status
 
     async def _maintain_etcd(self, member_id: int, start_index: int) -> None:
@@ -356,7 +358,7 @@ class Lifecycle:
             progress = index + await self._node.count_snapshot_bytes(member_id)
             self.report = replace(self.report, progress=progress)
             await asyncio.sleep(FAST_INTERVAL_S)
-        self.report = replace(self.report, is_caught_up=True)
+        self.report = replace(self.report, is_caught_up=True, is_loading=True)
         while True:
             status = await self._refresh_status()
             if status and not status.is_learner and not status.is_gated:
@@ -378,7 +380,7 @@ class Lifecycle:
         self, member_id: int, view: ClusterView, replacement: asyncio.Task[None]
     ) -> str:
         unreachable_passes: collections.Counter[str] = collections.Counter()
-        leaderless_passes = 0
+        leaderless_passes = 0.0
         has_voted = False
         interval_s = 0.0
         while (exit_code := self._node.get_exit_code()) is None:
@@ -412,7 +414,8 @@ class Lifecycle:
             )
             # A seed may replay its log for minutes before it first answers.
             is_seeding = not has_voted and len(view.members) == 1
-            leaderless_passes = leaderless_passes + 1 if is_stuck and not is_seeding else 0
+            weight = LOADING_PASS_WEIGHT if any(item.is_loading for item in reports.values()) else 1
+            leaderless_passes = leaderless_passes + weight if is_stuck and not is_seeding else 0
             if leaderless_passes > MAX_LEADERLESS_PASSES:
                 return "all supervisors are reachable, but no leader was elected"
             is_changing = is_seeding

@@ -132,6 +132,8 @@ class Report(msgspec.Struct, frozen=True):
     """The last generation that this supervisor failed to seed."""
     member_addresses: dict[str, str] = {}
     """Each supervisor_address in this supervisor's configuration. Empty up to ce442ee."""
+    is_loading: bool = False
+    """etcd has caught up, but has not answered yet. As a voter, it can hold up elections until then."""
     is_stalled: bool = False
     """etcd reports a leader, but keeps failing linearizable reads."""
 
