@@ -60,3 +60,25 @@ def test_light_key_is_served_in_a_prefill_shortage(tmp_path, light_token_count):
         plane.loop.run_for(10)
         attempts = plane.send_requests(30, 1, lambda: plane.send_request(next(workers), light_token_count, 1))
     assert compute_refused_share(attempts) < 0.2
+
+
+@pytest.mark.parametrize(
+    "shared_token_count",
+    [
+        1,
+        pytest.param(1200, marks=pytest.mark.xfail(reason="loads-8", raises=AssertionError, strict=True)),
+    ],
+)
+def test_cached_system_prompt_of_single_turns_causes_no_refusal(tmp_path, shared_token_count):
+    def send_cached_request():
+        system_message = {"role": "system", "content": "word" * shared_token_count}
+        messages = [system_message, {"role": "user", "content": str(random.random())}]
+        return plane.send_request(worker, messages=messages)
+
+    with simulate_data_plane(tmp_path, 1, prefill_tokens_per_s=1000) as plane:
+        worker = plane.add_worker()
+        plane.send_requests(1, 2, send_cached_request)
+        plane.send_requests(20, 1, lambda: plane.send_request(worker, 400))
+        attempts = plane.send_requests(10, 0.01, send_cached_request)
+        plane.loop.run_for(2)
+    assert count_outcomes(attempts) == {"complete": 10}

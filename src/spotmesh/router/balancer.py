@@ -67,6 +67,7 @@ class Balancer:
         self._link_set: set[ReplicaLink] = set()
         self._uncounted_links: list[ReplicaLink] = []
         self._idle_queue_links: list[ReplicaLink] = []
+        self._long_flex_links: list[ReplicaLink] | None = None
         self._prefill_occupancy = 0.0
         self._stream_utilization = 0.0
         self._has_spare_prefill = True
@@ -81,6 +82,7 @@ class Balancer:
         self._cell.set_links(links, has_reuse=self.keys.has_reuse)
         self._uncounted_links = [link for link in links if has_uncounted_streams(link.load)]
         self._idle_queue_links = [link for link in links if link.load.has_idle_queue()]
+        self._long_flex_links = None
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
             update_relative_speeds(loads)
@@ -266,8 +268,10 @@ class Balancer:
         bounds = self._bounds
         if request.prompt_token_count <= bounds.target_prefill_wait_s * bounds.prefill_tokens_per_s:
             return self.links
-        spare_count = len(self.links) * (1 - self._stream_utilization)
-        return sorted(self.links, key=_get_flex_rank)[: max(1, int(spare_count / 2))]
+        if self._long_flex_links is None:
+            spare_count = len(self.links) * (1 - self._stream_utilization)
+            self._long_flex_links = sorted(self.links, key=_get_flex_rank)[: max(1, int(spare_count / 2))]
+        return self._long_flex_links
 
     def _search_links(
         self,
