@@ -427,7 +427,7 @@ def test_engine_that_stops_for_good_during_shared_hangs_is_terminated(start_worl
 
 
 @pytest.mark.parametrize("policy", ["risk", "on-demand"])
-@pytest.mark.parametrize(("hang_s", "period_s"), [(13, 60), (7, 25)])
+@pytest.mark.parametrize(("hang_s", "period_s"), [(13, 60), (7, 25), (7, 22)])
 def test_engine_with_recurring_long_hangs_is_replaced_instead_of_a_healthy_one(
     start_world, policy, hang_s, period_s
 ):
@@ -454,3 +454,19 @@ def test_long_hangs_that_are_shared_or_far_apart_replace_no_engine(start_world, 
         set_fault(machines[:faulty_count], "hang", is_faulty=second % period_s < 8)
         world.run_for(1)
     assert all(machine.is_running for machine in machines)
+
+
+@pytest.mark.xfail(reason="hangs-2: an engine has recovered after 15 s", strict=True, raises=AssertionError)
+def test_shared_long_hangs_that_are_over_15_s_apart_buy_successors_only_once(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=6))
+    world.run_for(45)
+    assert len(collect_machines_during_hangs(world, world.list_ready_machines, lambda s: s % 40 < 8)) <= 6
+
+
+@pytest.mark.xfail(reason="hangs-2: successors may share the hangs", strict=True, raises=AssertionError)
+def test_full_fleet_is_replaced_if_only_its_present_engines_keep_hanging(start_world):
+    world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=3))
+    world.run_for(45)
+    machines = world.list_machines()
+    collect_machines_during_hangs(world, lambda: machines, lambda s: s % 18 < 8)
+    assert not any(machine.is_running for machine in machines)

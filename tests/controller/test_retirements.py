@@ -3,8 +3,10 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from spotmesh.config.policy import PolicyConfig
+from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot, encode_slot
 from spotmesh.providers.base import ThrottledError
 from tests.support.control_plane.world import build_config
 from tests.support.policy import POLICY_NAMES
@@ -448,4 +450,26 @@ def test_launching_records_of_an_old_backup_do_not_exceed_max_replicas(start_wor
     world.store.restore(backup)
     world.run_for(45)
     assert world.list_machines() == world.list_ready_machines() == machines
+    assert world.is_converged()
+
+
+def test_old_backup_does_not_repeat_a_launch_whose_token_has_expired(start_world):
+    world = start_world(build_config(1, 1), is_converged=False)
+    market, backup = world.markets["r0"], {}
+    market.on_launch = lambda _: backup or backup.update(world.store.values)
+    world.run_until(world.is_converged, 60)
+    del backup["controller/leader"]
+    market.reclaim_machine(market.machines[0], 0)
+    world.run_for(100)
+    market.filter_listing = lambda machines: [item for item in machines if not item.is_terminated]
+    (key,) = [key for key in backup if key.startswith(SLOT_PREFIX)]
+    launched_at = world.now - 86_400
+    record = replace(decode_slot(backup[key]), created_at=launched_at, state_changed_at=launched_at)
+    backup[key] = encode_slot(record)
+    market._machines_by_token.clear()
+    world.restart_controllers()
+    world.store.restore(backup)
+    assert [record.state for record in world.read_records()] == ["launching"]
+    world.run_for(45)
+    world.checker.check_no_double_launch()
     assert world.is_converged()

@@ -41,6 +41,8 @@ UNRESOLVED_TIMEOUT_S = 20.0
 """Calls that have only been throttled, or had an unknown outcome, for this long count as a refusal."""
 MAX_QUEUE_DURATION_S = 45.0
 """Throttling that has delayed a launch for this long counts as a refusal, if another region may sell."""
+MAX_REPLAY_AGE_S = 3600.0
+"""The cloud may have forgotten the idempotency token of an older inherited launch, so it is not sent."""
 
 logger = logging.getLogger(__name__)
 
@@ -273,7 +275,7 @@ class Launcher:
         offering, settings = pending.record.offering, self._observer.mirror.settings
         if settings.mode != "running" or offering.region in settings.cordoned_regions:
             return False
-        if pending.reason is None and not self._has_slots_for_inherited_launches():
+        if pending.reason is None and not self._can_replay_inherited(pending):
             return False
         market = self._observer.markets[offering.region]
         is_refused = self._was_refused_since(offering, pending.queued_at)
@@ -283,8 +285,10 @@ class Launcher:
         is_region_failing = is_refused and any(item.region == offering.region for item in self._failures)
         return not (pending.is_overdue or is_region_failing) or not market.has_complete_listing
 
-    def _has_slots_for_inherited_launches(self) -> bool:
-        """A restored backup's launches may not fit beside the machines that agents' reports add to it."""
+    def _can_replay_inherited(self, pending: _PendingLaunch) -> bool:
+        """A restored backup's launch may be old, or not fit beside the machines that agents' reports add."""
+        if pending.queued_at - pending.record.created_at > MAX_REPLAY_AGE_S:
+            return False
         observer = self._observer
         return observer.has_agent_reports() and len(self._table.records) <= observer.config.max_replicas
 
