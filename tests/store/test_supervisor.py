@@ -120,6 +120,22 @@ async def test_restored_etcd_snapshot_is_not_taken_for_an_empty_disk(tmp_path):
         await asyncio.wait_for(supervise_member(cluster.config, cluster.security, cluster.names[0]), 30)
 
 
+@pytest.mark.parametrize(("host", "is_reported"), [("127.1", True), ("127.0.0.1", False)])
+async def test_member_reports_a_host_name_that_resolves_to_loopback(tmp_path, host, is_reported):
+    """Only the resolver takes 127.1 for a loopback address, as it does a name in /etc/hosts."""
+    cluster = SupervisedCluster(tmp_path, use_tls=True)
+    name, members = cluster.names[0], cluster.config.members
+    address = members[name].supervisor_address.replace("127.0.0.1", host)
+    members[name] = msgspec.structs.replace(members[name], supervisor_address=address)
+    cluster.start_members(name)
+    try:
+        await cluster.wait_for_unready_reason(name, "did not report")
+        reason = (await cluster.get_status(name))["unready_reason"]
+    finally:
+        cluster.kill_members(name)
+    assert (f"{address} resolves to 127.0.0.1 on this host" in reason) == is_reported
+
+
 async def test_missing_executable_is_named(tmp_path):
     cluster = SupervisedCluster(tmp_path, executable="no-such-etcd")
     with pytest.raises(ConfigError, match="no-such-etcd"):

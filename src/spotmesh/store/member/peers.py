@@ -101,7 +101,8 @@ class Peers:
 @contextlib.asynccontextmanager
 async def serve_peers(
     name: str, address: str, credentials: Credentials, handlers: Handlers
-) -> AsyncIterator[None]:
+) -> AsyncIterator[list[str]]:
+    """Yield the IP addresses on which the server listens."""
     authorization = _get_authorization(credentials).encode()
 
     async def handle_call(request: web.Request) -> web.Response:
@@ -132,6 +133,6 @@ async def serve_peers(
     try:
         with explain_listen_error(address):
             await web.TCPSite(runner, *split_address(address), ssl_context=credentials.server_context).start()
-        yield
+        yield [socket_address[0] for socket_address in runner.addresses]
     finally:
         await runner.cleanup()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ipaddress
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -11,7 +12,7 @@ from aiohttp import web
 from prometheus_client import Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
-from spotmesh.config.base import ConfigError
+from spotmesh.config.base import ConfigError, is_loopback
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import EtcdConfig
@@ -65,19 +66,32 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
             "entries": lifecycle.handle_entries,
         }
 
+        hosts = await stack.enter_async_context(
+            serve_peers(name, member.supervisor_address, credentials, handlers)
+        )
+
+        def get_unready_reason() -> str | None:
+            reason = lifecycle.get_unready_reason()
+            is_local = all(ipaddress.ip_address(host).is_loopback for host in hosts)
+            if reason and is_local and not is_loopback(member.supervisor_address):
+                return (
+                    f"supervisor_address {member.supervisor_address} resolves to {hosts[0]} on this host, so "
+                    f"no other host reaches it; correct /etc/hosts and restart this member; {reason}"
+                )
+            return reason
+
         async def get_status(_: web.Request) -> web.Response:
             fields = {
                 "is_leader": lifecycle.report.is_leader,
-                "unready_reason": lifecycle.get_unready_reason(),
+                "unready_reason": get_unready_reason(),
             }
             return web.json_response(fields | msgspec.to_builtins(lifecycle.report))
 
-        await stack.enter_async_context(serve_peers(name, member.supervisor_address, credentials, handlers))
         await stack.enter_async_context(
             serve_admin(
                 member.admin_address,
                 security,
-                get_unready_reason=lifecycle.get_unready_reason,
+                get_unready_reason=get_unready_reason,
                 collect_metrics=lambda: _collect_metrics(lifecycle, config),
                 routes=[web.get("/status", get_status)],
             )
