@@ -241,7 +241,9 @@ async def test_watermark_of_a_fast_recovery_gives_a_retryable_error_and_advice_t
     assert await complete_id(client, b"opaque") is Verdict.GRANTED
 
 
-@pytest.mark.xfail(reason="disks-6: a correct watermark looks the same from a slow host", strict=True)
+@pytest.mark.xfail(
+    reason="disks-6: a correct watermark looks the same from a slow host", raises=AssertionError, strict=True
+)
 async def test_repeated_recovery_resets_a_watermark_that_is_minutes_ahead(deployment):
     for lead_s in (780, 0):
         header = await recover_log(deployment.stores[0], 0, 1, int((time.time() + lead_s) * 1000))
