@@ -1,6 +1,7 @@
 # SGLang reports an aborted answer on /v1/messages as complete (answers-8, open)
 
-**Found by.** An independent model tester, as a lead. It is confirmed in the source of SGLang 1.0.2, and was not run.
+**Found by.** An independent model tester, as a lead. It repeats on SGLang 1.0.2, run on a CPU with PyTorch's kernels: after
+`/abort_request`, a stream and a whole reply differ from a natural end in no field.
 
 **How it showed.** An answer that SGLang aborts ends with `end_turn` and `message_stop`, so the client gets it as complete.
 
@@ -17,5 +18,15 @@ integer is lost in a stream too. By reading, that happens with multimodal models
 | `sglang:num_aborted_requests_total` | It is off by default, counts the agent's own cancellations, and omits the scheduler's aborts. |
 | Looking for the end-of-turn token in `output_tokens` | Tags and other tokenizations of the same text change the count by more than one. |
 | Serving /v1/messages through the chat endpoint | It would work, but is a new translation of a whole API. |
+| Refusing /v1/messages on SGLang | It would end all use of that API there, although no answer is wrong unless the server aborts one. |
+
+**Failed attempt.** SGLang checks stop strings before its end-of-turn tokens. With `<|im_end|>` as an extra stop sequence, a natural end
+reports `stop_sequence` and an abort still `end_turn`, streaming or not (`experiments/http_engine/end_of_turn_as_stop.py`). But that breaks
+answers without any fault, so the agent does not use it:
+
+- It also matches text that spells the token, once the server's window of tokens is long enough. With a client's own stop sequence,
+  `end = '<|im_end|>' # marker` became `end = '`, and looked like a natural end. By the source, speculative decoding widens that window too.
+- By the source, an answer that ends with another of the model's end tokens, or inside its reasoning, still reports `end_turn`. It would
+  fail on every retry, and no endpoint lists those tokens.
 
 **Test.** `tests/http_engine/test_endings.py`, `test_abort_that_is_reported_as_end_turn_is_never_complete`, is expected to fail.

@@ -13,4 +13,4 @@ only with the next word. The original script now gives the same text at every cu
 
 **What remains.** Without tools, a parser of reasoning may split a token in the same way. That changes only the wording of reasoning.
 
-**Cost.** With tools, a run of punctuation, such as a table's rule, arrives at once. The full stop before a call arrives with the call.
+**Cost.** With tools, punctuation is delayed (tokens-4). The full stop before a call arrives with the call.

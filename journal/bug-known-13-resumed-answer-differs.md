@@ -50,11 +50,15 @@ a frequency penalty of 1, 2 of 6 cuts gave another answer before. Now the 3 at t
 
 **SGLang.** Its `repetition_penalty` counts only output (1.0.2's source), so a request that sets one is now replayed or sealed.
 
-**What remains.** SGLang also takes a default `repetition_penalty` from the model's files, and reports it nowhere. The same probe cannot
-see it: that server adds the bias last, and does not penalize the prompt. Comparing log probabilities might, but no SGLang was available
-to check that on, and a false result would stop every sampled stream from resuming. Its test is expected to fail. In a continuation from
-text, the tags around the reasoning get no bias.
+It also takes a default from the model's files, except on /v1/completions, and reports it nowhere. vLLM's probe cannot see it, since SGLang
+adds the bias last and does not penalize the prompt. Its log probabilities include the penalty, so the agent forces a token to repeat, and
+compares its margin with that under `repetition_penalty: 1`. On SGLang 1.0.2, run on a CPU with PyTorch's kernels and SmolLM2-135M, a penalty of 1.05 moved the margin
+by 1.2, one of 1.01 by 0.25, and the prefix cache by 0.06.
+
+**What remains.** That probe misses the default of a server that refuses log probabilities or `logit_bias`, as under some kinds of
+speculative decoding. In a continuation from text, the tags around the reasoning get no bias.
 
 **Cost.** On vLLM, the loss of a replica ends a sampled stream with `presence_penalty`, and near a reclaim such streams are refused
 unless their whole token limit fits. The same error meets `frequency_penalty` on /v1/responses, beyond 1,024 distinct tokens, with a `repetition_penalty`, and
-under speculative decoding, which rejects `logit_bias`.
+under speculative decoding, which rejects `logit_bias`. On SGLang, it meets every sampled stream of a model with a default
+`repetition_penalty`, unless the server has `--sampling-defaults openai`.

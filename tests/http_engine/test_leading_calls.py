@@ -44,7 +44,7 @@ async def test_continuation_that_begins_with_a_declared_call_is_not_replayed(end
     assert len(server.requests) == 2
 
 
-@pytest.mark.xfail(reason="sdks-3", strict=True)
+@pytest.mark.xfail(reason="sdks-3", raises=AssertionError, strict=True)
 async def test_text_that_spells_a_declared_call_after_the_cut_stays_text():
     async with open_server(script="So write[run()] for it", **OPTIONS) as (server, engine):
         await check_every_cut(server, engine, "chat", build_body("chat", tools=TOOLS))

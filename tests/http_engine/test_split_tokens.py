@@ -70,7 +70,7 @@ async def test_cut_in_a_run_of_punctuation_is_continued(endpoint, group_size, fi
         await check_every_cut(server, engine, endpoint, build_body(endpoint, **FIELDS, **fields))
 
 
-@pytest.mark.xfail(reason="tokens-3", strict=True)
+@pytest.mark.xfail(reason="tokens-3", raises=AssertionError, strict=True)
 async def test_cut_inside_a_token_that_is_never_sampled_again_resumes():
     body, unlikely_script = build_body("chat", **FIELDS), "#include <stdio>"
     async with open_server(is_vllm=True, script=unlikely_script, group_sizes=[2]) as (server, engine):
