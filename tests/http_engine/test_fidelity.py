@@ -376,6 +376,28 @@ async def test_thinking_that_a_continuation_closes_has_a_signature(cut_count):
     assert events[closing_index - 1]["delta"] == {"type": "signature_delta", "signature": ""}
 
 
+@pytest.mark.parametrize("stream", [False, True])
+async def test_continuation_whose_newline_the_parser_strips_is_never_complete(stream):
+    body = build_body("chat", stream=stream)
+    async with open_server(is_vllm=True, script="So it\n\nis and was", strips_newlines=True) as (
+        server,
+        engine,
+    ):
+        for cut_count in range(8):
+            server.cut_counts = [cut_count]
+            generation = await run_attempts(engine, "chat", body)
+            if stream and cut_count in (2, 3, 4):
+                assert generation.outcome.result() == "not_resumable"
+            else:
+                check_answer(server, "chat", body, generation)
+
+
+@pytest.mark.xfail(reason="sdks-lead-newline", raises=AssertionError, strict=True)
+async def test_message_keeps_the_newline_that_the_parser_strips_from_its_continuation():
+    async with open_server(is_vllm=True, script="So it\nis", strips_newlines=True) as (server, engine):
+        await check_every_cut(server, engine, "messages", build_body("messages"))
+
+
 async def test_completion_with_a_null_limit_gets_the_default():
     async with open_server(is_vllm=False, script=" a" * 100) as (_, engine):
         generation = await run_attempts(engine, "completions", build_body("completions", max_tokens=None))

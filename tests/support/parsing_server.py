@@ -50,6 +50,8 @@ class ParsingServer:
     """Like vLLM's qwen3 parser, do not if the request disables thinking."""
     has_pythonic_parser: bool = False
     """Like vLLM's, it takes output that begins with `[` for calls, and sends nothing if it holds none."""
+    strips_newlines: bool = False
+    """Like vLLM's granite_thinking parser, strip them from the start of the output."""
     paths: tuple[str, ...] = ("/v1/chat/completions", "/v1/completions", "/v1/messages", "/v1/responses")
     max_model_len: int = 4096
     default_limit: int | None = None
@@ -241,6 +243,8 @@ class ParsingServer:
             yield released_text, reason, None
 
     def _build_delta(self, earlier_text, text):
+        if self.strips_newlines:
+            earlier_text, text = earlier_text.lstrip("\n"), text.lstrip("\n")
         if self.has_pythonic_parser and text.startswith("["):
             calls = (re.match(r"\[(\w+)\(", each) for each in (earlier_text, text))
             earlier_text, text = (f"<call>{call[1]} {{}}" if call else "" for call in calls)

@@ -6,7 +6,7 @@ import re
 import time
 from collections import defaultdict
 
-from spotmesh.agent.answer.deltas import TEXT_LABELS, JsonObject, is_json, list_arguments
+from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, is_json, list_arguments
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
@@ -25,6 +25,28 @@ class CallArguments:
 
     def has_invalid_json(self) -> bool:
         return not all(is_json("".join(parts) or "{}") for parts in self._parts_by_index.values())
+
+
+class OutputHead:
+    """The content and the tokens up to the first visible content, unless other output precedes that."""
+
+    def __init__(self) -> None:
+        self._text = ""
+        self._token_ids: list[int] = []
+        self._is_open = True
+
+    def add_event(self, delta: JsonObject, token_ids: list[int]) -> None:
+        self._is_open &= delta.keys() <= {CONTENT}
+        if self._is_open:
+            self._text += delta.get(CONTENT, "")
+            self._token_ids += token_ids
+            self._is_open = not self._text.strip()
+
+    async def detect_dropped_newline(self, client: ServerClient) -> bool:
+        """Some parsers strip newlines from the start of their content, even in a continuation."""
+        if not (self._token_ids and self._text.strip()) or self._text.startswith("\n"):
+            return False
+        return (await client.fetch_token_text(self._token_ids)).startswith("\n")
 
 
 class OutputTail:

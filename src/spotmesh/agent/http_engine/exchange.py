@@ -241,6 +241,8 @@ class Exchange:
             await rule_out_abort(self._client, self._generation, self._traits)
             if is_continuation:
                 raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
+        if is_continuation and relay.head and await relay.head.detect_dropped_newline(self._client):
+            raise NotResumableError("the engine's parser dropped the newline that begins the continuation")
         relay.finish_answer("" if token_id is None else await self._client.fetch_token_text([token_id]))
 
     async def _relay_opaque_answer(self) -> None:

@@ -14,7 +14,7 @@ from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.verifier import ContinuationOpening
-from spotmesh.agent.http_engine.endings import CallArguments, OutputTail
+from spotmesh.agent.http_engine.endings import CallArguments, OutputHead, OutputTail
 from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
 from spotmesh.agent.http_engine.tokenizer import is_conventional_special_token
 
@@ -71,6 +71,7 @@ class StreamRelay:
         # llama.cpp has one parser for streams and whole replies.
         has_two_parsers = request.fields.get("tools") and not (request.is_streaming or traits.has_timings)
         self._tail = OutputTail() if has_two_parsers and not traits.lacks_running_counts else None
+        self.head = OutputHead() if request.uses_token_ids and answer.prefix.content else None
         self._pending_piece: Piece | None = None
         """The latest text, while it may be the part of a token that precedes a stop string."""
         self._token_count = 0
@@ -176,6 +177,8 @@ class StreamRelay:
             self._opening.add_text(delta.get(CONTENT, ""))
             for call in delta.get("tool_calls", ()):
                 self._opening.add_call((call.get("function") or {}).get("name"))
+        if self.head:
+            self.head.add_event(delta, choice.token_ids or [])
         if self._tail:
             self._tail.add_event(delta, token_count, choice.token_ids or [])
         token_ids = (request.uses_token_ids and choice.token_ids) or ()

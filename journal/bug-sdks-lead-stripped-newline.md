@@ -1,0 +1,16 @@
+# A parser stripped the newline at a cut (sdks-lead-newline, partly fixed)
+
+**Found by.** An independent model tester, as a lead.
+
+**How it showed.** After a cut at the end of a line, two lines were joined, and the answer was complete.
+
+**Cause.** vLLM's `granite_thinking` and `ernie45` parsers strip newlines from the start of the content. For them, that is the start of the continuation.
+
+**Fix.** At the end of a continued chat, the agent detokenizes its first tokens. If they begin with a newline and its content does not, a
+stream ends with an error, and a non-streaming answer starts again.
+
+**Test.** `tests/http_engine/test_fidelity.py`, `test_continuation_whose_newline_the_parser_strips_is_never_complete`.
+
+**What remains.** Without token IDs, as with images or on the other two APIs, the agent cannot see the loss. That has a test that is expected to fail.
+
+**Cost.** One request to `/detokenize` after most resumed chats on vLLM.
