@@ -13,4 +13,4 @@ stream ends with an error, and a non-streaming answer starts again.
 
 **What remains.** Without token IDs, as with images or on the other two APIs, the agent cannot see the loss. That has a test that is expected to fail.
 
-**Cost.** One request to `/detokenize` after most resumed chats on vLLM.
+**Cost.** One request to `/detokenize` after a continuation on vLLM whose first token has no visible text.

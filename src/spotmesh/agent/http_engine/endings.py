@@ -44,7 +44,8 @@ class OutputHead:
 
     async def detect_dropped_newline(self, client: ServerClient) -> bool:
         """Some parsers strip newlines from the start of their content, even in a continuation."""
-        if not (self._token_ids and self._text.strip()) or self._text.startswith("\n"):
+        # No token is a newline followed by visible text.
+        if len(self._token_ids) < 2 or not self._text.strip() or self._text.startswith("\n"):
             return False
         return (await client.fetch_token_text(self._token_ids)).startswith("\n")
 
