@@ -24,6 +24,6 @@ bf54ba4 had 0.35 engines generating on average, against 1.65. At bc56f0f a rollo
 **Tests.** `test_long_hangs_that_all_engines_share_replace_each_at_most_once` and the three tests after it in `tests/controller/test_replacement.py`.
 On real processes, eight hangs of 9 s caused 26 launches and 20 terminations at bc56f0f, and now 6 and none. Without hangs there were 3 launches.
 
-**Cost.** A full fleet whose engines all keep hanging is replaced only by a rollout, even if new machines would work. As in every earlier version, an engine
+**Cost.** A full fleet whose engines all keep hanging, and that had no slot for a [successor to prove itself](bug-voters-1-hanging-majority.md), is replaced only by a rollout, even if new machines would work. As in every earlier version, an engine
 that generates for over 15 s between long hangs has recovered. If most engines hang like that, each hang starts successors that are then retired; otherwise see [holds-1](bug-holds-1-recurring-hang.md).
 The last two tests of that file show these limits, and are expected to fail.

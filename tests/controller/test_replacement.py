@@ -456,6 +456,30 @@ def test_long_hangs_that_are_shared_or_far_apart_replace_no_engine(start_world, 
     assert all(machine.is_running for machine in machines)
 
 
+@pytest.mark.parametrize("restarts_controllers", [False, True])
+def test_hanging_majority_of_a_full_fleet_is_replaced_once_a_successor_works(
+    start_world, restarts_controllers
+):
+    world = start_world(build_config(4, 1, min_ready_replicas=4, max_replicas=5))
+    world.run_for(45)
+    machines = world.list_machines()
+    for second in range(240):
+        set_fault(machines, "hang", is_faulty=second % 18 < 8)
+        world.run_for(1)
+        if second == 30 and restarts_controllers:
+            world.restart_controllers()
+    assert not any(machine.is_running for machine in machines)
+    assert world.holds_floor() and len(world.list_machines()) == 8
+
+
+def test_one_long_hang_of_most_of_a_full_fleet_ends_no_replica(start_world):
+    world = start_world(build_config(5, 1, min_ready_replicas=5, max_replicas=5))
+    world.run_for(45)
+    records = sorted(world.read_records(), key=lambda record: (record.created_at, record.slot_id))
+    machines = [item for item in world.list_machines() if item.identity.slot_id != records[-1].slot_id]
+    assert len(collect_machines_during_hangs(world, lambda: machines, lambda s: s < 8)) == 5
+
+
 @pytest.mark.xfail(reason="hangs-2: an engine has recovered after 15 s", strict=True, raises=AssertionError)
 def test_shared_long_hangs_that_are_over_15_s_apart_buy_successors_only_once(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=6))

@@ -172,6 +172,7 @@ class HealthMonitor:
             self._count_long_hangs(peers, now - LONG_HANG_RECOVERY_S) > len(peers) * 3 // 4
         )
         are_long_hangs_rare = 0 < 2 * self._count_long_hangs(peers, now - STABLE_UPTIME_S) <= len(peers)
+        do_new_engines_work = self._is_newest_peer_free_of_hangs(peers, records)
         serving = []
         for record, agent in suspects:
             is_recovering = record.slot_id in hung_since and now - agent.hung_at < HANG_RECOVERY_S
@@ -189,6 +190,8 @@ class HealthMonitor:
                 if now - agent.working_at >= LOSS_TIMEOUT_S:
                     self._record_long_hang(record.slot_id, agent, are_long_hangs_rare, now)
                 is_typical = are_long_hangs_shared or not is_below_peers
+                if do_new_engines_work and self._has_recurring_long_hangs(record.slot_id):
+                    is_typical = False
                 self._assess_hang(record, agent, is_fleet_full, is_typical, assessment, now)
             elif agent.is_ready(now) and record.slot_id not in assessment.missing:
                 serving.append((record, agent))
@@ -205,6 +208,17 @@ class HealthMonitor:
             and item.is_reporting(now)
             and now - item.state_since >= 2 * HUNG_SHARE_SMOOTHING_S
         ]
+
+    def _is_newest_peer_free_of_hangs(self, peers: list[Agent], records: Mapping[str, SlotRecord]) -> bool:
+        """That shows that successors do better, however many older engines hang."""
+        slot_ids = records.keys() & {item.report.identity.slot_id for item in peers}
+        newest_id = max(slot_ids, key=lambda key: (records[key].created_at, key), default=None)
+        return newest_id is not None and newest_id not in self._long_hang_at
+
+    def _has_recurring_long_hangs(self, slot_id: str) -> bool:
+        """Whether they have continued for so long that a peer with the same fault would have had one."""
+        duration_s = self._long_hang_at.get(slot_id, -math.inf) - self._hung_since[slot_id]
+        return duration_s >= 2 * LONG_HANG_RECOVERY_S
 
     def _count_long_hangs(self, agents: list[Agent], start_time: float) -> int:
         """Return how many of `agents` have had a long hang since `start_time`."""
