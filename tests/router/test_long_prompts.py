@@ -32,10 +32,11 @@ def test_batches_of_long_prompts_leave_replicas_for_another_keys_short_ones(tmp_
     assert compute_refused_share(attempts) == 0
 
 
+@pytest.mark.parametrize("has_reuse", [False, True])
 @pytest.mark.parametrize("replica_count", [1, 2, 20])
-def test_idle_fleet_takes_a_long_flex_prompt(tmp_path, replica_count):
+def test_idle_fleet_takes_a_long_flex_prompt(tmp_path, replica_count, has_reuse):
     with simulate_data_plane(tmp_path, replica_count, prefill_tokens_per_s=1000) as plane:
-        attempt = plane.send_request(plane.add_worker(has_reuse=True), 4000, service_tier="flex")
+        attempt = plane.send_request(plane.add_worker(has_reuse=has_reuse), 4000, service_tier="flex")
         plane.loop.run_for(5)
     assert attempt.outcome == "complete"
 
@@ -82,3 +83,14 @@ def test_cached_system_prompt_of_single_turns_causes_no_refusal(tmp_path, shared
         attempts = plane.send_requests(10, 0.01, send_cached_request)
         plane.loop.run_for(2)
     assert count_outcomes(attempts) == {"complete": 10}
+
+
+@pytest.mark.xfail(reason="prefills-3", raises=AssertionError, strict=True)
+def test_long_follow_ups_of_flex_conversations_leave_replicas_for_standard_requests(tmp_path):
+    with simulate_data_plane(tmp_path, 4, prefill_tokens_per_s=1000) as plane:
+        worker = plane.add_worker(has_reuse=True)
+        for token_count in (10, 4000):
+            for key in map(str, range(16)):
+                plane.send_request(worker, token_count, service_tier="flex", prompt_cache_key=key)
+            plane.loop.run_for(1)
+        assert compute_refused_share([plane.send_request(worker, api_key_id=1)]) == 0

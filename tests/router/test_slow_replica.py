@@ -10,9 +10,12 @@ def set_speed(replica, speed):
     replica.meter.speed = speed
 
 
-@pytest.mark.parametrize(("withheld_s", "slow_s", "is_moved"), [(0, 2, True), (15, 2, False), (15, 60, True)])
+@pytest.mark.parametrize(
+    ("withheld_s", "speed", "slow_s", "is_moved"),
+    [(0, 0.25, 2, True), (15, 0.25, 2, False), (15, 0.25, 60, True), (4, 0.6, 20, True)],
+)
 def test_move_off_a_slow_replica_weighs_the_withheld_output(
-    tmp_path, monkeypatch, withheld_s, slow_s, is_moved
+    tmp_path, monkeypatch, withheld_s, speed, slow_s, is_moved
 ):
     with simulate_data_plane(tmp_path, 2, tokens_per_s=20) as plane:
         worker = plane.add_worker()
@@ -31,7 +34,7 @@ def test_move_off_a_slow_replica_weighs_the_withheld_output(
                 ),
             )
         plane.loop.run_for(withheld_s)
-        set_speed(replica, 0.25)
+        set_speed(replica, speed)
         plane.loop.run_for(slow_s)
         set_speed(replica, 1.0)
         plane.loop.run_for(60)

@@ -255,7 +255,10 @@ class Balancer:
                 return link
         if request.is_flex and len(self.links) > SAMPLE_SIZE:
             # Flex is refused most of the time, and a search of all links for each refusal would be costly.
-            return None
+            if links is self.links:
+                return None
+            # No worker's credit may cover a long prompt.
+            links = sample
         links = [link for link in links if link is not failed_link] if failed_link else links
         return self._search_links(links, request, duration_s, elapsed_s)
 
@@ -270,7 +273,7 @@ class Balancer:
             return self.links
         if self._long_flex_links is None:
             spare_count = len(self.links) * (1 - self._stream_utilization)
-            self._long_flex_links = sorted(self.links, key=_get_flex_rank)[: max(1, int(spare_count / 2))]
+            self._long_flex_links = sorted(self.links, key=_get_flex_rank)[: max(1, round(spare_count / 2))]
         return self._long_flex_links
 
     def _search_links(

@@ -25,6 +25,8 @@ class LinkHealth:
         """Since the last output for any stream."""
         self.stalled_s = 0.0
         self.accumulated_delay_s = 0.0
+        self.slow_s = 0.0
+        """The time during which that delay has accumulated."""
         self.outage_index: int | None = None
         """Numbers the current stall or loss among those that the worker has seen."""
         self.failure_count = 0
@@ -55,6 +57,7 @@ class LinkHealth:
             self.outage_index = None
         delay_share = 1.0 if self.is_ejected else 1 - self._load.relative_speed
         self.accumulated_delay_s = self.accumulated_delay_s + interval_s * delay_share if delay_share else 0.0
+        self.slow_s = self.slow_s + interval_s if delay_share else 0.0
 
 
 def update_ejections(links: Collection[LinkHealth], interval_s: float) -> None:

@@ -231,15 +231,16 @@ class Resumer:
         return failures.is_cause_of_outage(index)
 
     def _is_worth_prefill(self, stream: Stream, link: ReplicaLink) -> bool:
-        """Leave once slowness has cost as much as the move would: at worst twice the delay of hindsight.
+        """Leave once slowness has cost as much as a move at its start would have.
 
-        A move costs a cold prefill, and the output that the agent has withheld is generated again.
+        A move costs a cold prefill, and the output that the agent withheld before the slowdown. Later output
+        does not count, or a stream would never leave a replica at half speed.
         """
         token_count = stream.request.prompt_token_count + stream.token_count
-        delay_s = link.health.accumulated_delay_s
+        health = link.health
         may_be_withheld = stream.is_served or not stream.request.is_streaming
-        withheld_s = max(0.0, link.get_silent_s(stream) - delay_s) if may_be_withheld else 0.0
-        return delay_s > link.load.estimate_prefill_s(token_count) + withheld_s
+        withheld_s = max(0.0, link.get_silent_s(stream) - health.slow_s) if may_be_withheld else 0.0
+        return health.accumulated_delay_s > link.load.estimate_prefill_s(token_count) + withheld_s
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
         """In a shortage, a slow replica keeps its streams: the slack is for those that have none."""
