@@ -31,6 +31,7 @@ class Routers:
         open_streams=None,
         stream_slowdown=1.0,
         cached_share=0.0,
+        refusal_code="over_capacity",
     ):
         """Each refused request is retried `retries` times. Return the estimates, one per second."""
         admitted = rate if admitted is None else admitted
@@ -48,6 +49,7 @@ class Routers:
                     attempt_count=attempt_count,
                     admitted_count=admitted,
                     refused_count=attempt_count - admitted,
+                    refusal_counts={refusal_code: attempt_count - admitted},
                     prompt_token_count=100 * attempt_count,
                     sampled_ids=ids + ids[admitted // ID_SAMPLE_PERIOD :] * retries,
                     ttft_counts=[],
@@ -223,3 +225,9 @@ def test_ramp_is_forecast_within_90_seconds():
     true_demand, estimate, forecast = np.median(samples, axis=0)
     assert estimate == pytest.approx(true_demand, rel=0.02)
     assert forecast > 1.1 * true_demand
+
+
+def test_new_ids_that_a_recovered_ledger_refuses_neither_raise_nor_lower_the_demand(routers):
+    estimates = routers.report_for(60, rate=20 * RATE, admitted=0, refusal_code="request_id_expired")
+    assert estimates == pytest.approx([OFFERED_STREAMS] * 60, rel=0.05)
+    assert routers.report_for(60, rate=RATE // 2)[-1] == pytest.approx(OFFERED_STREAMS / 2, rel=0.05)

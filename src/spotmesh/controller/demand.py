@@ -33,6 +33,8 @@ MAX_REPORT_GAP_S = 2.0
 RECOVERY_S = WINDOW_S + 5.0
 """After a gap in its reports, a router reads the requests that queued during the gap and reports them as
 current. It counts as silent for this long, until that burst has left its window."""
+EXPIRED_SHARE = 0.05
+"""Of a router's attempts. With more IDs refused after a ledger's recovery, the demand is held."""
 MAX_RECOVERY_S = 60.0
 """A router whose gaps continue for this long is counted again, so that demand cannot freeze."""
 ID_RETENTION_S = 60.0
@@ -103,13 +105,21 @@ def _get_stream_count(demand: Demand) -> float:
     return demand.stream_count
 
 
+def _count_expired_ids(report: DemandReport) -> int:
+    """A recovered ledger refuses these. Clients retry with new IDs, so the count is no measure of demand."""
+    return min(report.refusal_counts.get("request_id_expired", 0), report.refused_count)
+
+
 def _are_clients_blocked(reports: Sequence[DemandReport]) -> bool:
     """Whether requests may fail before a router counts them.
 
     A load balancer moves clients from an unready router to a ready one, but not from an expired certificate.
     """
     is_outage = bool(reports) and all(report.unready_reason for report in reports)
-    return is_outage or any(report.certificate_error for report in reports)
+    return is_outage or any(
+        report.certificate_error or _count_expired_ids(report) > EXPIRED_SHARE * report.attempt_count
+        for report in reports
+    )
 
 
 def compute_stream_slowdown(loads: Sequence[tuple[int, float]], rated_streams: float) -> float:
@@ -320,7 +330,7 @@ class DemandEstimator:
             )
             for report, first_count in window.reports:
                 totals.admitted += report.admitted_count * weight
-                totals.refused += report.refused_count * weight
+                totals.refused += (report.refused_count - _count_expired_ids(report)) * weight
                 totals.prompt_tokens += report.prompt_token_count * weight
                 totals.sampled_attempts += len(report.sampled_ids) * weight
                 totals.sampled_first_attempts += first_count * weight
