@@ -94,3 +94,31 @@ def test_long_follow_ups_of_flex_conversations_leave_replicas_for_standard_reque
                 plane.send_request(worker, token_count, service_tier="flex", prompt_cache_key=key)
             plane.loop.run_for(1)
         assert compute_refused_share([plane.send_request(worker, api_key_id=1)]) == 0
+
+
+@pytest.mark.xfail(reason="prefills-5", raises=AssertionError, strict=True)
+def test_flex_requests_with_a_cached_long_prefix_use_every_idle_replica(tmp_path):
+    def send_request(**fields):
+        contents = ["word" * 800, str(random.random())]
+        messages = [{"role": "system", "content": contents[0]}, {"role": "user", "content": contents[1]}]
+        return plane.send_request(worker, messages=messages, **fields)
+
+    with simulate_data_plane(tmp_path, 4, prefill_tokens_per_s=1000, tokens_per_s=1) as plane:
+        worker = plane.add_worker(has_reuse=True)
+        plane.send_requests(16, 1, send_request)
+        plane.send_requests(40, 0.5, lambda: send_request(service_tier="flex", max_tokens=60))
+        assert all(replica.stream_count for replica in plane.replicas)
+
+
+@pytest.mark.parametrize(
+    "flex_requests_per_s",
+    [0.1, pytest.param(60, marks=pytest.mark.xfail(reason="prefills-6", raises=AssertionError, strict=True))],
+)
+def test_flex_prompts_below_the_queue_target_cause_no_standard_refusal(tmp_path, flex_requests_per_s):
+    with simulate_data_plane(tmp_path, 4, prefill_tokens_per_s=1000) as plane:
+        worker = plane.add_worker()
+        plane.schedule_load(
+            flex_requests_per_s, 40, lambda: plane.send_request(worker, 450, service_tier="flex")
+        )
+        attempts = plane.send_requests(40, 1, lambda: plane.send_request(worker, 800, api_key_id=1))
+    assert compute_refused_share(attempts) == 0
