@@ -26,7 +26,8 @@ gave. Tests are in `tests/http_engine`, in `test_fidelity.py` unless stated.
 | The last item of an incomplete response is `completed` | Fixed (apis-6) | `test_call_that_the_limit_or_the_context_truncates_is_incomplete` |
 | Handover on a notice | Right on all four APIs | `test_handover.py`. On real llama.cpp and separate processes, 7 of 22 streams were handed over, at least one per API, and all 22 had the engine's own text and count. In a later run with 15 handovers, again on each API, all 118 valid answers had the whole text. Five with tools counted 2 more tokens: the parser trims the first space, and that test model then needs three tokens for the word |
 | A server that hides truncation rejects the limit that the agent adds | **A bug, fixed:** the request is sent again without it | `test_limit_that_only_prevents_a_hidden_truncation_is_dropped_if_the_server_rejects_it` |
-| SGLang reports an abort as `end_turn` on /v1/messages | **A bug, open** (answers-8) | Its source |
+| SGLang reports an abort as `end_turn` on /v1/messages | **A bug, open** (answers-8) | Real SGLang |
+| llama.cpp omits `message_start` if the first token is part of a character | Passed on, so Anthropic's SDK sees what it would from the server itself. Not changed | The omission on real llama.cpp |
 | Harmony models | **A bug in a probe, fixed** (answers-9). Their streams are sealed | The source of vLLM and SGLang, and real llama.cpp |
 
 ## The tests of the fixes

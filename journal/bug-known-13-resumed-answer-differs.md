@@ -53,7 +53,7 @@ a frequency penalty of 1, 2 of 6 cuts gave another answer before. Now the 3 at t
 It also takes a default from the model's files, except on /v1/completions, and reports it nowhere. vLLM's probe cannot see it, since SGLang
 adds the bias last and does not penalize the prompt. Its log probabilities include the penalty, so the agent forces a token to repeat, and
 compares its margin with that under `repetition_penalty: 1`. On SGLang 1.0.2, run on a CPU with PyTorch's kernels and SmolLM2-135M, a penalty of 1.05 moved the margin
-by 1.2, one of 1.01 by 0.25, and the prefix cache by 0.06.
+by 1.2, one of 1.01 by 0.25, and the prefix cache by 0.06. With a default of 1.05 in float32, 4 of 6 cuts at temperature 0 gave another answer before, and none now.
 
 **What remains.** That probe misses the default of a server that refuses log probabilities or `logit_bias`, as under some kinds of
 speculative decoding. In a continuation from text, the tags around the reasoning get no bias.

@@ -59,6 +59,9 @@ Request fields are harmless unless listed as constraining, and startup probes re
 | llama.cpp | 227 | 0 | 158 | 69 | 0 |
 | llama.cpp, repeated at 59231b6 | 227 | 0 | 173 | 54 | 0 |
 | vLLM | 229 | 0 | 179 | 48 | 2 |
+| llama.cpp in F32, eight at a time, at db8745b | 227 | 0 | 227 | 0 | 0 |
+
+The F32 run took 47 minutes on three cores. Seven of its continuations were cut again, probably by the proxy's own timeout of 300 s.
 
 Other wording comes from arithmetic that varies with the batch. vLLM's schema answers are withheld and start again from the
 unchanged request, and 29 of those 30 differ too. In the repeated run, 31 of llama.cpp's 34 schema answers differ, though 10 uncut ones

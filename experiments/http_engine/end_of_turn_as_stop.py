@@ -13,7 +13,7 @@ END_OF_TURN = "<|im_end|>"
 
 
 def post_json(path, **fields):
-    body = json.dumps({"model": "coder", **fields}).encode()
+    body = json.dumps(fields if path == "/abort_request" else {"model": "coder", **fields}).encode()
     request = urllib.request.Request(sys.argv[1] + path, body, {"Content-Type": "application/json"})
     with urllib.request.urlopen(request) as reply:
         return json.loads(reply.read() or "null")
