@@ -14,4 +14,4 @@ setting. The probe detects it: the template renders continued reasoning, and the
 **What remains.** By reading, SGLang without a reasoning parser, and vLLM without one where it cannot continue from token IDs, render such
 a prefix in the same way. Neither was tried.
 
-**Cost.** The pause of a replay, or an error if it differs. Streams of the other two APIs do not resume under that setting.
+**Cost.** The pause of a replay, or an error if it differs. Streams of the other two APIs do not resume where that setting applies (parsers-3).

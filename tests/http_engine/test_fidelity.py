@@ -233,6 +233,13 @@ async def test_content_that_may_be_reasoning_is_never_continued(is_default, fiel
         ).is_sealed == is_raw
 
 
+@pytest.mark.parametrize(("endpoint", "can_reason"), [("messages", True), ("responses", False)])
+async def test_reasoning_format_without_an_effect_does_not_prevent_a_resume(endpoint, can_reason):
+    async with open_server(is_vllm=False, script="So it is") as (server, engine):
+        engine.traits = replace(engine.traits, has_timings=True, continues_reasoning=can_reason)
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, reasoning_format="none"))
+
+
 @pytest.mark.parametrize("is_baseline", [False, True])
 @pytest.mark.parametrize("limit", [None, 7])
 async def test_message_counts_its_tokens_although_a_stream_of_one_token_has_no_count(is_baseline, limit):

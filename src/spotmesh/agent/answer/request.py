@@ -143,7 +143,8 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
 def returns_raw_reasoning(fields: JsonObject, traits: EngineTraits) -> bool:
     """Return whether the content may be reasoning. A template would render it after a closed block."""
     name = fields.get("reasoning_format")
-    return traits.has_raw_reasoning if name is None else name == "none" and traits.has_timings
+    can_reason = traits.has_raw_reasoning or traits.continues_reasoning or traits.reasons_by_default
+    return traits.has_raw_reasoning if name is None else name == "none" and traits.has_timings and can_reason
 
 
 def get_single_prompt(fields: JsonObject) -> Any:

@@ -53,7 +53,8 @@ class OutputHead:
 class OutputTail:
     """The last event with output, the tokens from there on, and which calls have arguments."""
 
-    def __init__(self) -> None:
+    def __init__(self, prefix_content: str) -> None:
+        self._content_parts = [prefix_content]
         self._text = ""
         self._token_ids: list[int] = []
         self._silent_token_count = 0
@@ -65,18 +66,23 @@ class OutputTail:
             self._call_indexes.update(call.get("index") for call in delta.get("tool_calls", ()))
             self._argument_indexes.update(index for index, text in list_arguments(delta) if text)
             self._text = "".join(text for label, text in delta.items() if label in TEXT_LABELS)
+            self._content_parts.append(delta.get(CONTENT, ""))
             self._token_ids, self._silent_token_count = [], 0
         else:
             self._silent_token_count += token_count
         self._token_ids += token_ids
 
     async def detect_dropped_text(self, client: ServerClient) -> bool:
-        """Return whether the parser took text for a call, but found no call or no arguments in it.
+        """Return whether the parser may have missed a call, or dropped text that it took for one.
 
         The answer must have ended with the end-of-turn token, which has no text.
         """
         if self._call_indexes:
             return self._call_indexes != self._argument_indexes
+        # llama3_json finds a call anywhere in a whole reply, but only at the start of a stream.
+        content = "".join(self._content_parts)
+        if '"name"' in content and ('"parameters"' in content or '"arguments"' in content):
+            return True
         if len(self._token_ids) < 2:
             return self._silent_token_count > 1
         text = await client.fetch_token_text(self._token_ids[:-1])

@@ -212,10 +212,10 @@ class Exchange:
         return token_count
 
     def _create_opening(self) -> ContinuationOpening | None:
-        """llama.cpp's parser reads the prefix. A stop string that the server removes has no text either."""
+        """llama.cpp's parser reads the prefix. Except on vLLM, a stop string has no text either."""
         request = self._request
         tools = request.is_chat and self._answer.prefix.content and request.fields.get("tools")
-        hides_stop_text = request.stop_strings and not request.removes_stop_text
+        hides_stop_text = request.stop_strings and not self._traits.delays_text_for_stop
         return (
             ContinuationOpening(tools)
             if tools and not (self._traits.has_timings or hides_stop_text)

@@ -70,7 +70,9 @@ class StreamRelay:
         self._arguments = CallArguments()
         # llama.cpp has one parser for streams and whole replies.
         has_two_parsers = request.fields.get("tools") and not (request.is_streaming or traits.has_timings)
-        self._tail = OutputTail() if has_two_parsers and not traits.lacks_running_counts else None
+        self._tail = (
+            OutputTail(answer.prefix.content) if has_two_parsers and not traits.lacks_running_counts else None
+        )
         self.head = OutputHead() if request.uses_token_ids and answer.prefix.content else None
         self._pending_piece: Piece | None = None
         """The latest text, while it may be the part of a token that precedes a stop string."""

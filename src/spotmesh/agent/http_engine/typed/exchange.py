@@ -56,7 +56,8 @@ def can_continue(endpoint: Endpoint, fields: JsonObject, traits: EngineTraits) -
         # A continuation would repeat the random draws of the answer's start.
         or (endpoint == "messages" and traits.has_fixed_seed and fields.get("temperature") != 0)
         or loses_sampler_state(fields, traits)
-        or returns_raw_reasoning(fields, traits)
+        # llama.cpp ignores reasoning_format on /v1/messages.
+        or returns_raw_reasoning({} if endpoint == "messages" else fields, traits)
         or get_output_penalty(fields, traits, "frequency_penalty")
     )
 

@@ -1,0 +1,18 @@
+# A non-streaming reply lacked a call after text, or text after a call (parsers-4, partly fixed)
+
+**Found by.** An independent model tester.
+
+**How it showed.** On vLLM with `llama3_json`, a call after text arrived as text. With `hermes`, an unparsable call after a valid one was
+dropped, where vLLM returns both as text.
+
+**Cause.** The reply is assembled from a stream, and vLLM has another parser for whole replies.
+
+**Fix.** An answer whose text has the keys of a call in JSON is generated again and passes through whole.
+
+**Test.** `tests/http_engine/test_leading_calls.py`, `test_whole_reply_whose_text_spells_a_call_is_left_to_the_parser_of_whole_replies`.
+
+**What remains.** Tokens without output follow every call, and the agent does not know a parser's closing markup. So it does not see text
+that is dropped there. That has a test that is expected to fail. Passing every non-streaming chat with tools through whole would end all
+such differences, but none could resume or show its progress. That was not tried.
+
+**Cost.** A non-streaming answer with tools that only shows such JSON is generated twice.
