@@ -7,7 +7,7 @@
 **Cause.** A hang was forgotten after 15 s, and the policy's choice of surplus does not see hung time.
 
 **Fix.** After a second hang of 5 s within 5 minutes, the replica is replaced like a slow one: it serves until the others meet the target, and is then drained.
-This is rate-limited, and applies only while at most half of the engines have had such a hang, because successors would share a common fault.
+This is rate-limited, needs a [free slot](bug-voters-3-drain-without-successor.md), and applies only while at most half of the engines have had such a hang, because successors would share a common fault.
 
 **Test.** `test_engine_with_recurring_long_hangs_is_replaced_instead_of_a_healthy_one` in `tests/controller/test_replacement.py`, and the test after it.
 The tester's script now shows one launch, the faulty machine retired, and no late miss of the floor.

@@ -480,6 +480,14 @@ def test_one_long_hang_of_most_of_a_full_fleet_ends_no_replica(start_world):
     assert len(collect_machines_during_hangs(world, lambda: machines, lambda s: s < 8)) == 5
 
 
+def test_full_fleet_keeps_an_engine_that_recovered_from_two_hangs(start_world):
+    world = start_world(build_config(4, 1, min_ready_replicas=2, max_replicas=4, load_time_s=60))
+    world.run_for(45)
+    machines = world.list_machines()
+    collect_machines_during_hangs(world, lambda: machines[:1], lambda s: s < 7 or 70 <= s < 77)
+    assert world.list_machines() == world.list_ready_machines() == machines
+
+
 @pytest.mark.xfail(reason="hangs-2: an engine has recovered after 15 s", strict=True, raises=AssertionError)
 def test_shared_long_hangs_that_are_over_15_s_apart_buy_successors_only_once(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=6))

@@ -188,7 +188,10 @@ class HealthMonitor:
             elif is_recovering or (agent.is_hung and is_failing):
                 self._hung_since[record.slot_id] = hung_since.get(record.slot_id, agent.working_at)
                 if now - agent.working_at >= LOSS_TIMEOUT_S:
-                    self._record_long_hang(record.slot_id, agent, are_long_hangs_rare, now)
+                    # A full fleet would drain it before its successor starts, which costs more than a hang.
+                    self._record_long_hang(
+                        record.slot_id, agent, are_long_hangs_rare and not is_fleet_full, now
+                    )
                 is_typical = are_long_hangs_shared or not is_below_peers
                 if do_new_engines_work and self._has_recurring_long_hangs(record.slot_id):
                     is_typical = False
@@ -226,14 +229,9 @@ class HealthMonitor:
             self._long_hang_at.get(item.report.identity.slot_id, -math.inf) > start_time for item in agents
         )
 
-    def _record_long_hang(self, slot_id: str, agent: Agent, are_long_hangs_rare: bool, now: float) -> None:
+    def _record_long_hang(self, slot_id: str, agent: Agent, is_replaceable: bool, now: float) -> None:
         is_repeated = self._long_hang_at.get(slot_id, math.inf) < agent.working_at
-        if (
-            is_repeated
-            and are_long_hangs_rare
-            and slot_id not in self._repeated_hang_ids
-            and self._take_token()
-        ):
+        if is_repeated and is_replaceable and slot_id not in self._repeated_hang_ids and self._take_token():
             self._repeated_hang_ids.add(slot_id)
         self._long_hang_at[slot_id] = now
 
