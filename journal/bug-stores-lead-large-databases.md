@@ -12,14 +12,15 @@ copied the database, and then stopped both members.
 
 **Cause.** A learner is promoted once its log has caught up. etcd then answers no Raft message until it has loaded the database, so a store of two voters has no leader.
 
-**Fix.** A supervisor reports that its etcd has caught up but not yet answered. The limit is then 10 minutes. The same run had a quorum after one copy and 60 s of loading.
+**Fix.** A supervisor reports the size of a database that its etcd has received, until that first answers. The limit grows by 1 s per 10 MB.
+A fixed 10 minutes caused [voters-2](bug-voters-2-hang-while-voter-loads.md). The same run had a quorum after one copy and 60 s of loading.
 
 **Rejected.** Promoting only a learner that answers: it adds 6 s to every restart, and a learner that loads looks stalled. Waiting without a limit: a member that is
 cut off at that moment never answers.
 
 **Test.** `test_restart_waits_for_a_second_voter_that_loads_a_large_database` in `tests/store/test_member_faults.py`.
 
-**Cost.** If the peer connection fails for good during the load, the store restarts after 10 minutes instead of 15 s.
+**Cost.** If the peer connection fails for good during the load, the store restarts later by 100 s per GB.
 
 ## The leader defragments
 

@@ -279,8 +279,12 @@ def test_leader_keeps_running_through_a_long_defragmentation(monkeypatch, is_mem
     run_world(0, operate)
 
 
-@pytest.mark.parametrize(("load_time_s", "seed_count"), [(200, 1), (3600, 2)])
-def test_restart_waits_for_a_second_voter_that_loads_a_large_database(monkeypatch, load_time_s, seed_count):
+@pytest.mark.parametrize(
+    ("database_bytes", "load_time_s", "seed_count"), [(4 << 30, 200, 1), (4 << 30, 3600, 2), (1 << 20, 40, 2)]
+)
+def test_restart_waits_for_a_second_voter_that_loads_a_large_database(
+    monkeypatch, database_bytes, load_time_s, seed_count
+):
     """Like etcd, it answers neither calls nor Raft messages from its promotion until it has loaded."""
     get_status, promote_learner, loading_ids = FakeNode.get_status, FakeNode.promote_learner, set()
 
@@ -307,6 +311,7 @@ def test_restart_waits_for_a_second_voter_that_loads_a_large_database(monkeypatc
         await world.kill_all_members()
         writes = list(world.acknowledged)
         monkeypatch.setattr(FakeNode, "get_status", get_status_once_loaded)
+        monkeypatch.setattr(FakeNode, "count_snapshot_bytes", lambda *_: asyncio.sleep(0, database_bytes))
         monkeypatch.setattr(FakeNode, "add_learner", add_slow_learner)
         monkeypatch.setattr(FakeNode, "promote_learner", promote_and_block)
         for name in world.names:

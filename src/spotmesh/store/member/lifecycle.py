@@ -40,8 +40,8 @@ SHUTDOWN_GRACE_PERIOD_S = 3.0
 # Limits count passes instead of seconds, so that a paused supervisor does not blame its peers.
 MAX_UNREACHABLE_PASSES = 8
 MAX_LEADERLESS_PASSES = 60
-LOADING_PASS_WEIGHT = 0.025
-"""What a leaderless pass counts for while a member loads its database, which then has 10 minutes."""
+MIN_LOADED_BYTES_PER_PASS = 10e6 * POLL_INTERVAL_S
+"""While a member loads its database, MAX_LEADERLESS_PASSES is extended by the time that takes at 10 MB/s."""
 OPERATOR_HOLD_PASSES = 100
 """After an operator's stop request, a member does not seed by itself for this long, at least 5 s."""
 
@@ -347,18 +347,23 @@ class Lifecycle:
         if status and status.is_leader and status.view.term < self._leader_term:
             # A leader that is blocked in a write never steps down.
             status = replace(status, is_leader=False, has_leader=False)
-        self.report = replace(self.report, status=status, is_loading=self.report.is_loading and not status)
+        self.report = replace(
+            self.report, status=status, loading_bytes=0 if status else self.report.loading_bytes
+        )
         return status
 
     async def _maintain_etcd(self, member_id: int, start_index: int) -> None:
         """Keep the report current, also while _coordinate_members waits for a slow peer."""
         # The disk is read because a learner that catches up from a snapshot answers no call for over 6 s:
         # it waits to apply its own first proposal, which that snapshot already contains.
+        byte_count = 0
         while (index := await self._node.read_last_index(member_id)) < start_index:
-            progress = index + await self._node.count_snapshot_bytes(member_id)
-            self.report = replace(self.report, progress=progress)
+            byte_count = await self._node.count_snapshot_bytes(member_id)
+            self.report = replace(self.report, progress=index + byte_count)
             await asyncio.sleep(FAST_INTERVAL_S)
-        self.report = replace(self.report, is_caught_up=True, is_loading=True)
+        # A count is 0 if etcd renames the file meanwhile.
+        byte_count = max(byte_count, await self._node.count_snapshot_bytes(member_id))
+        self.report = replace(self.report, is_caught_up=True, loading_bytes=byte_count)
         while True:
             status = await self._refresh_status()
             if status and not status.is_learner and not status.is_gated:
@@ -414,7 +419,8 @@ class Lifecycle:
             )
             # A seed may replay its log for minutes before it first answers.
             is_seeding = not has_voted and len(view.members) == 1
-            weight = LOADING_PASS_WEIGHT if any(item.is_loading for item in reports.values()) else 1
+            loading_passes = max(item.loading_bytes for item in reports.values()) / MIN_LOADED_BYTES_PER_PASS
+            weight = MAX_LEADERLESS_PASSES / (MAX_LEADERLESS_PASSES + loading_passes)
             leaderless_passes = leaderless_passes + weight if is_stuck and not is_seeding else 0
             if leaderless_passes > MAX_LEADERLESS_PASSES:
                 return "all supervisors are reachable, but no leader was elected"

@@ -132,8 +132,8 @@ class Report(msgspec.Struct, frozen=True):
     """The last generation that this supervisor failed to seed."""
     member_addresses: dict[str, str] = {}
     """Each supervisor_address in this supervisor's configuration. Empty up to ce442ee."""
-    is_loading: bool = False
-    """etcd has caught up, but has not answered yet. As a voter, it can hold up elections until then."""
+    loading_bytes: int = 0
+    """The database's size from the catch-up until etcd first answers. Loading it can delay an election."""
     is_stalled: bool = False
     """etcd reports a leader, but keeps failing linearizable reads."""
 
