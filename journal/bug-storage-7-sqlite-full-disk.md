@@ -15,4 +15,5 @@ log. The first write that does not fit shrinks the change log to 64 KiB. The led
 
 **Costs and limits.** One `statvfs` per write, and a checkpoint on a nearly full disk. If another program takes all the
 space at once, an operator must free some. With the fix, the original script's 51,082 IDs no longer filled its disk,
-which it reports as a harness error.
+which it reports as a harness error. A copy with a 3 MiB disk and a retention of 150 s filled it with 24,373 IDs, and the
+ledger resumed by itself 89 s later.
