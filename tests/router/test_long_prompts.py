@@ -122,3 +122,16 @@ def test_flex_prompts_below_the_queue_target_cause_no_standard_refusal(tmp_path,
         )
         attempts = plane.send_requests(40, 1, lambda: plane.send_request(worker, 800, api_key_id=1))
     assert compute_refused_share(attempts) == 0
+
+
+@pytest.mark.parametrize(
+    "replica_count",
+    [8, pytest.param(9, marks=pytest.mark.xfail(reason="prefills-4", raises=AssertionError, strict=True))],
+)
+def test_idle_fleet_takes_a_medium_flex_prompt_beyond_a_workers_credit(tmp_path, replica_count):
+    with simulate_data_plane(tmp_path, replica_count, prefill_tokens_per_s=1000) as plane:
+        workers = [plane.add_worker() for _ in range(6)]
+        plane.loop.run_for(3)
+        attempt = plane.send_request(workers[0], 450, service_tier="flex")
+        plane.loop.run_for(2)
+    assert attempt.outcome == "complete"

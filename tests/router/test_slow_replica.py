@@ -5,6 +5,17 @@ import pytest
 from tests.support.simulated_data_plane import simulate_data_plane
 
 
+def withhold_output(monkeypatch, replica):
+    # As during a tool call, the agent counts the engine's tokens but forwards none.
+    (generation,) = replica.sessions[0].generations.values()
+    record_tokens = type(generation).record_tokens
+    monkeypatch.setattr(
+        type(generation),
+        "record_tokens",
+        lambda each, count, source: record_tokens(each, count, None if each is generation else source),
+    )
+
+
 def set_speed(replica, speed):
     replica.engine.set_speed(speed)
     replica.meter.speed = speed
@@ -23,16 +34,7 @@ def test_move_off_a_slow_replica_weighs_the_withheld_output(
         plane.loop.run_for(1)
         (replica,) = [each for each in plane.replicas if each.stream_count]
         if withheld_s:
-            # As during a tool call, the agent counts the engine's tokens but forwards none.
-            (generation,) = replica.sessions[0].generations.values()
-            record_tokens = type(generation).record_tokens
-            monkeypatch.setattr(
-                type(generation),
-                "record_tokens",
-                lambda each, count, source: record_tokens(
-                    each, count, None if each is generation else source
-                ),
-            )
+            withhold_output(monkeypatch, replica)
         plane.loop.run_for(withheld_s)
         set_speed(replica, speed)
         plane.loop.run_for(slow_s)
@@ -60,3 +62,17 @@ def test_short_silence_moves_only_a_stream_that_awaits_its_first_token(
         plane.loop.run_for(10)
     assert attempt.outcome == "complete"
     assert worker.counters.totals["resumes"] == is_moved
+
+
+@pytest.mark.xfail(reason="prefills-7", raises=AssertionError, strict=True)
+def test_move_of_a_whole_reply_discards_no_more_time_than_staying_would_cost(tmp_path, monkeypatch):
+    with simulate_data_plane(tmp_path, 2, tokens_per_s=20) as plane:
+        worker = plane.add_worker()
+        attempt = plane.send_request(worker, max_tokens=600)
+        plane.loop.run_for(0.5)
+        (replica,) = [each for each in plane.replicas if each.stream_count]
+        withhold_output(monkeypatch, replica)
+        plane.loop.run_for(8)
+        set_speed(replica, 0.6)
+        plane.loop.run_for(60)
+    assert attempt.duration_s <= 8.5 + 21.5 / 0.6 + 1
