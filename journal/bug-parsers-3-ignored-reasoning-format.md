@@ -1,4 +1,4 @@
-# `reasoning_format: none` prevented resumes where it has no effect (parsers-3)
+# `reasoning_format: none` prevented resumes where it has no effect (parsers-3, partly fixed)
 
 **Found by.** An independent model tester, as a regression of the fix of sdks-6.
 
@@ -10,4 +10,4 @@
 
 **Test.** `tests/http_engine/test_fidelity.py`, `test_reasoning_format_without_an_effect_does_not_prevent_a_resume`.
 
-**Cost.** It still counts with `enable_thinking: false`, since a template may ignore that.
+**Cost.** It still counts with `enable_thinking: false`, since a template may ignore that. That has a test that is expected to fail.

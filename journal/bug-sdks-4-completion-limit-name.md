@@ -6,8 +6,9 @@
 
 **Cause.** vLLM ignores that field on /v1/completions. The agent took it for the limit, as llama.cpp does.
 
-**Fix.** The agent sends it as `max_tokens`, as it does `n_predict`.
+**Fix.** The agent sends it as `max_tokens`, as it does `n_predict`. If the request has both, the one that the server prefers
+applies. A first version let it override `max_tokens` on vLLM too, which could raise a client's limit.
 
 **Test.** `tests/http_engine/test_fidelity.py`, `test_completion_has_the_same_limit_after_a_cut_under_either_name`.
 
-**Cost.** On vLLM, that field now takes effect there.
+**Cost.** On vLLM, that field now takes effect in a completion without `max_tokens`.

@@ -240,6 +240,14 @@ async def test_reasoning_format_without_an_effect_does_not_prevent_a_resume(endp
         await check_every_cut(server, engine, endpoint, build_body(endpoint, reasoning_format="none"))
 
 
+@pytest.mark.xfail(reason="parsers-3", raises=AssertionError, strict=True)
+async def test_reasoning_format_does_not_seal_a_response_whose_thinking_is_disabled():
+    body = build_body("responses", reasoning_format="none", chat_template_kwargs={"enable_thinking": False})
+    async with open_server(is_vllm=False, script="So it is") as (_, engine):
+        engine.traits = replace(engine.traits, has_timings=True)
+        assert not (await run_attempts(engine, "responses", body)).is_sealed
+
+
 @pytest.mark.parametrize("is_baseline", [False, True])
 @pytest.mark.parametrize("limit", [None, 7])
 async def test_message_counts_its_tokens_although_a_stream_of_one_token_has_no_count(is_baseline, limit):
@@ -363,15 +371,17 @@ async def test_configured_limit_bounds_a_request_without_one(
     assert assemble_answer(endpoint, decode_answer(generation))[2] == (10, expected_count)
 
 
-@pytest.mark.parametrize("max_tokens", [None, 20])
+@pytest.mark.parametrize(("max_tokens", "expected_count"), [(None, 10), (20, 20), (8, 8)])
 @pytest.mark.parametrize("cut_count", [7, 15])
-async def test_completion_has_the_same_limit_after_a_cut_under_either_name(max_tokens, cut_count):
+async def test_completion_has_the_same_limit_after_a_cut_under_either_name(
+    max_tokens, expected_count, cut_count
+):
     body = build_body("completions", max_tokens=max_tokens, max_completion_tokens=10)
     async with open_server(is_vllm=True, script=" a" * 100) as (server, engine):
         server.cut_counts = [cut_count]
         generation = await run_attempts(engine, "completions", body)
     message, _, usage = assemble_answer("completions", decode_answer(generation))
-    assert (message["content"], usage[1]) == (" a" * 10, 10)
+    assert (message["content"], usage[1]) == (" a" * expected_count, expected_count)
 
 
 @pytest.mark.parametrize("cut_count", [4, 9])

@@ -91,7 +91,7 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         raise RequestRejectedError(404, f"This engine does not serve /v1/{start.endpoint}.")
     fields = decode_fields(start.body)
     is_chat, is_streaming = start.endpoint == "chat", fields.get("stream") is True
-    _normalize_token_limit(fields, is_chat, max_tokens)
+    _normalize_token_limit(fields, traits, is_chat, max_tokens)
     options = fields.get("stream_options") or {}
     if not isinstance(options, dict):
         raise RequestRejectedError(400, "stream_options must be an object.")
@@ -171,13 +171,16 @@ def _can_extend_messages(fields: JsonObject, has_prefill: bool) -> bool:
     )
 
 
-def _normalize_token_limit(fields: JsonObject, is_chat: bool, max_tokens: int | None) -> None:
+def _normalize_token_limit(
+    fields: JsonObject, traits: EngineTraits, is_chat: bool, max_tokens: int | None
+) -> None:
     if (limit := fields.pop("n_predict", None)) is not None:
         # Only llama.cpp knows this name, and a resume needs a limit that the first server also applied.
         fields.pop("max_completion_tokens", None)
         fields["max_tokens"] = limit
-    if not is_chat and (limit := fields.pop("max_completion_tokens", None)) is not None:
-        # On /v1/completions, llama.cpp applies this name and vLLM ignores it.
+    # On /v1/completions, llama.cpp prefers this name to max_tokens, and vLLM ignores it.
+    limit = None if is_chat else fields.pop("max_completion_tokens", None)
+    if limit is not None and (traits.has_timings or fields.get("max_tokens") is None):
         fields["max_tokens"] = limit
     if any(fields.get(name) is not None for name in TOKEN_LIMIT_FIELDS):
         return
