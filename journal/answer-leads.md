@@ -28,6 +28,8 @@ gave. Tests are in `tests/http_engine`, in `test_fidelity.py` unless stated.
 | A server that hides truncation rejects the limit that the agent adds | **A bug, fixed:** the request is sent again without it | `test_limit_that_only_prevents_a_hidden_truncation_is_dropped_if_the_server_rejects_it` |
 | SGLang reports an abort as `end_turn` on /v1/messages | **A bug, open** (answers-8) | Real SGLang |
 | llama.cpp omits `message_start` if the first token is part of a character | Passed on, so Anthropic's SDK sees what it would from the server itself. Not changed | The omission on real llama.cpp |
+| With `granite_thinking`, a cut after an event that ends the reasoning adds two newlines to the content | Not tried again | A tester saw it once on real vLLM |
+| With `ernie45` and thinking disabled, a whole reply has as content what vLLM returns as reasoning | Not tried again | A tester saw it on real vLLM |
 | Harmony models | **A bug in a probe, fixed** (answers-9). Their streams are sealed | The source of vLLM and SGLang, and real llama.cpp |
 
 ## The tests of the fixes

@@ -14,5 +14,6 @@ stream ends with an error, and a non-streaming answer starts again. Of those 10 
 **Test.** `tests/http_engine/test_fidelity.py`, `test_continuation_whose_newline_the_parser_strips_is_never_complete`.
 
 **What remains.** In the other 2, only whitespace followed before the token limit, and its newline is still lost. Without token IDs, as with images or on the other two APIs, the agent cannot see the loss. That has a test that is expected to fail.
+The check runs at the end, so by reading a second cut or a handover hides the loss too.
 
 **Cost.** One request to `/detokenize` after a continuation on vLLM whose first token has no visible text.
