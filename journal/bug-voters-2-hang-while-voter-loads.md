@@ -6,7 +6,7 @@
 
 **Cause.** A member that had not answered yet had [10 minutes to load](bug-stores-lead-large-databases.md) any database, and it cannot answer without a leader.
 
-**Fix.** The extra time is 1 s per 10 MB of its database.
+**Fix.** The extra time is 1 s per 10 MB of its database. Other members grant it only to a voter, because a learner holds up no election.
 
 **Test.** The case with 1 MiB of `test_restart_waits_for_a_second_voter_that_loads_a_large_database` in `tests/store/test_member_faults.py`.
 

@@ -130,6 +130,16 @@ def test_discarding_the_checkpoint_forgets_an_id_that_is_far_ahead(witnessed_con
     assert asyncio.run(get_verdict_at_id_time(witnessed_config, time.time() + 120)) == Verdict.GRANTED
 
 
+def test_discarding_the_checkpoint_names_its_risk_and_needs_the_control_store(witnessed_config, tmp_path):
+    assert asyncio.run(is_halted(witnessed_config, [LOST_CHECKPOINT]))
+    (tmp_path / "control.db.checkpoints").mkdir()
+    result = CliRunner().invoke(create_app(), [*ARGUMENTS, "--discard-checkpoint"], input="y\n")
+    assert "even a UUIDv7" in result.output
+    assert result.exit_code == 1
+    assert "needs the control store" in result.output
+    assert asyncio.run(is_halted(witnessed_config))
+
+
 def test_recovery_neither_applies_nor_deletes_the_checkpoint_of_another_shard(witnessed_config, tmp_path):
     config, id_time_s = witnessed_config, int(time.time()) + 8 * 3600
     config.ledger.shards.append(create_shard_config(SqliteConfig(str(tmp_path / "other.db")), 1, "other"))

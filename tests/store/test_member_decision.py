@@ -3,9 +3,16 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from spotmesh.store.member.decision import Seed, Wait, find_missing_recovery_ids, plan_start
+from spotmesh.store.member.decision import (
+    Seed,
+    Wait,
+    find_missing_recovery_ids,
+    get_loading_bytes,
+    plan_start,
+)
 from spotmesh.store.member.messages import (
     TERMS_PER_GENERATION,
+    ClusterMember,
     ClusterView,
     DatabaseReport,
     DiskReport,
@@ -120,3 +127,13 @@ def test_store_that_an_earlier_release_restarted_after_a_recovery_restarts_unatt
     disks = [replace(create_disk(10**6, 1, 9), recovery_ids=(7,)), *[create_disk(10**6 + 1, 2, 20)] * 2]
     reports = {name: Report(name, disk) for name, disk in zip(NAMES, disks, strict=True)}
     assert find_missing_recovery_ids(disks[1], reports) or isinstance(plan_start("b", NAMES, reports), Seed)
+
+
+def test_only_a_loading_voter_delays_the_restart_of_other_members():
+    members = (ClusterMember(1, "a", False), ClusterMember(2, "b", False), ClusterMember(3, "c", True))
+    view = ClusterView(cluster_id=1, term=1, applied_index=1, members=members)
+    sizes = {"a": 0, "b": 10, "c": 20}
+    reports = {
+        item.name: Report("", member_id=item.member_id, loading_bytes=sizes[item.name]) for item in members
+    }
+    assert [get_loading_bytes(item.member_id, view, reports) for item in members] == [10, 10, 20]

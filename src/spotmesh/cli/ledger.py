@@ -33,6 +33,8 @@ async def recover_shard(
             await delete_records(config, shard_index)
         max_id_time_ms = await read_max_id_time_ms(config, shard_index)
     except StoreUnavailableError as error:
+        if discards_checkpoint:
+            exit_with_error(f"--discard-checkpoint needs the control store, which is unavailable: {error}")
         typer.echo(f"Warning: the control store is unavailable, so only the clocks protect lost IDs: {error}")
         max_id_time_ms = 0
     stores = [open_store(shard.store, config.security) for shard in shards]
@@ -111,7 +113,10 @@ def recover_ledger(
         raise ConfigError(f"--shard must be given, from 0 to {shard_count - 1}")
     if not is_confirmed:
         lost_ids = "Every ID" if discards_log else "An ID in a lost commit"
-        typer.confirm(f"{lost_ids} can complete a second time, unless it is a UUIDv7. Continue?", abort=True)
+        exception = (
+            "even a UUIDv7 that is ahead of the clocks" if discards_checkpoint else "unless it is a UUIDv7"
+        )
+        typer.confirm(f"{lost_ids} can complete a second time, {exception}. Continue?", abort=True)
     asyncio.run(recover_shard(config, shard_index, discards_log, discards_checkpoint))
 
 

@@ -279,6 +279,12 @@ def find_stop_reason(member_id: int, view: ClusterView, has_leader: bool, report
     return None
 
 
+def get_loading_bytes(member_id: int, view: ClusterView, reports: Reports) -> int:
+    """Return the largest database that a voter loads. member_id may not know yet that it was promoted."""
+    member_ids = {member_id, *(voter.member_id for voter in view.voters)}
+    return max((item.loading_bytes for item in reports.values() if item.member_id in member_ids), default=0)
+
+
 def find_leader_term(view: ClusterView, reports: Reports) -> int:
     """Return the latest term that has a leader, in the cluster and generation of view."""
     views = [report.status.view for report in reports.values() if report.status and report.is_leader]

@@ -419,7 +419,7 @@ class Lifecycle:
             )
             # A seed may replay its log for minutes before it first answers.
             is_seeding = not has_voted and len(view.members) == 1
-            loading_passes = max(item.loading_bytes for item in reports.values()) / MIN_LOADED_BYTES_PER_PASS
+            loading_passes = decision.get_loading_bytes(member_id, view, reports) / MIN_LOADED_BYTES_PER_PASS
             weight = MAX_LEADERLESS_PASSES / (MAX_LEADERLESS_PASSES + loading_passes)
             leaderless_passes = leaderless_passes + weight if is_stuck and not is_seeding else 0
             if leaderless_passes > MAX_LEADERLESS_PASSES:
