@@ -12,7 +12,7 @@ from unittest import mock
 import numpy as np
 
 from spotmesh.config.service import RegionConfig
-from spotmesh.controller.reconciler import Reconciler
+from spotmesh.controller.leader.reconciler import Reconciler
 from tests.support.control_plane.world import build_config, create_world
 
 REGION_COUNT = 25

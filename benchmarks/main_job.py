@@ -50,6 +50,7 @@ SCENARIOS = {
 INTERVAL_METHODS = {
     "batching.py": "BatchingController.update_interval_s",
     "capacity.py": "CapacityModel._choose_flush_interval_s",
+    "admission/worker_capacity.py": "CapacityModel._choose_flush_interval_s",
 }
 """The method that chooses the flush interval, by router module: in 8852ef3, and in later commits."""
 
@@ -65,7 +66,7 @@ def copy_source_with_fixed_interval(checkout, output_directory, interval_s):
     paths = [router_directory / name for name in INTERVAL_METHODS if (router_directory / name).exists()]
     if not paths:
         sys.exit(f"--flush-interval-s requires one of {list(INTERVAL_METHODS)} in the router of {checkout}")
-    method = INTERVAL_METHODS[paths[0].name]
+    method = INTERVAL_METHODS[str(paths[0].relative_to(router_directory))]
     with paths[0].open("a") as module_file:
         module_file.write(f"assert {method}\n{method} = lambda *_: {interval_s}\n")
 

@@ -20,7 +20,8 @@ from pathlib import Path
 import numpy
 import uvloop
 
-from spotmesh.router import api, connection, dispatcher
+from spotmesh.router.dispatch import api, dispatcher
+from spotmesh.router.http import connection
 from tests.support.data_plane import API_KEY, MODEL, start_data_plane
 
 REQUEST_COUNT = 600

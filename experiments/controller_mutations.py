@@ -5,9 +5,9 @@ Run `python -m experiments.controller_mutations` from the repository root.
 
 from unittest import mock
 
-from spotmesh.controller.launcher import Launcher
-from spotmesh.controller.sweep import Sweeper
-from spotmesh.controller.table import SlotTable
+from spotmesh.controller.actuation.launcher import Launcher
+from spotmesh.controller.actuation.sweep import Sweeper
+from spotmesh.controller.state.table import SlotTable
 from spotmesh.store.base import Put
 from tests.support.control_plane.interleavings import SEEDS_PER_HISTORY, run_interleaving
 from tests.support.control_plane.store import StoreClient

@@ -17,7 +17,7 @@ from pathlib import Path
 import uvloop
 
 from benchmarks import request_path
-from spotmesh.router.request_reader import HttpRequest, RequestReader
+from spotmesh.router.http.request_reader import HttpRequest, RequestReader
 
 split_head = re.compile(rb"\r\n(?:Idempotency-Key: ([!-~]+)|Content-Length: ([0-9]{1,8}))(?=\r\n)").split
 parse_data = RequestReader.parse_data

@@ -13,10 +13,10 @@ from types import SimpleNamespace
 import msgspec
 import uvloop
 
-from spotmesh.agent.generation import ForwardedGeneration
-from spotmesh.agent.outbox import Outbox
-from spotmesh.agent.prefill import PrefillQueue
+from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.progress import ProgressMeter
+from spotmesh.agent.streams.generation import ForwardedGeneration
+from spotmesh.agent.streams.outbox import Outbox
 from spotmesh.protocol.frames import Start
 from spotmesh.protocol.load import Workload
 from spotmesh.sim.engine import SleepingEngine

@@ -32,12 +32,12 @@ def choose_by_credit(balancer, request, elapsed_s, failed_link):
 
 
 def patch_worker():
-    patch("spotmesh.router.affinity.ConversationKeys.choose_key", return_value=0).start()
-    patch("spotmesh.router.balancer.Balancer._choose_for_admission", choose_by_credit).start()
+    patch("spotmesh.router.balancing.affinity.ConversationKeys.choose_key", return_value=0).start()
+    patch("spotmesh.router.balancing.balancer.Balancer._choose_for_admission", choose_by_credit).start()
 
 
 def patch_agent():
-    patch("spotmesh.agent.capacity.derive_replica_bounds", derive_strict_bounds).start()
+    patch("spotmesh.agent.admission.capacity.derive_replica_bounds", derive_strict_bounds).start()
 
 
 serve_router_role = partial(serve_patched_router, patch_worker)

@@ -20,11 +20,11 @@ def grant_no_credit(pool, account, free):
 
 
 def patch_worker():
-    patch("spotmesh.router.balancer.Balancer._is_assured", has_reported_room).start()
+    patch("spotmesh.router.balancing.balancer.Balancer._is_assured", has_reported_room).start()
 
 
 def patch_agent():
-    patch("spotmesh.agent.credit.CreditPool.grant_credit", grant_no_credit).start()
+    patch("spotmesh.agent.admission.credit.CreditPool.grant_credit", grant_no_credit).start()
 
 
 serve_router_role = partial(serve_patched_router, patch_worker)

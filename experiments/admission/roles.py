@@ -25,7 +25,7 @@ async def record_counters(counters, path):
 
 
 async def serve_patched_router(patch_worker, spec):
-    from spotmesh.router.supervisor import Supervisor
+    from spotmesh.router.process.supervisor import Supervisor
 
     name = spec.endpoint.name
     supervisor = Supervisor(spec.config, name, partial(create_worker_loop, patch_worker, spec.loop_factory))

@@ -27,15 +27,15 @@ def has_time_left(balancer, link, request, duration_s):
 
 
 def patch_worker():
-    patch("spotmesh.router.balancer.Balancer._has_room", has_time_left).start()
-    patch("spotmesh.router.balancer.Balancer._is_assured", return_true).start()
-    patch("spotmesh.router.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
-    patch("spotmesh.router.shedding.LoadShedder.get_pressure", return_zero).start()
+    patch("spotmesh.router.balancing.balancer.Balancer._has_room", has_time_left).start()
+    patch("spotmesh.router.balancing.balancer.Balancer._is_assured", return_true).start()
+    patch("spotmesh.router.balancing.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
+    patch("spotmesh.router.admission.fair_share.LoadShedder.get_pressure", return_zero).start()
 
 
 def patch_agent():
-    patch("spotmesh.agent.capacity.Capacity._has_stream_room", return_true).start()
-    patch("spotmesh.agent.capacity.Capacity._has_prefill_room", return_true).start()
+    patch("spotmesh.agent.admission.capacity.Capacity._has_stream_room", return_true).start()
+    patch("spotmesh.agent.admission.capacity.Capacity._has_prefill_room", return_true).start()
 
 
 serve_router_role = partial(serve_patched_router, patch_worker)

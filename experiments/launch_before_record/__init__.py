@@ -6,7 +6,7 @@ Until then the launch exists in the leader's memory only, and agents are confirm
 from unittest import mock
 
 from spotmesh.controller import service
-from spotmesh.controller.observer import Observer
+from spotmesh.controller.observation.observer import Observer
 from spotmesh.protocol.control import SlotDirective
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
 from spotmesh.store.base import Put

@@ -18,7 +18,7 @@ def main():
     output_directory = parser.parse_args().output_directory
     for name in ("src", "benchmarks"):
         shutil.copytree(REPOSITORY_ROOT / name, output_directory / name)
-    with (output_directory / "src/spotmesh/router/admission.py").open("a") as file:
+    with (output_directory / "src/spotmesh/router/admission/decision.py").open("a") as file:
         file.write(Path(__file__).with_name("delay_limit.py").read_text())
 
 

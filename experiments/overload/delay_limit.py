@@ -1,14 +1,18 @@
 """A rejected design: the flush interval and the admission rate follow the standing delay, as in CoDel.
 
 It needs no cost model, but a delay appears only once the core is saturated. journal/overload-control.md has
-the comparison. `python -m experiments.overload` appends this file to a copy of router/admission.py.
+the comparison. `python -m experiments.overload` appends this file to a copy of router/admission/decision.py.
 """
 
 import math
 from collections import deque
 
-from spotmesh.router import admission
-from spotmesh.router.capacity import MAX_FLUSH_INTERVAL_S, RATED_REQUESTS_PER_S, CapacityModel
+from spotmesh.router.admission import decision as admission
+from spotmesh.router.admission.worker_capacity import (
+    MAX_FLUSH_INTERVAL_S,
+    RATED_REQUESTS_PER_S,
+    CapacityModel,
+)
 
 SURGE_DELAY_S = 0.03
 """What a gap of 250 ms leaves beside the longest smooth interval and a token's own interval."""

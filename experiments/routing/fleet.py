@@ -5,15 +5,15 @@ import itertools
 import math
 from collections import Counter
 
-from spotmesh.agent.capacity import Capacity
+from spotmesh.agent.admission.capacity import Capacity
 from spotmesh.protocol.bounds import TARGET_UTILIZATION, derive_replica_bounds
-from spotmesh.protocol.load import Status
-from spotmesh.router.balancer import Balancer
-from spotmesh.router.cells import Cell
-from spotmesh.router.failures import FailureHistory
-from spotmesh.router.replica_load import REFUSAL_DEADLINE_S, ReplicaLoad
-from spotmesh.router.shedding import LoadShedder, Tenant
-from spotmesh.router.subset import RETIREMENT_MARGIN
+from spotmesh.protocol.load import Status, Tenant
+from spotmesh.router.admission.fair_share import LoadShedder
+from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.cells import Cell
+from spotmesh.router.dispatch.subset import RETIREMENT_MARGIN
+from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S, ReplicaLoad
+from spotmesh.router.streams.failure_history import FailureHistory
 from spotmesh.sim.prefill_queue import PrefixCache
 
 REPORT_INTERVAL_S = 0.125

@@ -117,7 +117,7 @@ class Run:
 def simulate(scenario, options):
     random.seed(scenario.seed)
     run = Run(scenario, options.replicas, options.workers)
-    for module in ("balancer", "replica_load"):
+    for module in ("balancing.balancer", "replicas.load"):
         patch(f"spotmesh.router.{module}.time", run.clock).start()
     totals, workers, logged = run.fleet.totals, run.fleet.workers, {"at_s": 0}
     for arrival, request in iterate_requests(scenario, run.regions):

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from spotmesh.agent.credit import CreditPool
+from spotmesh.agent.admission.credit import CreditPool
 from spotmesh.agent.replica import Replica, WorkerSession
 from spotmesh.protocol.frames import Cut, Start
 from spotmesh.protocol.load import Workload

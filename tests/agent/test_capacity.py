@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from spotmesh.agent.capacity import Capacity
+from spotmesh.agent.admission.capacity import Capacity
 from spotmesh.protocol.load import Workload
 from tests.support.data_plane import create_config
 

@@ -3,7 +3,7 @@
 import random
 import tracemalloc
 
-from spotmesh.agent.prefix_index import PrefixIndex
+from spotmesh.agent.cache.prefix_index import PrefixIndex
 
 PROMPT_BYTES = 4096
 PROMPT_COUNT = 20_000

@@ -1,6 +1,6 @@
 import pytest
 
-from spotmesh.agent.prefill import PrefillQueue
+from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.config.service import ReplicaConfig
 

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from spotmesh.agent.reuse_distance import MAX_RELATIVE_ERROR, ReuseDistances
+from spotmesh.agent.cache.reuse_distance import MAX_RELATIVE_ERROR, ReuseDistances
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -9,12 +9,12 @@ import msgspec
 import openai
 import pytest
 
-from spotmesh.agent import outbox
 from spotmesh.agent.engine import TokenCounts
 from spotmesh.agent.http_engine import client
 from spotmesh.agent.http_engine.relay import StreamRelay
 from spotmesh.agent.http_engine.replies import parse_reply
 from spotmesh.agent.replica import WorkerSession
+from spotmesh.agent.streams import outbox
 from spotmesh.protocol.frames import AgentFrame, Finish, Fragment, Response
 from spotmesh.runtime import link
 from tests.agent.test_bounds import create_replica, create_start

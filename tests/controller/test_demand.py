@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from spotmesh.controller.demand import DemandEstimator, compute_stream_slowdown
+from spotmesh.controller.demand.estimator import DemandEstimator, compute_stream_slowdown
 from spotmesh.policy.forecast import DemandForecaster
 from spotmesh.protocol.control import ID_SAMPLE_PERIOD, DemandReport
 from tests.support.control_plane.world import build_config

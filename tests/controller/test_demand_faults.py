@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 import numpy as np
 import pytest
 
-from spotmesh.controller.demand import DemandEstimator
+from spotmesh.controller.demand.estimator import DemandEstimator
 from spotmesh.policy.forecast import DemandForecaster
 from spotmesh.protocol.control import ID_SAMPLE_PERIOD, DemandReport
 from tests.support.control_plane.world import build_config

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from spotmesh.controller.history import CHUNK_COUNT, StatusHistory
-from spotmesh.controller.keys import HISTORY_KEY_PREFIX
+from spotmesh.controller.state.keys import HISTORY_KEY_PREFIX
+from spotmesh.controller.status.history import CHUNK_COUNT, StatusHistory
 from tests.support.control_plane.world import build_config
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from spotmesh.config.controller import ControllerConfig
-from spotmesh.controller.progress import TeardownVerifier
+from spotmesh.controller.status.operation_progress import TeardownVerifier
 from spotmesh.protocol.slots import Offering
 from tests.support.control_plane.checker import InvariantError
 from tests.support.control_plane.world import build_config

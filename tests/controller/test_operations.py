@@ -2,8 +2,12 @@
 
 import pytest
 
-from spotmesh.controller.progress import TeardownVerifier, get_cordon_progress, get_rollout_progress
-from spotmesh.controller.settings import InvalidChangeError, apply_change
+from spotmesh.controller.state.settings import InvalidChangeError, apply_change
+from spotmesh.controller.status.operation_progress import (
+    TeardownVerifier,
+    get_cordon_progress,
+    get_rollout_progress,
+)
 from spotmesh.protocol.slots import Offering
 from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from tests.support.control_plane.world import build_config

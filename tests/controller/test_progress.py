@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from spotmesh.controller.progress import get_cordon_progress, get_rollout_progress
+from spotmesh.controller.status.operation_progress import get_cordon_progress, get_rollout_progress
 from tests.support.control_plane.world import build_config
 
 

@@ -301,7 +301,7 @@ class ChurningPolicy:
 
 
 def test_floor_and_cap_hold_against_a_faulty_policy(start_world, monkeypatch):
-    monkeypatch.setattr("spotmesh.controller.leadership.create_policy", lambda *_: ChurningPolicy())
+    monkeypatch.setattr("spotmesh.controller.leader.leadership.create_policy", lambda *_: ChurningPolicy())
     world = start_world(build_config(min_ready_replicas=4, max_replicas=8), is_converged=False)
     world.run_until(lambda: len(world.list_ready_machines()) >= 4, 16)
     for _ in range(100):

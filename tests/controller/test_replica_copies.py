@@ -5,9 +5,9 @@ import time
 from types import SimpleNamespace
 
 from spotmesh.config.security import SecurityConfig
-from spotmesh.controller.api import create_routes
-from spotmesh.controller.history import StatusHistory
-from spotmesh.controller.observer import Observer
+from spotmesh.controller.admin.api import create_routes
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.slots import Offering, SlotRecord
 from spotmesh.router.directory import Directory
 from spotmesh.runtime.admin import serve_admin

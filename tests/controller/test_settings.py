@@ -14,13 +14,13 @@ from msgspec.structs import replace
 
 from spotmesh.config.controller import ControllerConfig
 from spotmesh.config.security import SecurityConfig
-from spotmesh.controller import client
-from spotmesh.controller.api import create_routes
-from spotmesh.controller.history import StatusHistory
-from spotmesh.controller.keys import SETTINGS_KEY, SUMMARY_KEY
-from spotmesh.controller.observer import Observer
-from spotmesh.controller.settings import apply_change
-from spotmesh.controller.settings_backup import SettingsSigner
+from spotmesh.controller.admin import client
+from spotmesh.controller.admin.api import create_routes
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.state.keys import SETTINGS_KEY, SUMMARY_KEY
+from spotmesh.controller.state.settings import apply_change
+from spotmesh.controller.state.settings_backup import SettingsSigner
+from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.settings import merge_settings
 from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from spotmesh.runtime.admin import AdminError, call_admin, serve_admin

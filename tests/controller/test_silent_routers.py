@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.router import RouterConfig
-from spotmesh.controller.demand import DemandEstimator
-from spotmesh.controller.traffic import RouterRegistry
+from spotmesh.controller.demand.estimator import DemandEstimator
+from spotmesh.controller.observation.routers import RouterRegistry
 from spotmesh.protocol.control import DemandReport
 from tests.support.control_plane.world import build_config
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.cli.status_view import print_status
-from spotmesh.controller.status_merge import choose_status
+from spotmesh.controller.status.merge import choose_status
 from spotmesh.protocol.control import TTFT_BUCKETS_S
 from spotmesh.protocol.status import TrafficStatus
 from tests.support.control_plane.world import build_config

@@ -7,9 +7,9 @@ import pytest
 
 from spotmesh.config.controller import ControllerConfig
 from spotmesh.config.router import RouterConfig
-from spotmesh.controller import client
+from spotmesh.controller.admin import client
 from spotmesh.protocol.status import TrafficStatus
-from spotmesh.router.summary import RouterSummary
+from spotmesh.router.telemetry.summary import RouterSummary
 from spotmesh.runtime.admin import AdminError
 from tests.support.control_plane.world import build_config
 

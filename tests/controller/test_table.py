@@ -7,9 +7,9 @@ import pytest
 
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import SqliteConfig
-from spotmesh.controller.keys import SEQUENCE_KEY
-from spotmesh.controller.lifecycle import IllegalTransitionError
-from spotmesh.controller.table import FencedOutError, SlotTable
+from spotmesh.controller.state.keys import SEQUENCE_KEY
+from spotmesh.controller.state.lifecycle import IllegalTransitionError
+from spotmesh.controller.state.table import FencedOutError, SlotTable
 from spotmesh.protocol.slots import Offering, SlotRecord
 from spotmesh.store.base import Compare, Put, StoreUnavailableError
 from spotmesh.store.factory import open_store

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from spotmesh.config.router import RouterConfig
 from spotmesh.providers.base import QuotaExceededError
-from spotmesh.router.subset import MIN_LINK_COUNT
+from spotmesh.router.dispatch.subset import MIN_LINK_COUNT
 from tests.support.control_plane.world import build_config
 from tests.support.policy import POLICY_NAMES
 

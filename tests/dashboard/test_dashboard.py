@@ -11,9 +11,9 @@ from aiohttp import web
 from playwright.async_api import async_playwright, expect
 
 from spotmesh.config.security import SecurityConfig
-from spotmesh.controller.api import create_history_route
+from spotmesh.controller.admin.api import create_history_route
 from spotmesh.controller.dashboard.routes import FILES, get_routes
-from spotmesh.controller.history import StatusHistory
+from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.slots import Offering
 from spotmesh.protocol.status import (
     CostStatus,

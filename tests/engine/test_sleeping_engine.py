@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from spotmesh.agent.generation import ForwardedGeneration
+from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.sim.engine import SleepingEngine
 from spotmesh.sim.records.engine_log import HEADER, RECORD, EngineEvent, compute_request_key
 from tests.support.recorded_generation import RecordedGeneration, assemble_message

@@ -9,11 +9,11 @@ import pytest
 
 from spotmesh.protocol.bounds import TARGET_UTILIZATION
 from spotmesh.protocol.ledger import make_request_key
+from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router import errors
-from spotmesh.router.admission import Admission
-from spotmesh.router.send_queue import SendQueue
-from spotmesh.router.shedding import Tenant
+from spotmesh.router.admission.decision import Admission
+from spotmesh.router.scheduling.send_queue import SendQueue
 from tests.support.data_plane import create_config
 from tests.support.stepping_clock import use_stepping_clock
 

@@ -10,7 +10,7 @@ import openai
 import pytest
 
 from spotmesh.config.base import split_address
-from spotmesh.router.messages import ApiKeys
+from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import (
     API_KEY,

@@ -10,10 +10,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from spotmesh.config.base import ConfigError
-from spotmesh.router import api_keys, key_grants
-from spotmesh.router.api_keys import KeysFile, load_api_keys, read_keys_file
-from spotmesh.router.key_grants import KeyGrants
-from spotmesh.router.messages import ApiKeys
+from spotmesh.router.auth import api_keys
+from spotmesh.router.auth import key_reloader as key_grants
+from spotmesh.router.auth.api_keys import KeysFile, load_api_keys, read_keys_file
+from spotmesh.router.auth.key_reloader import KeyGrants
+from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.runtime.credentials import read_secrets
 from tests.support.data_plane import wait_until
 

@@ -8,14 +8,14 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from spotmesh.agent.capacity import Capacity
+from spotmesh.agent.admission.capacity import Capacity
 from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.load import Load, Status, Workload
 from spotmesh.protocol.openai import ApiKey, parse_request
-from spotmesh.router.balancer import Balancer
-from spotmesh.router.cells import CellPlan
+from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.cells import CellPlan
 from spotmesh.router.directory import ReplicaEntry
-from spotmesh.router.replica_load import ReplicaLoad
+from spotmesh.router.replicas.load import ReplicaLoad
 from tests.support.data_plane import MODEL, create_config
 from tests.support.stepping_clock import use_stepping_clock
 

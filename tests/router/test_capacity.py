@@ -5,11 +5,11 @@ from collections import deque
 
 import pytest
 
-from spotmesh.router import cost_meter
-from spotmesh.router.capacity import RATED_REQUESTS_PER_S, CapacityModel
-from spotmesh.router.cost_meter import CostMeter, Costs
-from spotmesh.router.poll_pacer import POLL_INTERVAL_S
-from spotmesh.router.send_queue import SendTimes
+from spotmesh.router.admission import cost_meter
+from spotmesh.router.admission.cost_meter import CostMeter, Costs
+from spotmesh.router.admission.worker_capacity import RATED_REQUESTS_PER_S, CapacityModel
+from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S
+from spotmesh.router.scheduling.send_queue import SendTimes
 
 TICK_S = 0.1
 TOKEN_INTERVAL_S = 1 / 30

@@ -7,10 +7,10 @@ from collections import Counter
 
 import pytest
 
-from spotmesh.controller.geography_demand import GeographyDemandPublisher
+from spotmesh.controller.demand.publisher import GeographyDemandPublisher
 from spotmesh.policy.base import Demand
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, decode_geography_demand
-from spotmesh.router.cells import MAX_CELL_WORKERS, MIN_CELL_REPLICAS, MIN_SHARED_REPLICAS, Cell
+from spotmesh.router.balancing.cells import MAX_CELL_WORKERS, MIN_CELL_REPLICAS, MIN_SHARED_REPLICAS, Cell
 from spotmesh.router.directory import Directory, ReplicaEntry
 from spotmesh.store.base import Put
 from spotmesh.store.factory import open_store

@@ -12,8 +12,8 @@ import openai
 import pytest
 
 from spotmesh.config.base import split_address
-from spotmesh.router.connection import HttpConnection
-from spotmesh.router.messages import ApiKeys
+from spotmesh.router.http.connection import HttpConnection
+from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import (
     API_KEY,
@@ -37,10 +37,10 @@ def list_statuses(reply):
 @pytest.mark.parametrize(
     "target",
     [
-        "routes.get_allowed_methods",
-        "api.parse_request",
-        "balancer.Balancer.handle_start",
-        "stream.Stream.commit",
+        "http.routes.get_allowed_methods",
+        "dispatch.api.parse_request",
+        "balancing.balancer.Balancer.handle_start",
+        "streams.stream.Stream.commit",
     ],
 )
 async def test_unexpected_exception_ends_only_its_request(tmp_path, monkeypatch, caplog, target):
@@ -64,7 +64,7 @@ async def test_unexpected_exception_ends_only_its_request(tmp_path, monkeypatch,
 
 async def test_unexpected_exception_in_a_stream_is_an_error_event(tmp_path, monkeypatch):
     async with start_data_plane(tmp_path) as plane:
-        monkeypatch.setattr("spotmesh.router.stream.Stream.commit", None)
+        monkeypatch.setattr("spotmesh.router.streams.stream.Stream.commit", None)
         with pytest.raises(openai.APIError, match="router failed"):
             await read_text(await plane.open_stream())
 

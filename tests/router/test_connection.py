@@ -9,9 +9,9 @@ import pytest
 
 from spotmesh.config.router import LimitsConfig
 from spotmesh.protocol.openai import ApiError
-from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.connection import HttpConnection
-from spotmesh.router.memory_budget import WorkerMemory
+from spotmesh.router.http.connection import HttpConnection
+from spotmesh.router.http.memory_budget import WorkerMemory
+from spotmesh.router.scheduling.client_poller import ClientPoller
 from tests.support.data_plane import wait_until
 from tests.support.stall_free_clock import use_stall_free_clock
 
@@ -112,7 +112,7 @@ async def read_all(client, delay_s=0.0):
 
 @pytest.mark.parametrize("header", [b"", b"Connection: close\r\n"])
 async def test_reader_that_makes_progress_outlasts_every_timeout(monkeypatch, header):
-    monkeypatch.setattr("spotmesh.router.connection.CLOSE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("spotmesh.router.http.connection.CLOSE_TIMEOUT_S", 0.1)
     body = b"x" * 500_000
     async with start_server(send_timeout_s=1, idle_timeout_s=0.3, max_unread_bytes=1000) as server:
         client, connection = await server.open_request(b"GET / HTTP/1.1\r\n%b\r\n" % header)
@@ -122,7 +122,7 @@ async def test_reader_that_makes_progress_outlasts_every_timeout(monkeypatch, he
 
 
 async def test_reader_that_stopped_gets_the_error_or_a_reset(monkeypatch):
-    monkeypatch.setattr("spotmesh.router.connection.CLOSE_TIMEOUT_S", 2)
+    monkeypatch.setattr("spotmesh.router.http.connection.CLOSE_TIMEOUT_S", 2)
     async with start_server(send_timeout_s=0.2) as server:
         returning_client, streaming = await server.open_request()
         stopped_client, answered = await server.open_request()

@@ -5,9 +5,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from spotmesh.router import cost_meter
-from spotmesh.router.capacity import MAX_UTILIZATION
-from spotmesh.router.dispatcher import Dispatcher
+from spotmesh.router.admission import cost_meter
+from spotmesh.router.admission.worker_capacity import MAX_UTILIZATION
+from spotmesh.router.dispatch.dispatcher import Dispatcher
 from tests.support.data_plane import create_config
 
 

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from spotmesh.protocol.openai import ApiError
-from spotmesh.router.counters import Counters
+from spotmesh.router.telemetry.counters import Counters
 from tests.support.data_plane import format_request, start_data_plane, wait_until
 from tests.support.scripted_engine import ScriptedEngine
 

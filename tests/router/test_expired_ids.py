@@ -7,8 +7,8 @@ import openai
 import pytest
 
 from spotmesh.ledger.log import RequestLog
-from spotmesh.router.counters import Counters
-from spotmesh.router.summary import RouterSummary
+from spotmesh.router.telemetry.counters import Counters
+from spotmesh.router.telemetry.summary import RouterSummary
 from tests.support.data_plane import read_text, start_data_plane
 from tests.support.ledger_model import format_uuid7
 

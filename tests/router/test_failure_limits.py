@@ -2,7 +2,7 @@
 
 import pytest
 
-from spotmesh.router.failures import EngineFailure, FailureHistory
+from spotmesh.router.streams.failure_history import EngineFailure, FailureHistory
 from tests.support.simulated_data_plane import simulate_data_plane
 
 

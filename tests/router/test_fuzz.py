@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 from spotmesh.config.router import LimitsConfig
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.openai import MAX_CHOICES, ApiError, parse_request, parse_segments
-from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.connection import HttpConnection
-from spotmesh.router.memory_budget import WorkerMemory
+from spotmesh.router.http.connection import HttpConnection
+from spotmesh.router.http.memory_budget import WorkerMemory
+from spotmesh.router.scheduling.client_poller import ClientPoller
 
 seeded = settings(max_examples=300)
 json_values = st.recursive(

@@ -1,6 +1,6 @@
 import gc
 
-from spotmesh.router.worker import collect_garbage
+from spotmesh.router.process.worker import collect_garbage
 from tests.support.data_plane import wait_until
 
 

@@ -17,11 +17,11 @@ import uvloop
 
 from spotmesh.config.base import split_address
 from spotmesh.config.router import LimitsConfig
-from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.listener import _TCP_INFO, MIN_ABANDONED_AGE_MS, Listener, _is_abandoned
-from spotmesh.router.memory_budget import WorkerMemory
-from spotmesh.router.siblings import SiblingGroup
-from spotmesh.router.tls_handshake import ClientTls
+from spotmesh.router.http.memory_budget import WorkerMemory
+from spotmesh.router.http.tls_handshake import ClientTls
+from spotmesh.router.process.listener import _TCP_INFO, MIN_ABANDONED_AGE_MS, Listener, _is_abandoned
+from spotmesh.router.process.siblings import SiblingGroup
+from spotmesh.router.scheduling.client_poller import ClientPoller
 from spotmesh.runtime.certificates import create_authority
 from tests.support.data_plane import wait_until
 from tests.support.etcd import reserve_address
@@ -121,7 +121,7 @@ async def test_only_connections_that_were_closed_long_before_their_accept_are_di
         time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)  # Blocks the event loop, as a pause does.
         await router.wait_for_requests(b"/waiting", 1)
         # The kernel measures the age, so a stall of this process would add to it.
-        monkeypatch.setattr("spotmesh.router.listener.MIN_ABANDONED_AGE_MS", 60_000)
+        monkeypatch.setattr("spotmesh.router.process.listener.MIN_ABANDONED_AGE_MS", 60_000)
         router.connect(b"/half-closed").shutdown(socket.SHUT_WR)
         await router.wait_for_requests(b"/half-closed", 1)
         assert sorted(router.applications[0].paths) == [b"/half-closed", b"/waiting"]

@@ -6,9 +6,9 @@ import time
 
 import pytest
 
-from spotmesh.router.capacity import RATED_STREAMS
-from spotmesh.router.client_poller import ClientPoller
-from spotmesh.router.replica_link import ReplicaLink
+from spotmesh.router.admission.worker_capacity import RATED_STREAMS
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.scheduling.client_poller import ClientPoller
 from tests.support.simulated_data_plane import count_outcomes, simulate_data_plane
 
 MOVE_STEP_S = 100e-6

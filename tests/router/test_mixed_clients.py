@@ -16,9 +16,9 @@ from spotmesh.agent.http_engine.engine import HttpEngine
 from spotmesh.config.base import split_address
 from spotmesh.config.engine import EngineConfig
 from spotmesh.router.directory import DirectoryUpdate
-from spotmesh.router.messages import ApiKeys
-from spotmesh.router.siblings import Sibling
-from spotmesh.router.worker import Worker
+from spotmesh.router.process.siblings import Sibling
+from spotmesh.router.process.worker import Worker
+from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.runtime.certificates import create_authority
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import attach_link

@@ -15,9 +15,9 @@ import pytest
 from spotmesh.config.base import split_address
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.protocol.ledger import make_request_key
-from spotmesh.router import subset
 from spotmesh.router.directory import Directory, DirectoryUpdate, ReplicaEntry
-from spotmesh.router.stream import State
+from spotmesh.router.dispatch import subset
+from spotmesh.router.streams.stream import State
 from spotmesh.store.base import StoreUnavailableError
 from tests.support.data_plane import API_KEY, format_request, start_data_plane, wait_until
 from tests.support.scripted_engine import ScriptedEngine
@@ -151,7 +151,7 @@ async def test_directory_without_the_store_is_not_held_by_a_stale_peer(monkeypat
 
 
 def test_worker_does_not_load_aiohttp():
-    code = "import sys, spotmesh.router.worker; sys.exit('aiohttp' in sys.modules)"
+    code = "import sys, spotmesh.router.process.worker; sys.exit('aiohttp' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
 
 

@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from spotmesh.agent.conversations import MIN_KEY_COUNT, HeldConversations
-from spotmesh.router.placements import SHARD_COUNT, PlacementTable
+from spotmesh.agent.cache.conversations import MIN_KEY_COUNT, HeldConversations
+from spotmesh.router.replicas.conversation_table import SHARD_COUNT, PlacementTable
 
 
 class FakeLink:

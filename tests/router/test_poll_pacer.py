@@ -3,8 +3,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from spotmesh.router import poll_pacer
-from spotmesh.router.poll_pacer import PollPacer
+from spotmesh.router.scheduling import poll_pacer
+from spotmesh.router.scheduling.poll_pacer import PollPacer
 
 
 @pytest.mark.parametrize(

@@ -9,10 +9,10 @@ import pytest
 from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.frames import AgentFrame, Cut, encode_entries
 from spotmesh.protocol.openai import parse_request
-from spotmesh.router.counters import Counters
 from spotmesh.router.directory import ReplicaEntry
-from spotmesh.router.replica_link import ReplicaLink
-from spotmesh.router.stream import Stream
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.streams.stream import Stream
+from spotmesh.router.telemetry.counters import Counters
 from tests.support.data_plane import create_config
 
 BODY = b'{"model":"m","prompt":"p","stream":true}'

@@ -2,8 +2,8 @@ import json
 import logging
 
 from spotmesh.protocol.openai import ApiKey, parse_request
-from spotmesh.router.counters import Counters
-from spotmesh.router.request_log import BURST_LINES, RequestLog
+from spotmesh.router.telemetry.counters import Counters
+from spotmesh.router.telemetry.request_log import BURST_LINES, RequestLog
 from spotmesh.runtime.process import JsonFormatter
 
 

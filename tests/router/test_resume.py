@@ -9,10 +9,10 @@ import pytest
 
 from spotmesh.protocol.frames import AgentFrame
 from spotmesh.protocol.ledger import Verdict
-from spotmesh.router.counters import Counters
 from spotmesh.router.directory import DirectoryUpdate
-from spotmesh.router.failures import MAX_REJECTIONS
-from spotmesh.router.replica_load import REFUSAL_DEADLINE_S
+from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S
+from spotmesh.router.streams.failure_history import MAX_REJECTIONS
+from spotmesh.router.telemetry.counters import Counters
 from tests.support.data_plane import (
     MODEL,
     format_request,
@@ -335,7 +335,7 @@ async def test_request_that_engines_refuse_gets_few_attempts_and_their_reason(tm
 
 async def test_new_request_without_resume_budget_gets_a_status_at_its_ttft_target(tmp_path, monkeypatch):
     """SDKs retry a status, but not the error event that would follow the head."""
-    monkeypatch.setattr("spotmesh.router.resumption.MIN_RESUME_BUDGET_LIMIT", -1)
+    monkeypatch.setattr("spotmesh.router.dispatch.resumption.MIN_RESUME_BUDGET_LIMIT", -1)
     engines = [ScriptedEngine(lambda generation: generation.cut("unavailable"))]
     async with start_data_plane(tmp_path, engines=engines, ttft_target_s=0.3) as plane:
         reply = await plane.exchange(format_request({"prompt": "a", "stream": True}))
@@ -356,7 +356,7 @@ async def test_eviction_after_the_first_token_is_an_event_even_while_the_claim_i
         generation.add_text("some")
         generation.cut("evicted")
 
-    monkeypatch.setattr("spotmesh.router.stream.CLAIM_TIMEOUT_S", 30)
+    monkeypatch.setattr("spotmesh.router.streams.stream.CLAIM_TIMEOUT_S", 30)
     async with start_data_plane(tmp_path, engines=[ScriptedEngine(write_answer)]) as plane:
         plane.worker.dispatcher.ledger.claim = lambda key, handle_verdict: 0
         stream = await plane.open_stream(request_id="id", service_tier="flex")

@@ -3,8 +3,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from spotmesh.router import send_queue
-from spotmesh.router.send_queue import SendQueue
+from spotmesh.router.scheduling import send_queue
+from spotmesh.router.scheduling.send_queue import SendQueue
 from tests.support.data_plane import wait_until
 
 TOKEN_INTERVAL_S = 0.03

@@ -6,7 +6,8 @@ from collections import Counter, defaultdict
 
 import pytest
 
-from spotmesh.router.shedding import LoadShedder, Tenant
+from spotmesh.protocol.load import Tenant
+from spotmesh.router.admission.fair_share import LoadShedder
 
 STREAM_LIMIT = 1060
 STEP_S = 0.1

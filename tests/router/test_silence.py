@@ -8,7 +8,7 @@ import openai
 import pytest
 
 from spotmesh.agent import probe
-from spotmesh.router import dispatcher
+from spotmesh.router.dispatch import dispatcher
 from tests.support.data_plane import (
     format_request,
     get_expected_text,

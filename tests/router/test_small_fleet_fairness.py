@@ -6,13 +6,13 @@ from collections import Counter, defaultdict
 import pytest
 
 from spotmesh.protocol.bounds import derive_replica_bounds
+from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
-from spotmesh.router.admission import Admission
-from spotmesh.router.balancer import Balancer
+from spotmesh.router.admission.decision import Admission
+from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.directory import ReplicaEntry
-from spotmesh.router.replica_load import ReplicaLoad
-from spotmesh.router.send_queue import SendQueue
-from spotmesh.router.shedding import Tenant
+from spotmesh.router.replicas.load import ReplicaLoad
+from spotmesh.router.scheduling.send_queue import SendQueue
 from tests.support.data_plane import create_config
 
 STEP_S = 0.01

@@ -7,9 +7,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from spotmesh.router import subset
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
-from spotmesh.router.dispatcher import Dispatcher
+from spotmesh.router.dispatch import subset
+from spotmesh.router.dispatch.dispatcher import Dispatcher
 from tests.support.data_plane import create_config
 
 GEOGRAPHIES = ("east", "west", "europe", "asia")

@@ -24,10 +24,10 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from spotmesh.config.base import ConfigError, split_address
 from spotmesh.protocol.control import NO_REPLICA_REASON, ControllerInput
 from spotmesh.protocol.traffic import TrafficWindow, build_router_status
-from spotmesh.router.counters import Counters
-from spotmesh.router.summary import DRAINING_REASON, STARTING_REASON
-from spotmesh.router.supervisor import REPORT_INTERVAL_S, Supervisor, serve_router
-from spotmesh.router.worker_pool import _WorkerLink
+from spotmesh.router.process.supervisor import REPORT_INTERVAL_S, Supervisor, serve_router
+from spotmesh.router.process.worker_pool import _WorkerLink
+from spotmesh.router.telemetry.counters import Counters
+from spotmesh.router.telemetry.summary import DRAINING_REASON, STARTING_REASON
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
@@ -314,7 +314,7 @@ async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, is_mai
     """The main process acts within 9 s. It runs in this event loop, so a blocking call stops it."""
     config = create_config(tmp_path)
     if is_main_process_stopped:
-        monkeypatch.setattr("spotmesh.router.worker_pool.WATCHDOG_TIMEOUT_S", 3)
+        monkeypatch.setattr("spotmesh.router.process.worker_pool.WATCHDOG_TIMEOUT_S", 3)
     async with run_router(config):
         pid = await wait_for_worker_pid(config)
         reader, writer = await asyncio.open_connection(*split_address(config.routers["router"].address))
@@ -336,7 +336,7 @@ async def test_connections_of_a_stopped_worker_end(tmp_path, monkeypatch, is_mai
 )
 async def test_connection_to_a_frozen_router_ends(tmp_path, monkeypatch):
     """The main process runs in this event loop, so the blocking calls stop it."""
-    monkeypatch.setattr("spotmesh.router.worker_pool.WATCHDOG_TIMEOUT_S", 3)
+    monkeypatch.setattr("spotmesh.router.process.worker_pool.WATCHDOG_TIMEOUT_S", 3)
     config = create_config(tmp_path)
     async with run_router(config):
         worker = psutil.Process(await wait_for_worker_pid(config))

@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from spotmesh.router.connection import HttpConnection
+from spotmesh.router.http.connection import HttpConnection
 from tests.router.test_connection import read_all, start_server
 from tests.support.data_plane import format_request, start_data_plane, wait_until
 

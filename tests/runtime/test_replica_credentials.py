@@ -10,7 +10,7 @@ import pytest
 
 from spotmesh.agent.links import WorkerLink
 from spotmesh.config.security import SecurityConfig
-from spotmesh.controller.links import ReportLink
+from spotmesh.controller.observation.links import ReportLink
 from spotmesh.ledger.session import Session
 from spotmesh.protocol.control import AgentReport, DemandReport
 from spotmesh.runtime.admin import AdminError, call_admin, serve_admin

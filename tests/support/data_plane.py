@@ -17,10 +17,10 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.server import serve_ledger
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
-from spotmesh.router.cost_meter import CostMeter
+from spotmesh.router.admission.cost_meter import CostMeter
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
-from spotmesh.router.messages import ApiKeys, WorkerReport
-from spotmesh.router.worker import Worker
+from spotmesh.router.process.worker import Worker
+from spotmesh.router.telemetry.messages import ApiKeys, WorkerReport
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.sim.engine import SleepingEngine
@@ -253,7 +253,7 @@ async def start_data_plane(directory, replica_count=1, *, engines=(), **override
     loop_errors = []
     asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
     plane = DataPlane(create_config(directory, **overrides), directory)
-    with use_stall_free_clock(), patch("spotmesh.router.admission.CostMeter", IdleCostMeter):
+    with use_stall_free_clock(), patch("spotmesh.router.admission.decision.CostMeter", IdleCostMeter):
         try:
             await plane.start()
             for engine in engines or [None] * replica_count:

@@ -11,20 +11,20 @@ from unittest.mock import patch
 
 import msgspec
 
-from spotmesh.agent.credit import CREDIT_LIFETIME_S
+from spotmesh.agent.admission.credit import CREDIT_LIFETIME_S
 from spotmesh.agent.links import WorkerLink
 from spotmesh.agent.replica import Replica
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.ledger import make_request_key
+from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, ApiKey, parse_request
 from spotmesh.protocol.slots import Offering
-from spotmesh.router.cells import CellPlan
-from spotmesh.router.cost_meter import TICK_INTERVAL_S
+from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
+from spotmesh.router.balancing.cells import CellPlan
 from spotmesh.router.directory import ReplicaEntry
-from spotmesh.router.dispatcher import Dispatcher
-from spotmesh.router.replica_link import ReplicaLink
-from spotmesh.router.shedding import Tenant
-from spotmesh.router.stream import State, Stream
+from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.streams.stream import State, Stream
 from spotmesh.sim.engine import SleepingEngine
 from tests.support.control_plane.loop import SimulatedLoop
 from tests.support.data_plane import MODEL, create_config
@@ -207,7 +207,7 @@ def simulate_data_plane(directory, replica_count, *, longest_round_trip_s=0.0, s
     try:
         with (
             patch("time.monotonic", loop.time),
-            patch("spotmesh.agent.outbox._get_flush_phase_s", lambda: 0.0),
+            patch("spotmesh.agent.streams.outbox._get_flush_phase_s", lambda: 0.0),
             # Sets of links must have the same order in every run.
             patch.object(ReplicaLink, "__hash__", lambda link: int(link.slot_id.removeprefix("slot-"))),
         ):

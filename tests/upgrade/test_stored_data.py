@@ -12,7 +12,7 @@ import pytest
 from spotmesh.cli.setup import initialize_service
 from spotmesh.config.loader import load_config
 from spotmesh.config.store import SqliteConfig
-from spotmesh.controller.keys import POLICY_KEY_PREFIX, SETTINGS_KEY, SUMMARY_KEY, LeaderSummary
+from spotmesh.controller.state.keys import POLICY_KEY_PREFIX, SETTINGS_KEY, SUMMARY_KEY, LeaderSummary
 from spotmesh.ledger.format import build_records
 from spotmesh.ledger.log import RequestLog
 from spotmesh.policy.factory import create_policy

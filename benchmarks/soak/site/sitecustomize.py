@@ -8,7 +8,7 @@ import threading
 import time
 from pathlib import Path
 
-from spotmesh.agent import prefix_index
+from spotmesh.agent.cache import prefix_index
 
 SAMPLE_INTERVAL_S = 5
 

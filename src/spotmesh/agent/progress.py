@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Hashable
 from dataclasses import dataclass
 
-from spotmesh.agent.prefill import PrefillQueue
+from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.config.service import ReplicaConfig
 from spotmesh.protocol.control import HUNG_SPEED
 

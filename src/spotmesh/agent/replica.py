@@ -9,12 +9,12 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Literal, cast
 
+from spotmesh.agent.admission.capacity import Capacity
 from spotmesh.agent.answer.errors import end_with_error
-from spotmesh.agent.capacity import Capacity
 from spotmesh.agent.engine import Engine, MonitoredEngine
-from spotmesh.agent.generation import ForwardedGeneration, NonStreamingGeneration
-from spotmesh.agent.outbox import Outbox
 from spotmesh.agent.progress import ProgressMeter
+from spotmesh.agent.streams.generation import ForwardedGeneration, NonStreamingGeneration
+from spotmesh.agent.streams.outbox import Outbox
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.control import AgentState, MachineIdentity
 from spotmesh.protocol.frames import AgentFrame, Cut, Start

@@ -6,13 +6,13 @@ import itertools
 import logging
 import time
 
-from spotmesh.agent.credit import CREDIT_LIFETIME_S
+from spotmesh.agent.admission.credit import CREDIT_LIFETIME_S
 from spotmesh.agent.engine import Engine, MonitoredEngine
-from spotmesh.agent.generation import ForwardedGeneration
 from spotmesh.agent.links import ControllerLink, WorkerLink
 from spotmesh.agent.probe import Prober
 from spotmesh.agent.progress import SAMPLE_INTERVAL_S
 from spotmesh.agent.replica import Replica
+from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.config.base import split_address
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import HUNG_SPEED, AgentReport, SettingsBackup, SlotDirective

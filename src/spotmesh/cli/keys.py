@@ -14,8 +14,8 @@ import typer
 
 from spotmesh.cli.options import ConfigOption, read_config
 from spotmesh.config.base import ConfigError
-from spotmesh.router.api_keys import FLEX_OPTION, load_api_keys, read_keys_file, split_line
-from spotmesh.router.request_log import format_key_id
+from spotmesh.router.auth.api_keys import FLEX_OPTION, load_api_keys, read_keys_file, split_line
+from spotmesh.router.telemetry.request_log import format_key_id
 
 KEY_SUFFIX_LENGTH = 6
 

@@ -12,7 +12,7 @@ from spotmesh.config.base import ConfigError
 
 if TYPE_CHECKING:
     from spotmesh.config.service import ServiceConfig
-    from spotmesh.controller.progress import Progress
+    from spotmesh.controller.status.operation_progress import Progress
     from spotmesh.protocol.status import OperatorSettings, ServiceStatus
 
 POLL_INTERVAL_S = 1.0
@@ -41,7 +41,7 @@ def _load_config(config_file: Path | None, run_directory: Path | None) -> "Servi
 def _change_settings(config: "ServiceConfig", **fields: Any) -> "OperatorSettings":
     import asyncio
 
-    from spotmesh.controller.client import change_settings
+    from spotmesh.controller.admin.client import change_settings
     from spotmesh.protocol.status import SettingsChange
     from spotmesh.runtime.admin import AdminError
 
@@ -56,7 +56,7 @@ def _change_settings(config: "ServiceConfig", **fields: Any) -> "OperatorSetting
 def _fetch_status(config: "ServiceConfig") -> "ServiceStatus":
     import asyncio
 
-    from spotmesh.controller.client import fetch_status
+    from spotmesh.controller.admin.client import fetch_status
     from spotmesh.runtime.admin import AdminError
 
     try:
@@ -73,7 +73,7 @@ def _wait_until_complete(
 ) -> None:
     import time
 
-    from spotmesh.controller.progress import Progress
+    from spotmesh.controller.status.operation_progress import Progress
 
     deadline, last_text = time.monotonic() + timeout_s, None
     while True:
@@ -117,7 +117,7 @@ def cordon_region(
     timeout_s: TimeoutOption = 3600,
 ) -> None:
     """Move every replica out of a region, new before old, and launch nothing there."""
-    from spotmesh.controller.progress import get_cordon_progress
+    from spotmesh.controller.status.operation_progress import get_cordon_progress
 
     config = _load_config(config_file, run_directory)
     settings = _change_settings(config, cordon_region=region)
@@ -158,7 +158,7 @@ def roll_out_revision(
     timeout_s: TimeoutOption = 7200,
 ) -> None:
     """Replace every replica with one of a new model revision, new before old and never below the floor."""
-    from spotmesh.controller.progress import get_rollout_progress
+    from spotmesh.controller.status.operation_progress import get_rollout_progress
 
     config = _load_config(config_file, run_directory)
     settings = _change_settings(config, revision=revision)
@@ -176,7 +176,7 @@ def tear_down_fleet(
     timeout_s: TimeoutOption = 900,
 ) -> None:
     """Drain and terminate every machine, and wait until every market's listing shows none."""
-    from spotmesh.controller.progress import TeardownVerifier
+    from spotmesh.controller.status.operation_progress import TeardownVerifier
 
     config = _load_config(config_file, run_directory)
     if not is_confirmed:

@@ -16,7 +16,7 @@ from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.policy.base import Snapshot
 from spotmesh.policy.factory import create_policy
 from spotmesh.providers.base import load_provider_module
-from spotmesh.router.api_keys import load_api_keys
+from spotmesh.router.auth.api_keys import load_api_keys
 from spotmesh.runtime.admin import read_chain_expiry_time
 from spotmesh.runtime.credentials import (
     INTERNAL_SERVER_NAME,

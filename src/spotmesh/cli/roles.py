@@ -48,7 +48,7 @@ def run_controller(config_file: ConfigOption, name: NameOption = None) -> None:
 
 def run_router(config_file: ConfigOption, name: NameOption = None) -> None:
     """Run a router, which serves the OpenAI API to clients."""
-    from spotmesh.router.supervisor import serve_router
+    from spotmesh.router.process.supervisor import serve_router
     from spotmesh.runtime.process import run_process
 
     config = read_config(config_file)

@@ -9,15 +9,15 @@ from collections.abc import Callable
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
-from spotmesh.controller.api import create_routes
-from spotmesh.controller.client import fetch_controller_statuses
+from spotmesh.controller.admin.api import create_routes
+from spotmesh.controller.admin.client import fetch_controller_statuses
+from spotmesh.controller.admin.metrics import collect_metrics
 from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
-from spotmesh.controller.history import StatusHistory
-from spotmesh.controller.leadership import Candidate
-from spotmesh.controller.links import ReportLink
-from spotmesh.controller.metrics import collect_metrics
-from spotmesh.controller.observer import Observer
-from spotmesh.controller.status import build_status
+from spotmesh.controller.leader.leadership import Candidate
+from spotmesh.controller.observation.links import ReportLink
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.status.builder import build_status
+from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.status import ServiceStatus
 from spotmesh.providers.base import load_provider_module
 from spotmesh.runtime.admin import serve_admin

@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -10,6 +10,11 @@ from spotmesh.protocol.control import AgentState
 
 Endpoint = Literal["chat", "completions", "responses", "messages"]
 WorkloadKind = Literal["balanced", "conversation", "committed", "warm"]
+
+
+class Tenant(NamedTuple):
+    api_key_id: int
+    user: str
 
 
 def compute_tenant_id(api_key_id: int, user: str) -> int:

@@ -22,7 +22,7 @@ from spotmesh.agent.answer.errors import (
 )
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
-from spotmesh.agent.generation import ForwardedGeneration
+from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
 from spotmesh.sim.engine_request import parse_engine_request
 from spotmesh.sim.engine_stream import EngineStream

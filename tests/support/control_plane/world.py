@@ -15,10 +15,10 @@ from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import RegionConfig, ReplicaConfig, ServiceConfig
 from spotmesh.config.store import SqliteConfig
-from spotmesh.controller.leadership import Candidate
-from spotmesh.controller.observer import Observer
-from spotmesh.controller.settings import store_change
-from spotmesh.controller.status import build_status
+from spotmesh.controller.leader.leadership import Candidate
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.state.settings import store_change
+from spotmesh.controller.status.builder import build_status
 from spotmesh.policy.baselines import get_scale_in_margin
 from spotmesh.protocol.control import DemandReport
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot

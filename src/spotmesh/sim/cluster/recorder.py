@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from spotmesh.controller.client import fetch_status
+from spotmesh.controller.admin.client import fetch_status
 from spotmesh.protocol.slots import SLOT_PREFIX, SlotRecord, decode_slot
 from spotmesh.protocol.status import ServiceStatus
 from spotmesh.sim.cluster.host import HostProcesses

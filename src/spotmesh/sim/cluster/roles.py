@@ -13,7 +13,7 @@ async def serve_controller_role(spec: ProcessSpec) -> None:
 
 
 async def serve_router_role(spec: ProcessSpec) -> None:
-    from spotmesh.router.supervisor import serve_router
+    from spotmesh.router.process.supervisor import serve_router
 
     await serve_router(spec.config, spec.endpoint.name, spec.loop_factory)
 

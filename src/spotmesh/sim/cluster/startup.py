@@ -6,7 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from spotmesh.config.base import split_address
-from spotmesh.controller.client import fetch_status
+from spotmesh.controller.admin.client import fetch_status
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.sim.cluster.faults import FaultInjector
 from spotmesh.sim.cluster.host import HostProcesses

@@ -1,0 +1,1 @@
+"""The path of an answer from the engine to a router worker."""

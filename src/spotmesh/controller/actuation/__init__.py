@@ -1,0 +1,1 @@
+"""Launches, terminations and the adoption of orphans."""

@@ -1,0 +1,355 @@
+"""Turns `launching` records into machines: record, then call, until a reply or a listing shows the outcome.
+
+A slot is called only while its launch is still useful. Afterwards it is closed: at once if no call can have
+created a machine, and otherwise once a late enough listing shows none.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from spotmesh.controller.actuation.call_pacer import CallPacer
+from spotmesh.controller.health.boot_failures import BootFailures
+from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.state.decisions import DecisionLog
+from spotmesh.controller.state.table import SlotTable
+from spotmesh.policy.backoff import OfferingBackoff
+from spotmesh.policy.base import Launch, MarketEvent
+from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
+from spotmesh.providers.base import (
+    InsufficientCapacityError,
+    LaunchRefusedError,
+    ProviderError,
+    QuotaExceededError,
+    RequestDeniedError,
+    ThrottledError,
+    UnknownOutcomeError,
+)
+
+MAX_CALLS_PER_OFFERING = 4
+"""Concurrent calls. It also bounds the refusals with which a stockout is discovered."""
+MIN_REPLAY_INTERVAL_S = 0.25
+MAX_REPLAY_INTERVAL_S = 8.0
+WARNING_DURATION_S = 1800.0
+UNRESOLVED_TIMEOUT_S = 20.0
+"""Calls that have only been throttled, or had an unknown outcome, for this long count as a refusal."""
+MAX_QUEUE_DURATION_S = 45.0
+"""Throttling that has delayed a launch for this long counts as a refusal, if another region may sell."""
+MAX_REPLAY_AGE_S = 3600.0
+"""The cloud may have forgotten the idempotency token of an older inherited launch, so it is not sent."""
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _PendingLaunch:
+    record: SlotRecord
+    queued_at: float
+    uncertain_at: float | None
+    """The end of the last call for this slot, by any leader, that may have created a machine."""
+    reason: str | None = None
+    """Recorded as a decision once the launch succeeds. None for a former leader's launch."""
+    failing_since: float = math.inf
+    error: ProviderError | None = None
+    """Of the last call with an unknown outcome."""
+    is_overdue: bool = False
+    """The outcome has been unknown for UNRESOLVED_TIMEOUT_S."""
+    task: asyncio.Task[None] | None = None
+
+
+@dataclass(slots=True)
+class _Failure:
+    """An offering's consecutive refusals for another cause than a stockout, which needs an operator."""
+
+    started_at: float
+    failed_at: float
+    error: ProviderError
+
+
+class Launcher:
+    def __init__(
+        self,
+        observer: Observer,
+        table: SlotTable,
+        decisions: DecisionLog,
+        events: list[MarketEvent],
+        boot_failures: BootFailures,
+        tasks: asyncio.TaskGroup,
+        rng: random.Random,
+        refusal_times: Iterable[tuple[Offering, float]],
+    ) -> None:
+        self.backoff = OfferingBackoff()
+        self.refusal_times: dict[Offering, float] = {}
+        """The offerings whose last launch was refused."""
+        self._failures: dict[Offering, _Failure] = {}
+        self._success_times: dict[Offering, float] = {}
+        self._observer = observer
+        self._table = table
+        self._decisions = decisions
+        self._events = events
+        self._boot_failures = boot_failures
+        self._tasks = tasks
+        self._rng = rng
+        self._pending: dict[str, _PendingLaunch] = {}
+        self._pacers = {region: CallPacer(observer.get_time) for region in observer.markets}
+        self._call_permits: defaultdict[Offering, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CALLS_PER_OFFERING)
+        )
+        self._probe_locks: defaultdict[Offering, asyncio.Lock] = defaultdict(asyncio.Lock)
+        for offering, refused_at in refusal_times:
+            self._start_backoff(offering, min(refused_at, observer.get_time()))
+
+    def launch_replicas(self, launch: Launch, revision: str) -> None:
+        for _ in range(launch.count):
+            record = SlotRecord(
+                slot_id=self._observer.slot_ids.generate_id(self._rng),
+                offering=launch.offering,
+                revision=revision,
+                state="launching",
+                created_at=self._observer.get_time(),
+            )
+            self._start_task(
+                _PendingLaunch(self._table.create(record), record.created_at, None, launch.reason)
+            )
+
+    def replay_inherited(self, record: SlotRecord) -> None:
+        """Resolve a former leader's record. Whether that leader sent the call is not recorded."""
+        now = self._observer.get_time()
+        self._start_task(_PendingLaunch(record, now, uncertain_at=now))
+
+    def get_unresolved_offerings(self, now: float) -> dict[Offering, str]:
+        """Return the offerings whose launches keep ending with an unknown outcome, each with the error."""
+        return {
+            pending.record.offering: str(pending.error)
+            for pending in self._pending.values()
+            if now - pending.failing_since >= UNRESOLVED_TIMEOUT_S
+        }
+
+    def list_warnings(self, now: float) -> list[str]:
+        """Return one warning per region whose launches fail for another cause than a stockout."""
+        errors = {
+            offering: _describe_error(failure.error)
+            for offering, failure in self._failures.items()
+            if now - failure.failed_at < WARNING_DURATION_S
+        } | self.get_unresolved_offerings(now)
+        errors_by_region = {offering.region: error for offering, error in sorted(errors.items())}
+        return [f"launches fail in {region}: {error}" for region, error in errors_by_region.items()]
+
+    def confirm_launch(self, slot_id: str, machine_id: str) -> SlotRecord:
+        """Record the machine of a `launching` slot, known from a reply, a listing or its agent."""
+        record = self._table.update(slot_id, state="loading", machine_id=machine_id)
+        pending = self._pending.pop(slot_id)
+        if pending.task is not None and pending.task is not asyncio.current_task():
+            pending.task.cancel()
+        if not self._was_refused_since(record.offering, min(pending.queued_at, record.created_at)):
+            self.refusal_times.pop(record.offering, None)
+            self._clear_failures(record.offering)
+            self._success_times[record.offering] = self._observer.get_time()
+            self.backoff.record_success(record.offering)
+        if pending.reason is not None:
+            self._decisions.record("launch", pending.reason, record.offering, slot_id=slot_id)
+        self._events.append(MarketEvent(self._observer.get_time(), record.offering, "launched"))
+        return record
+
+    def _clear_failures(self, offering: Offering) -> None:
+        """A success also ends the throttling of the region's other offerings."""
+        for other, failure in list(self._failures.items()):
+            if other == offering or (
+                other.region == offering.region and isinstance(failure.error, ThrottledError)
+            ):
+                del self._failures[other]
+
+    def _start_task(self, pending: _PendingLaunch) -> None:
+        self._pending[pending.record.slot_id] = pending
+        pending.task = self._tasks.create_task(self._resolve_launch(pending))
+
+    async def _resolve_launch(self, pending: _PendingLaunch) -> None:
+        slot_id, offering = pending.record.slot_id, pending.record.offering
+        await self._table.wait_until_stored(slot_id)
+        replay_interval_s = MIN_REPLAY_INTERVAL_S
+        while True:
+            async with self._call_permits[offering]:
+                is_probe = self.backoff.is_probing(offering)
+                async with self._probe_locks[offering] if is_probe else contextlib.nullcontext():
+                    await self._call_until_accepted(pending)
+            if slot_id not in self._pending:
+                return
+            delay_s = replay_interval_s * self._rng.uniform(0.5, 1.0)
+            if not self._is_call_needed(pending):
+                delay_s = MIN_REPLAY_INTERVAL_S
+            elif (
+                remaining_s := pending.failing_since + UNRESOLVED_TIMEOUT_S - self._observer.get_time()
+            ) > 0:
+                delay_s = min(delay_s, remaining_s)
+            await asyncio.sleep(delay_s)
+            self._check_deadline(pending)
+            replay_interval_s = min(2 * replay_interval_s, MAX_REPLAY_INTERVAL_S)
+
+    def _check_deadline(self, pending: _PendingLaunch) -> None:
+        """Count an overdue outcome as a refusal, unless the API is down, which closes the region anyway."""
+        now, record = self._observer.get_time(), pending.record
+        if pending.is_overdue or pending.error is None:
+            return
+        if not self._observer.markets[record.offering.region].is_reachable:
+            pending.failing_since = math.inf
+        elif now >= pending.failing_since + UNRESOLVED_TIMEOUT_S:
+            pending.is_overdue = True
+            self._record_refusal(record, pending.error, pending.failing_since)
+
+    async def _call_until_accepted(self, pending: _PendingLaunch) -> None:
+        """Send the call, again while it is throttled. The slot stays pending if the outcome is unknown."""
+        record = pending.record
+        market, pacer = self._observer.markets[record.offering.region], self._pacers[record.offering.region]
+        while await pacer.wait_for_turn(lambda: self._is_call_needed(pending)):
+            sent_at = self._observer.get_time()
+            try:
+                machine = await market.provider.launch_machine(
+                    record.slot_id, record.offering, record.revision
+                )
+            except ThrottledError as error:
+                pacer.record_throttled(sent_at)
+                if sent_at - pacer.throttled_since >= UNRESOLVED_TIMEOUT_S or (
+                    sent_at - pending.queued_at >= MAX_QUEUE_DURATION_S
+                    and self._has_other_market(record.offering.region)
+                ):
+                    self._record_refusal(record, error, sent_at)
+                continue
+            except LaunchRefusedError as error:
+                pacer.record_accepted()
+                self._record_refusal(record, error, sent_at)
+                self._close_slot(record.slot_id)
+            except RequestDeniedError as error:
+                self._record_refusal(record, error, sent_at)
+                self._close_if_excluded(pending)
+            except ProviderError as error:
+                logger.warning("launch outcome unknown: %s", error, extra={"slot_id": record.slot_id})
+                pending.uncertain_at, pending.error = self._observer.get_time(), error
+                pending.failing_since = min(pending.failing_since, sent_at)
+                market.request_listing()
+            else:
+                pacer.record_accepted()
+                record = self.confirm_launch(record.slot_id, machine.identity.machine_id)
+                if machine.is_terminated:
+                    self._boot_failures.record_end(record, machine.failure)
+                    self._close_slot(record.slot_id)
+            return
+        self._close_if_excluded(pending)
+
+    def _close_if_excluded(self, pending: _PendingLaunch) -> None:
+        now, record = self._observer.get_time(), pending.record
+        if not self._is_machine_excluded(pending):
+            if now > (pending.uncertain_at or now) + MAX_LISTING_DELAY_S:
+                self._observer.markets[record.offering.region].request_listing()
+            return
+        if pending.is_overdue:
+            # At max_replicas, the freed slot must not go to another offering that would hold it as long.
+            for offering, failure in self._failures.items():
+                if (
+                    isinstance(failure.error, UnknownOutcomeError)
+                    and now - failure.failed_at < WARNING_DURATION_S
+                ):
+                    for affected_offering in self._list_affected_offerings(offering, failure):
+                        self._start_backoff(affected_offering, now)
+        self._close_slot(record.slot_id)
+
+    def _is_machine_excluded(self, pending: _PendingLaunch) -> bool:
+        """Whether no call was uncertain, or a late enough listing has not confirmed the launch.
+
+        The slot's ID is never sent again, and the sweep adopts a machine that appears even later.
+        """
+        listing = self._observer.markets[pending.record.offering.region].listing
+        return pending.uncertain_at is None or (
+            listing is not None
+            and listing.is_complete
+            and listing.requested_at > pending.uncertain_at + MAX_LISTING_DELAY_S
+            and all(machine.identity.slot_id != pending.record.slot_id for machine in listing.machines)
+        )
+
+    def _is_call_needed(self, pending: _PendingLaunch) -> bool:
+        offering, settings = pending.record.offering, self._observer.mirror.settings
+        if settings.mode != "running" or offering.region in settings.cordoned_regions:
+            return False
+        if pending.reason is None and not self._can_replay_inherited(pending):
+            return False
+        market = self._observer.markets[offering.region]
+        is_refused = self._was_refused_since(offering, pending.queued_at)
+        if pending.uncertain_at is None:
+            return market.is_reachable and not is_refused
+        # A stockout answers a replay at once. Without complete listings, only a replay can resolve the slot.
+        is_region_failing = is_refused and any(item.region == offering.region for item in self._failures)
+        return not (pending.is_overdue or is_region_failing) or not market.has_complete_listing
+
+    def _can_replay_inherited(self, pending: _PendingLaunch) -> bool:
+        """A restored backup's launch may be old, or not fit beside the machines that agents' reports add."""
+        if pending.queued_at - pending.record.created_at > MAX_REPLAY_AGE_S:
+            return False
+        observer = self._observer
+        return observer.has_agent_reports() and len(self._table.records) <= observer.config.max_replicas
+
+    def _has_other_market(self, region: str) -> bool:
+        """Whether a usable region other than `region` has an offering whose last launch was not refused."""
+        observer = self._observer
+        return any(
+            Offering(name, zone, capacity_type) not in self.refusal_times
+            for name, market in observer.markets.items()
+            if name != region
+            and market.is_reachable
+            and name not in observer.mirror.settings.cordoned_regions
+            for zone in observer.config.regions[name].zones
+            for capacity_type in CAPACITY_TYPES
+        )
+
+    def _was_refused_since(self, offering: Offering, time: float) -> bool:
+        return self.refusal_times.get(offering, -math.inf) >= time
+
+    def _record_refusal(self, record: SlotRecord, error: ProviderError, sent_at: float) -> None:
+        now, offering = self._observer.get_time(), record.offering
+        affected_offerings = [offering]
+        previous = self._failures.pop(offering, None)
+        if not isinstance(error, InsufficientCapacityError):
+            failure = self._failures[offering] = _Failure(
+                previous.started_at if previous else sent_at, now, error
+            )
+            affected_offerings = self._list_affected_offerings(offering, failure)
+        for affected_offering in affected_offerings:
+            # Concurrent calls that meet one stockout lengthen the backoff once.
+            if not self._was_refused_since(affected_offering, sent_at):
+                self._start_backoff(affected_offering, now)
+        self._events.append(MarketEvent(now, offering, "refused"))
+        self._decisions.record("refused", _describe_error(error), offering, slot_id=record.slot_id)
+        self._observer.changed.set()
+
+    def _list_affected_offerings(self, offering: Offering, failure: _Failure) -> list[Offering]:
+        """Return `offering`, which may be unconfigured, and those that probably share its failure."""
+        region, zones = offering.region, self._observer.config.regions[offering.region].zones
+        if isinstance(failure.error, ThrottledError):
+            return [offering, *(Offering(region, zone, item) for zone in zones for item in CAPACITY_TYPES)]
+        if not isinstance(failure.error, QuotaExceededError | RequestDeniedError | UnknownOutcomeError):
+            return [offering]
+        # A zone's own answer, received since the failure began or still pending, overrides the inference.
+        pending_offerings = {pending.record.offering for pending in self._pending.values()}
+        return [offering] + [
+            sibling
+            for sibling in (Offering(region, zone, offering.capacity_type) for zone in zones)
+            if sibling not in pending_offerings
+            and self._success_times.get(sibling, -math.inf) < failure.started_at
+        ]
+
+    def _start_backoff(self, offering: Offering, refused_at: float) -> None:
+        self.refusal_times[offering] = refused_at
+        self.backoff.record_refusal(offering, refused_at)
+
+    def _close_slot(self, slot_id: str) -> None:
+        self._pending.pop(slot_id, None)
+        self._table.close(slot_id)
+        self._observer.changed.set()
+
+
+def _describe_error(error: ProviderError) -> str:
+    return str(error) or type(error).__name__

@@ -1,0 +1,1 @@
+"""The operator endpoints, their client and the metrics."""

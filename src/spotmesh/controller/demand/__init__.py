@@ -1,0 +1,1 @@
+"""Demand estimation from the routers' reports."""

@@ -1,0 +1,1 @@
+"""Which replicas count as capacity, and which may be retired."""

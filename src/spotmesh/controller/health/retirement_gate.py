@@ -1,0 +1,175 @@
+"""The check that every retirement passes, except in a teardown. No I/O.
+
+A policy counts every replica that may be serving, so that a short silence buys no machine. That is too weak a
+reason to give one up. Here a replica counts only if it is verified: its agent reports, it is proven, and the
+routers know it. A rejected retirement is not remembered, and the policy asks again in a later pass.
+"""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence, Set
+
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.observation.routability import Routability
+from spotmesh.controller.state.lifecycle import ACTIVE_STATES
+from spotmesh.policy.base import Plan, Replica, Retire, Snapshot
+from spotmesh.policy.floor import Shortfall, build_floor_requirements, can_remove_replica, get_shortfalls
+from spotmesh.policy.forecast import MAX_DECLINE_PER_TIMESCALE, MIN_TIMESCALE_S
+from spotmesh.policy.planner import MAX_CANCEL_DELAY_S
+from spotmesh.policy.topology import Topology
+from spotmesh.protocol.slots import SlotRecord
+
+TRAFFIC_RETENTION_S = 30.0
+"""The service counts as idle after this long without a request or a stream."""
+
+
+class RetirementGate:
+    def __init__(self, observer: Observer) -> None:
+        config = observer.config
+        self.warnings: list[str] = []
+        self._observer = observer
+        self._routability = Routability(observer)
+        self._floor = build_floor_requirements(config, Topology(config))
+        self._floor[0] = self._floor[0]._replace(replica_count=config.min_ready_replicas)
+        self._region_indexes = {name: index for index, name in enumerate(config.regions)}
+        self._timescale_s = max(config.replica.load_time_s, MIN_TIMESCALE_S)
+        self._traffic_at = -math.inf
+        self._inherited_ids: set[str] | None = None
+        """The slots at the start of the term. From _measured_at, those that served then."""
+        self._measured_at = math.inf
+        """When this term first had a measurement of the demand."""
+
+    def select_retirements(
+        self,
+        retirements: Sequence[Retire],
+        plan: Plan,
+        snapshot: Snapshot,
+        records: Mapping[str, SlotRecord],
+        trusted_ids: Set[str],
+    ) -> list[Retire]:
+        """Return those of `retirements` that are safe together. Call it in every planning pass."""
+        now = snapshot.now
+        routability = self._routability
+        routability.update_routers(now)
+        unreachable_ids = {
+            key
+            for key, record in records.items()
+            if self._is_serving(record, now) and routability.is_unreachable(record, now)
+        }
+        self.warnings = []
+        if regions := sorted({records[slot_id].offering.region for slot_id in unreachable_ids}):
+            self.warnings.append(
+                f"no router reaches {len(unreachable_ids)} ready replicas in {', '.join(regions)}"
+            )
+        if routability.error:
+            self.warnings.append(f"no replica is retired while {routability.error}")
+        if not retirements or snapshot.is_paused:
+            return []
+        inherited_ids = self._inherited_ids or set()
+        # An inherited fleet was sized for traffic that this process may not have measured yet.
+        is_demand_unknown = snapshot.demand is None and now - self._traffic_at < TRAFFIC_RETENTION_S
+        durable = [item for item in snapshot.replicas if item.notice_deadline is None]
+        expected = {
+            item.slot_id: item
+            for item in durable
+            if (record := records.get(item.slot_id))
+            and (record.state == "loading" or self._is_serving(record, now))
+        }
+        verified = {
+            slot_id: item
+            for slot_id, item in expected.items()
+            if slot_id in trusted_ids and routability.is_routable(records[slot_id], now)
+        }
+        # The policy may accept a shortfall, as after a cordon, but not one that unverified replicas hide.
+        retired_ids = {item.slot_id for item in retirements}
+        planned_counts = self._count_by_region(
+            item for item in durable if item.state == "ready" and item.slot_id not in retired_ids
+        )
+        floor = self._floor[0]
+        needed_count = min(math.ceil(plan.needed_replicas), plan.target_replicas)
+        if any(item.needs_replacement for item in durable):
+            # A successor needs a slot, even if the demand could use them all.
+            needed_count = min(needed_count, self._observer.config.max_replicas - 1)
+        inherited_count = len(inherited_ids) if is_demand_unknown else self._get_inherited_minimum(now)
+        minimum = floor._replace(replica_count=max(floor.replica_count, needed_count, inherited_count))
+        goals = [floor._replace(replica_count=plan.target_replicas), *self._floor[1:]]
+        allowed_shortfalls = [Shortfall(), *get_shortfalls(goals, planned_counts)]
+
+        def is_safe(retirement: Retire) -> bool:
+            record = records[retirement.slot_id]
+            region = self._region_indexes[record.offering.region]
+            if record.state == "loading":
+                if record.notice_deadline is not None or retirement.frees_slot:
+                    return True
+                if is_demand_unknown and record.slot_id in inherited_ids:
+                    return False
+                return self._can_cancel_load(record, expected.values(), needed_count)
+            # An agent that does not report cannot be drained, and may be serving.
+            if not self._is_serving(record, now):
+                return False
+            if not routability.are_routers_current(now):
+                return False
+            if record.slot_id in unreachable_ids:
+                return not (is_demand_unknown and record.slot_id in inherited_ids)
+            counts = self._count_by_region(verified.values())
+            counts[region] += record.slot_id not in verified
+            if retirement.frees_slot:
+                return counts[region] > 1 and floor.get_shortfall(counts).region_count > 0
+            # The policy has accepted no shortfall for a replica that it does not count.
+            shortfalls = allowed_shortfalls if record.slot_id in expected else None
+            return can_remove_replica([minimum, *goals], counts, region, shortfalls)
+
+        selected = []
+        for retirement in {item.slot_id: item for item in retirements}.values():
+            if is_safe(retirement):
+                selected.append(retirement)
+                expected.pop(retirement.slot_id, None)
+                verified.pop(retirement.slot_id, None)
+        return selected
+
+    def track_demand(self, snapshot: Snapshot, records: Mapping[str, SlotRecord]) -> None:
+        """Call it in every planning pass, before the launches of that pass."""
+        observer, now = self._observer, snapshot.now
+        if self._inherited_ids is None:
+            self._inherited_ids = {key for key, record in records.items() if record.state in ACTIVE_STATES}
+        if snapshot.demand is None:
+            # Replicas also count flex streams, which are no demand, so the routers' counts come first.
+            estimator, agents = observer.estimator, observer.registry.agents.values()
+            stream_counts = [item.open_stream_count for item in observer.routers.list_latest_reports(now)]
+            stream_counts = stream_counts or [
+                agent.report.stream_count for agent in agents if agent.is_reporting(now)
+            ]
+            if estimator.requests_per_s or estimator.has_unreported_requests or any(stream_counts):
+                self._traffic_at = now
+        elif now < self._measured_at:
+            self._measured_at = now
+            self._inherited_ids &= {key for key, record in records.items() if self._is_serving(record, now)}
+
+    def _get_inherited_minimum(self, now: float) -> int:
+        """Bound the decline of an inherited fleet, because the forecast that sized it may have been lost."""
+        elapsed_share = (now - self._measured_at) / self._timescale_s
+        if not self._inherited_ids or not 0 <= elapsed_share < 1:
+            return 0
+        return round(len(self._inherited_ids) * (1 - MAX_DECLINE_PER_TIMESCALE * elapsed_share))
+
+    def _can_cancel_load(self, record: SlotRecord, expected: Iterable[Replica], needed_count: int) -> bool:
+        """Return False if the floor or the demand would then wait for a replica that started later."""
+        delays = [
+            (item, item.created_at - record.created_at if item.state == "loading" else 0.0)
+            for item in expected
+            if item.slot_id != record.slot_id
+        ]
+        region = self._region_indexes[record.offering.region]
+        counts = self._count_by_region(item for item, delay_s in delays if delay_s <= 0)
+        counts[region] += 1
+        timely_count = sum(delay_s <= MAX_CANCEL_DELAY_S for _, delay_s in delays)
+        return timely_count >= needed_count and can_remove_replica(self._floor[:1], counts, region)
+
+    def _is_serving(self, record: SlotRecord, now: float) -> bool:
+        agent = self._observer.registry.get_agent(record)
+        return record.state == "ready" and agent is not None and agent.is_ready(now)
+
+    def _count_by_region(self, replicas: Iterable[Replica]) -> list[int]:
+        counts = [0] * len(self._region_indexes)
+        for replica in replicas:
+            counts[self._region_indexes[replica.offering.region]] += 1
+        return counts

@@ -1,0 +1,1 @@
+"""Leader election and the reconcile loop."""

@@ -1,0 +1,201 @@
+"""One term of leadership. It starts from the store alone, and nothing of it outlives its cancellation."""
+
+import asyncio
+import logging
+import random
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from spotmesh.controller.actuation.launcher import Launcher
+from spotmesh.controller.actuation.sweep import Sweeper
+from spotmesh.controller.actuation.terminator import Terminator
+from spotmesh.controller.demand.publisher import GeographyDemandPublisher
+from spotmesh.controller.health.boot_failures import BootFailures
+from spotmesh.controller.leader.reconciler import Reconciler
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.observation.outages import OutageHistory
+from spotmesh.controller.state.decisions import DecisionLog
+from spotmesh.controller.state.keys import POLICY_KEY_PREFIX, SUMMARY_KEY, LeaderSummary, decode_value
+from spotmesh.controller.state.settings import restore_settings
+from spotmesh.controller.state.table import SlotTable
+from spotmesh.policy.base import MarketEvent, Policy
+from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY
+from spotmesh.protocol.status import DecisionAction
+from spotmesh.store.base import Compare, Store, StoreUnavailableError, read_value
+
+MIN_PASS_INTERVAL_S = 0.05
+SUMMARY_INTERVAL_S = 2.0
+POLICY_STATE_INTERVAL_S = 10.0
+LOAD_RETRY_INTERVAL_S = 0.2
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class LeaderCounters:
+    """Totals over all terms of this process."""
+
+    term_count: int = 0
+    pass_count: int = 0
+    pass_duration_s: float = 0.0
+    decisions: Counter[DecisionAction] = field(default_factory=Counter)
+
+
+class Term:
+    def __init__(
+        self,
+        observer: Observer,
+        store: Store,
+        fence: Compare,
+        policy: Policy,
+        rng: random.Random,
+        counters: LeaderCounters,
+        merge_peer_settings: Callable[[], Awaitable[None]],
+    ) -> None:
+        self.summary: LeaderSummary | None = None
+        """None until the first pass."""
+        self._observer = observer
+        self._store = store
+        self._policy = policy
+        self._policy_key = POLICY_KEY_PREFIX + observer.config.policy.name
+        self._demand_publisher = GeographyDemandPublisher(observer.config.replica)
+        self._rng = rng
+        self._counters = counters
+        self._merge_peer_settings = merge_peer_settings
+        self._outages = OutageHistory()
+        self._table = SlotTable(store, fence, f"{rng.getrandbits(64):016x}", observer.get_time)
+
+    async def run(self, controller_name: str) -> None:
+        """Lead until cancelled. Raises a group with FencedOutError when the store rejects a write."""
+        observer, table = self._observer, self._table
+        summary = await self._load_state()
+        self._counters.term_count += 1
+        decisions = DecisionLog(observer.get_time, summary.decisions, self._counters.decisions)
+        decisions.record("lead", f"{controller_name} leads, with {len(table.records)} slot records")
+        self._outages.restore_flapping_times(
+            summary.flapping_slot_times, summary.flapping_region_times, observer.get_time()
+        )
+        async with asyncio.TaskGroup() as tasks:
+            events: list[MarketEvent] = []
+            boot_failures = BootFailures(
+                observer.config,
+                observer.get_time,
+                decisions,
+                summary.failure_streaks,
+                summary.fallback_revision,
+            )
+            launcher = Launcher(
+                observer, table, decisions, events, boot_failures, tasks, self._rng, summary.refusal_times
+            )
+            terminator = Terminator(observer, table, decisions, tasks)
+            sweeper = Sweeper(observer, table, decisions, events, boot_failures, launcher, terminator)
+            reconciler = Reconciler(
+                observer,
+                table,
+                self._policy,
+                events,
+                boot_failures,
+                self._outages,
+                launcher,
+                terminator,
+                sweeper,
+            )
+            for record in table.records.values():
+                if record.state == "launching" and record.offering.region in observer.markets:
+                    launcher.replay_inherited(record)
+                elif record.state == "terminating" and record.offering.region in observer.markets:
+                    terminator.resume_termination(record)
+            tasks.create_task(table.run())
+            tasks.create_task(self._store_state_periodically())
+            settings_text = _describe_settings(observer)
+            while True:
+                observer.changed.clear()
+                started_at = observer.get_time()
+                if _describe_settings(observer) != settings_text:
+                    settings_text = _describe_settings(observer)
+                    decisions.record("operator", settings_text)
+                reconciler.run_pass()
+                self.summary = summary = self._build_summary(
+                    summary, reconciler, launcher, boot_failures, decisions
+                )
+                duration_s = observer.get_time() - started_at
+                self._counters.pass_count += 1
+                self._counters.pass_duration_s += duration_s
+                # Passes take at most half of the process's time, so that reports and replies are still read.
+                await asyncio.sleep(max(MIN_PASS_INTERVAL_S, duration_s))
+                await observer.changed.wait()
+
+    async def _load_state(self) -> LeaderSummary:
+        mirror = self._observer.mirror
+        while True:
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._table.load())
+                    policy_state = tasks.create_task(read_value(self._store, self._policy_key))
+                    summary = tasks.create_task(read_value(self._store, SUMMARY_KEY))
+                    settings = tasks.create_task(restore_settings(self._store, mirror.settings))
+            except* StoreUnavailableError as errors:
+                logger.warning("cannot load the leader's state: %s", errors.exceptions[0])
+            else:
+                break
+            await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
+        mirror.apply_settings(settings.result())
+        if (state := policy_state.result()) is not None:
+            self._policy.restore_state(state)
+        if summary.result() is None:
+            # The store is empty, so a peer may have the only copy of a confirmed command.
+            await self._merge_peer_settings()
+        return decode_value(summary.result(), mirror.summary)
+
+    def _build_summary(
+        self,
+        previous: LeaderSummary,
+        reconciler: Reconciler,
+        launcher: Launcher,
+        boot_failures: BootFailures,
+        decisions: DecisionLog,
+    ) -> LeaderSummary:
+        plan = reconciler.plan
+        is_initial_fleet_ready = previous.is_initial_fleet_ready
+        if plan is not None and not is_initial_fleet_ready:
+            ready_count = sum(record.state == "ready" for record in self._table.records.values())
+            is_settled = ready_count == len(self._table.records) > 0
+            is_initial_fleet_ready = is_settled or ready_count >= plan.target_replicas
+        return LeaderSummary(
+            needed_replicas=round(plan.needed_replicas, 1) if plan else previous.needed_replicas,
+            target_replicas=plan.target_replicas if plan else previous.target_replicas,
+            is_initial_fleet_ready=is_initial_fleet_ready,
+            decisions=tuple(decisions.decisions),
+            refusal_times=tuple(launcher.refusal_times.items()),
+            unavailable_offerings=tuple(sorted(reconciler.offerings_in_backoff)),
+            failure_streaks=boot_failures.export_streaks(),
+            fallback_revision=boot_failures.fallback_revision,
+            warnings=tuple(reconciler.list_warnings()),
+            flapping_slot_times=self._outages.export_flapping_times(),
+            flapping_region_times=dict(self._outages.flapping_regions),
+        )
+
+    async def _store_state_periodically(self) -> None:
+        """These writes also detect a rolled-back store when no slot changes."""
+        stored_summary = None
+        policy_stored_at = self._observer.get_time()
+        while True:
+            await asyncio.sleep(SUMMARY_INTERVAL_S)
+            if self.summary is not None and self.summary != stored_summary:
+                stored_summary = self.summary
+                self._table.put_value(SUMMARY_KEY, msgspec.json.encode(stored_summary))
+            demand = self._observer.estimator.demand
+            if value := self._demand_publisher.update_value(demand, self._observer.get_time()):
+                self._table.put_value(GEOGRAPHY_DEMAND_KEY, value)
+            if self._observer.get_time() - policy_stored_at >= POLICY_STATE_INTERVAL_S:
+                policy_stored_at = self._observer.get_time()
+                self._table.put_value(self._policy_key, self._policy.export_state())
+
+
+def _describe_settings(observer: Observer) -> str:
+    settings, revision = observer.mirror.settings, observer.revision
+    cordons = ", ".join(settings.cordoned_regions) or "none"
+    return f"mode {settings.mode}, revision {revision}, cordoned regions: {cordons}"

@@ -1,0 +1,1 @@
+"""What agents, routers and markets report to every controller."""

@@ -1,0 +1,227 @@
+"""Everything that a controller observes, whether or not it leads."""
+
+import asyncio
+import math
+import statistics
+from collections import Counter
+from collections.abc import Callable, Mapping
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.controller.demand.estimator import DemandEstimator, compute_stream_slowdown
+from spotmesh.controller.observation.agents import AgentConnection, AgentRegistry
+from spotmesh.controller.observation.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
+from spotmesh.controller.observation.routers import RouterRegistry
+from spotmesh.controller.observation.unreachable_replicas import UnreachableReplicas
+from spotmesh.controller.observation.unreachable_zones import LINK_TIMEOUT_S, UnreachableZones
+from spotmesh.controller.state.mirror import StoreMirror
+from spotmesh.controller.state.record_times import RecordTimes
+from spotmesh.controller.state.settings_backup import SettingsSigner
+from spotmesh.controller.state.slot_ids import SlotIds
+from spotmesh.controller.state.tombstones import Tombstones
+from spotmesh.protocol.control import AgentReport, DemandReport, MachineIdentity
+from spotmesh.protocol.slots import SlotRecord
+from spotmesh.providers.base import CloudProvider, Machine
+from spotmesh.store.base import Store
+
+UPDATE_INTERVAL_S = 1.0
+CONNECT_PERIOD_S = 3.0
+"""Agents dial a restarted controller within this time."""
+STALL_DURATION_S = 2.5
+"""A longer gap between two updates means that this process was paused or starved."""
+FIRST_LISTING_TIMEOUT_S = 15.0
+CLOSED_SLOT_RETENTION_S = 35.0
+"""Longer than a listing lags, and short enough to adopt a machine whose record was deleted by mistake."""
+
+
+class Observer:
+    def __init__(
+        self,
+        config: ServiceConfig,
+        store: Store,
+        providers: Mapping[str, CloudProvider],
+        get_time: Callable[[], float],
+        admin_token: str = "",
+        cluster_token: bytes = b"",
+    ) -> None:
+        self.config = config
+        self.get_time = get_time
+        self.started_at = self._observing_since = self._updated_at = get_time()
+        self.changed = asyncio.Event()
+        """Set by every observation that the leader should act on before its next periodic pass."""
+        self.registry = AgentRegistry(get_time, self.changed.set)
+        self.closed_slots = Tombstones(get_time, CLOSED_SLOT_RETENTION_S)
+        """Records that any leader deleted."""
+        self.record_times = RecordTimes(get_time)
+        self.mirror = StoreMirror(store, self._record_slot_change, self._record_slot_close, self.changed.set)
+        self._signer = SettingsSigner(config.name, admin_token)
+        self.slot_ids = SlotIds(cluster_token)
+        self.estimator = DemandEstimator(config, config.routers)
+        self.routers = RouterRegistry(config)
+        self.unreachable_zones = UnreachableZones(config.routers)
+        self.unreachable_replicas = UnreachableReplicas(config.routers)
+        self.markets = {
+            region: Market(region, provider, get_time, self.changed.set)
+            for region, provider in providers.items()
+        }
+
+    @property
+    def revision(self) -> str:
+        return self.mirror.settings.revision or self.config.revision
+
+    def get_observation_start(self) -> float:
+        """Return when this process started or last stalled. Earlier silence says nothing about an agent."""
+        now = self.get_time()
+        if now - self._updated_at > STALL_DURATION_S:
+            self._observing_since = now
+        return self._observing_since
+
+    def has_agent_reports(self) -> bool:
+        return self.get_time() - self.started_at >= CONNECT_PERIOD_S
+
+    def has_inventory(self) -> bool:
+        """Whether existing machines have had time to appear, so that a lost store causes no second fleet."""
+        return self.has_agent_reports() and (
+            all(market.listing is not None or not market.is_reachable for market in self.markets.values())
+            or self.get_time() - self.started_at >= FIRST_LISTING_TIMEOUT_S
+        )
+
+    def is_foreign_machine(self, machine: Machine) -> bool:
+        """Whether another deployment launched it. A record shows that only the cluster token has changed."""
+        slot_id = machine.identity.slot_id
+        return self.slot_ids.is_foreign(slot_id) and slot_id not in self.mirror.records
+
+    def is_recent_listing(self, listing: Listing, now: float) -> bool:
+        """A slow API has no newer listing, but a stall of this process may have delayed the reply."""
+        has_stalled = listing.requested_at < self.get_observation_start()
+        return now - (listing.requested_at if has_stalled else listing.received_at) <= MAX_LISTING_AGE_S
+
+    def is_contradicted(self, identity: MachineIdentity) -> bool:
+        """Any replica can send any identity. Only a slot ID is secret, so a machine ID proves nothing."""
+        market = self.markets.get(identity.offering.region)
+        listing = market.listing if market else None
+        if listing is None or not listing.is_complete or not self.is_recent_listing(listing, self.get_time()):
+            return False
+        slot_ids = {
+            item.identity.slot_id
+            for item in listing.machines
+            if item.identity.machine_id == identity.machine_id
+        }
+        if slot_ids:
+            return identity.slot_id not in slot_ids
+        # A listing omits recent launches. This process saw those in the store, unless it started after them.
+        observation = self.record_times.observations.get(identity.slot_id)
+        return not (
+            listing.requested_at <= self.started_at + MAX_LISTING_DELAY_S
+            or self.closed_slots.has_machine(identity.slot_id, identity.machine_id)
+            or (observation is not None and observation.record.machine_id == identity.machine_id)
+        )
+
+    def _is_invented(self, identity: MachineIdentity) -> bool:
+        """Whether the current records lack the machine, and no leader would adopt it."""
+        record = self.mirror.records.get(identity.slot_id)
+        if not self.mirror.is_current or (record and record.machine_id in (None, identity.machine_id)):
+            return False
+        return identity.offering.region not in self.markets or self.is_contradicted(identity)
+
+    def count_ready_replicas(self) -> Counter[str]:
+        """Count by region those that routers can use. The count needs neither the store nor a market."""
+        identities = (report.identity for report in self._list_ready_reports())
+        return Counter(item.offering.region for item in identities if not self.is_unreachable(item))
+
+    def is_unreachable(self, replica: MachineIdentity | SlotRecord) -> bool:
+        """Whether no router reaches a ready replica, although agents in its zone report."""
+        is_zone_unreachable = self.unreachable_zones.is_unreachable(replica.offering)
+        return is_zone_unreachable or replica.slot_id in self.unreachable_replicas.durations_s
+
+    def is_unusable(self, record: SlotRecord) -> bool:
+        """Whether a ready replica is unreachable, or in a zone that flaps."""
+        return self.is_unreachable(record) or self.unreachable_zones.is_unusable(record.offering)
+
+    def may_block_routers(self, record: SlotRecord) -> bool:
+        """Whether this process has never seen a replica with a link, and its revision may have none."""
+        agent = self.registry.get_agent(record)
+        if agent is None or agent.linked_at > -math.inf:
+            return False
+        is_starting = self.get_time() - self.started_at < LINK_TIMEOUT_S
+        return is_starting or record.revision in self.unreachable_replicas.unlinked_revisions
+
+    def count_reporting_agents(self) -> int:
+        now = self.get_time()
+        return sum(agent.is_reporting(now) for agent in self.registry.agents.values())
+
+    def _list_ready_reports(self) -> list[AgentReport]:
+        now = self.get_time()
+        return [
+            agent.report
+            for agent in self.registry.agents.values()
+            if agent.is_ready(now) and self._is_known_to_routers(agent.report)
+        ]
+
+    def _is_known_to_routers(self, report: AgentReport) -> bool:
+        """Routers learn an address only from a stored record. This process's copy of it may be stale."""
+        record = self.mirror.records.get(report.identity.slot_id)
+        if record is None:
+            return report.router_link_count != 0
+        return record.address is not None or bool(report.router_link_count)
+
+    def _compute_stream_slowdown(self) -> float:
+        now, agents = self.get_time(), self.registry.agents.values()
+        loads = [(agent.report.stream_count, agent.capacity) for agent in agents if agent.is_ready(now)]
+        default = self.config.replica.rated_streams
+        rated_counts = [agent.report.rated_streams or default for agent in agents if agent.is_ready(now)]
+        return compute_stream_slowdown(loads, statistics.fmean(rated_counts or [default]))
+
+    def _count_open_requests(self) -> tuple[int, bool]:
+        """Count at the replicas. Also return whether a ready one is silent, and so may serve any number."""
+        now = self.get_time()
+        agents = {key: agent for key, agent in self.registry.agents.items() if agent.is_reporting(now)}
+        request_count = sum(item.report.request_count or item.report.stream_count for item in agents.values())
+        return request_count, any(
+            record.state == "ready" and (record.slot_id, record.machine_id) not in agents
+            for record in self.mirror.records.values()
+        )
+
+    def _update_reachability(self) -> None:
+        now = self.get_time()
+        agent_reports, router_reports = self._list_ready_reports(), self.routers.list_latest_reports(now)
+        self.unreachable_zones.update_zones(agent_reports, router_reports, now)
+        self.unreachable_replicas.update_replicas(agent_reports, router_reports, now)
+
+    def _record_slot_change(self, record: SlotRecord) -> None:
+        self.record_times.add_record(record, is_watched=self.mirror.is_current)
+        self.registry.send_directive(record)
+
+    def _record_slot_close(self, record: SlotRecord) -> None:
+        self.record_times.remove_record(record)
+        self.closed_slots.add_record(record)
+
+    def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
+        if not self._is_invented(report.identity):
+            self.registry.record_report(connection, report)
+        if settings := self._signer.read_backup(report.settings_backup):
+            self.mirror.apply_settings(settings)
+        self.registry.settings_backup = self._signer.sign_settings(self.mirror.settings)
+        record = self.mirror.records.get(report.identity.slot_id)
+        if record is not None:
+            self.registry.send_directive(record)
+
+    def record_demand_report(self, report: DemandReport) -> None:
+        self.estimator.record_report(report, self.get_time())
+        self.routers.record_report(report, self.get_time())
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.mirror.run())
+            for market in self.markets.values():
+                tasks.create_task(market.run())
+            while True:
+                await asyncio.sleep(UPDATE_INTERVAL_S)
+                self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()
+                self.estimator.inherit_forecast(self.mirror.summary.needed_replicas)
+                self.estimator.update(
+                    self.get_time(), self._compute_stream_slowdown(), *self._count_open_requests()
+                )
+                self._update_reachability()
+                self.registry.remove_expired(self.mirror.records)
+                self.record_times.remove_expired(self.mirror.records)
+                self.changed.set()

@@ -1,0 +1,1 @@
+"""Slot records, operator settings and other stored state."""

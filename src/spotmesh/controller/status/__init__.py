@@ -1,0 +1,1 @@
+"""The service status that operators see."""

@@ -1,0 +1,70 @@
+"""Combines the statuses of controllers and routers, each of which sees only what it is linked to. No I/O."""
+
+import msgspec
+
+from spotmesh.controller.status.diagnosis import list_traffic_reasons
+from spotmesh.protocol.status import ServiceStatus
+from spotmesh.protocol.traffic import add_traffic
+
+MIN_REACH_RATIO = 1.1
+"""A standby's view replaces the leader's if it includes this many times the replicas and routers."""
+
+
+def choose_status(replies: list[ServiceStatus]) -> ServiceStatus:
+    """Return the reply that counts most, with the traffic of the routers that only other replies include."""
+    return _add_silent_routers(_choose_reply(replies), replies)
+
+
+def has_router_reports(status: ServiceStatus) -> bool:
+    return status.source != "routers" and status.traffic.reporting_routers > 0
+
+
+def get_reported_routers(status: ServiceStatus) -> set[str]:
+    return {name for name, router in status.routers.items() if router.state != "silent"}
+
+
+def _choose_reply(replies: list[ServiceStatus]) -> ServiceStatus:
+    controllers = [reply for reply in replies if reply.source != "routers"]
+    routers = [reply for reply in replies if reply.source == "routers"]
+
+    def get_reach(reply: ServiceStatus) -> float:
+        reach = reply.ready_replicas + reply.traffic.reporting_routers
+        return reach * MIN_REACH_RATIO if reply.source == "leader" else reach
+
+    best = max(controllers, key=lambda reply: (get_reach(reply), reply.source == "leader"), default=None)
+    # Only an earlier release omits its own RouterStatus. Its count may be that of the fleet being replaced.
+    if candidates := [reply for reply in routers if reply.routers or best is None]:
+        router = max(candidates, key=lambda reply: (reply.ready_replicas, reply.health == "degraded"))
+        if best is None or (not has_router_reports(best) and router.ready_replicas > best.ready_replicas):
+            warning = "the controllers are cut off from the routers" if best else "no controller answered"
+            return msgspec.structs.replace(router, warnings=[warning])
+    assert best is not None
+    warnings = [
+        f"the leader {reply.source_name} reaches only {reply.ready_replicas} ready replicas and "
+        f"{reply.traffic.reporting_routers} routers"
+        for reply in controllers
+        if reply.source == "leader" and best.source != "leader"
+    ]
+    warnings += [
+        f"router {reply.source_name} runs an earlier release, and is {reply.health} "
+        f"with {reply.ready_replicas} ready replicas"
+        for reply in routers
+        if not reply.routers
+    ]
+    return msgspec.structs.replace(best, warnings=warnings + best.warnings)
+
+
+def _add_silent_routers(status: ServiceStatus, replies: list[ServiceStatus]) -> ServiceStatus:
+    merged = status
+    for reply in replies:
+        for name in sorted(get_reported_routers(reply) - get_reported_routers(merged)):
+            router = reply.routers[name]
+            traffic = add_traffic(merged.traffic, router.traffic)
+            merged = msgspec.structs.replace(merged, routers=merged.routers | {name: router}, traffic=traffic)
+    if merged is status:
+        return status
+    outdated_reasons = list_traffic_reasons(status)
+    reasons = [reason for reason in status.reasons if reason not in outdated_reasons] + list_traffic_reasons(
+        merged
+    )
+    return msgspec.structs.replace(merged, health="degraded" if reasons else "healthy", reasons=reasons)

@@ -1,0 +1,182 @@
+"""The decision on a new request: this worker's own capacity, then fairness, then a replica with room."""
+
+import math
+import time
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
+from spotmesh.protocol.ledger import RequestKey
+from spotmesh.protocol.load import Tenant
+from spotmesh.protocol.openai import ApiError, CompletionRequest
+from spotmesh.router import errors
+from spotmesh.router.admission.cost_meter import (
+    MEAN_TICK_COUNT,
+    TICK_INTERVAL_S,
+    WINDOW_TICK_COUNT,
+    CostMeter,
+)
+from spotmesh.router.admission.fair_share import LoadShedder
+from spotmesh.router.admission.refusal_history import RefusalHistory
+from spotmesh.router.admission.token_bucket import AdmissionCredit
+from spotmesh.router.admission.worker_capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
+from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S
+from spotmesh.router.scheduling.client_poller import ClientPoller
+from spotmesh.router.scheduling.send_queue import SendQueue
+
+MAX_BACKLOG_TTFT_SHARE = 0.5
+"""Of the TTFT target, for the wait before a request is read. The rest is for the replica and the link."""
+
+
+class Admission:
+    def __init__(
+        self, config: ServiceConfig, bounds: ReplicaBounds, balancer: Balancer, send_queue: SendQueue
+    ) -> None:
+        self.shedder = LoadShedder(balancer.list_client_shares)
+        self.capacity = CapacityModel(1 / config.replica.tokens_per_s)
+        self.poller = ClientPoller()
+        self.accepts_handoffs = True
+        self.prefers_sibling = False
+        """Clients should reconnect, since their TLS connections cannot be passed to a sibling with room."""
+        self.mean_stream_count = math.inf
+        """Of the router's workers."""
+        self.backlog_s = 0.0
+        self.committing_count = 0
+        """The streams that only wait for the ledger."""
+        self._ttft_target_s = config.ttft_target_s
+        self._credit = AdmissionCredit(TICK_INTERVAL_S)
+        self._admitted_count = 0
+        self._refusals = RefusalHistory()
+        self._balancer = balancer
+        self._send_queue = send_queue
+        self._meter = CostMeter()
+        self._max_backlog_s = MAX_BACKLOG_TTFT_SHARE * config.ttft_target_s
+        self._late_send_tick_count = 0
+        self._mean_load = self._recent_read_wait_s = 0.0
+        self._is_at_limit = False
+        """The worker refuses requests, or is about to."""
+
+    def is_overloaded(self) -> bool:
+        """Return whether every new request must be refused. The caller need not parse it."""
+        now = time.monotonic()
+        return self._credit.get_pressure(now) == 1 or self._is_missing_deadlines(now)
+
+    def can_afford_retries(self) -> bool:
+        """Return False while even refusals miss the TTFT target. Retries would turn them into timeouts."""
+        return self.poller.get_wait_s(time.monotonic()) < self._ttft_target_s
+
+    def choose_link(
+        self, request: CompletionRequest, tenant: Tenant, key: RequestKey | None
+    ) -> ReplicaLink | ApiError:
+        """Return the replica for a new request, or its refusal."""
+        now = time.monotonic()
+        # A retry that has used half of the TTFT target would displace a request that can still meet it.
+        age_s = self._refusals.get_age_s(key.digest, now) if key is not None else 0.0
+        result = self._decide_admission(request, tenant, age_s > self._ttft_target_s / 2, now)
+        if not isinstance(result, ApiError):
+            self._credit.consume_credit()
+            self._admitted_count += 1
+        elif key is not None:
+            self._refusals.record_refusal(key.digest, now)
+        return result
+
+    def get_weight(self) -> float:
+        """Return 1 while the worker has room. A balancer that follows it settles near a load of 1."""
+        return (BUSY_LOAD / max(BUSY_LOAD, self._mean_load)) ** 2
+
+    def get_handoff_load(self) -> float:
+        """Return the load that siblings compare. It falls slowly, so one low sample attracts no handoffs."""
+        return max(self.capacity.load, self._mean_load, self._is_at_limit / BUSY_LOAD**2)
+
+    def get_pressure(self) -> float:
+        worker_pressure = self._credit.get_pressure(time.monotonic())
+        return max(worker_pressure, self.shedder.get_pressure(), self.shedder.prefill_pressure)
+
+    def run_tick(self, generating_count: int, loop_lag_s: float) -> None:
+        now = time.monotonic()
+        self.committing_count = self.shedder.open_count - generating_count
+        costs = self._meter.measure_costs(
+            generating_count, self._admitted_count, self._send_queue.take_times()
+        )
+        self._admitted_count = 0
+        send_wait_s = self._send_queue.get_longest_wait_s(now)
+        read_wait_s = self.poller.get_wait_s(now)
+        self._recent_read_wait_s = max(read_wait_s, self._recent_read_wait_s - costs.last_tick_s)
+        self.backlog_s = max(loop_lag_s, send_wait_s, read_wait_s)
+        demand_count = min(generating_count, self.mean_stream_count)
+        self.capacity.update(costs, demand_count, self.backlog_s, self._is_at_limit)
+        rate = self.capacity.max_admission_rate
+        # Saved credit lets a surge overshoot. It covers what a stall or backlog delayed, and a rated burst.
+        stall_s = max(self._recent_read_wait_s, costs.duration_s - WINDOW_TICK_COUNT * TICK_INTERVAL_S)
+        burst_count = costs.duration_s * self.capacity.min_admission_rate
+        self._credit.set_rate(rate, (2 * TICK_INTERVAL_S + stall_s) * rate + burst_count, now)
+        self._send_queue.flush_interval_s = self.capacity.flush_interval_s
+
+        self._late_send_tick_count = (
+            self._late_send_tick_count + 1 if send_wait_s > 2 * MAX_FLUSH_INTERVAL_S else 0
+        )
+        # Siblings must take over before the first refusal, so half of the wait counts.
+        is_late = read_wait_s > self._max_backlog_s / 2 or self._is_missing_deadlines(now)
+        self._is_at_limit = is_late or self._credit.get_pressure(now) > 0
+        self.accepts_handoffs = not self._is_at_limit and max(loop_lag_s, read_wait_s) < TICK_INTERVAL_S
+        self._update_mean_load(loop_lag_s)
+
+        stream_utilization, prefill_occupancy = self._balancer.get_utilization()
+        self.shedder.update_fleet(
+            TICK_INTERVAL_S,
+            stream_utilization / TARGET_UTILIZATION,
+            prefill_occupancy,
+            *self._balancer.count_free_and_total_streams(),
+        )
+
+    def _decide_admission(
+        self, request: CompletionRequest, tenant: Tenant, is_overdue: bool, now: float
+    ) -> ReplicaLink | ApiError:
+        shedder, balancer = self.shedder, self._balancer
+        worker_pressure = self._credit.get_pressure(now)
+        if worker_pressure == 1 or self._is_missing_deadlines(now):
+            return errors.ROUTER_OVERLOADED
+        if request.is_flex and (self._is_at_limit or self.capacity.load > BUSY_LOAD):
+            return errors.ROUTER_OVERLOADED
+        # Refusing a cached request would free almost no prefill.
+        prefill_pressure = 0.0 if balancer.assign_key(request) else shedder.prefill_pressure
+        stream_pressure = shedder.get_pressure()
+        has_pressure = worker_pressure or stream_pressure or prefill_pressure
+        if has_pressure and request.is_flex:
+            return errors.OVER_CAPACITY
+        if (has_pressure or is_overdue) and self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
+            if shedder.is_over_worker_share(tenant, worker_pressure, is_overdue):
+                return errors.OVER_FAIR_SHARE
+            lacks_streams = shedder.is_over_fair_share(tenant, stream_pressure, is_overdue)
+            lacks_prefill = shedder.is_over_prefill_share(tenant, prefill_pressure, is_overdue)
+            if lacks_streams or lacks_prefill:
+                if link := balancer.choose_spare_link(request, lacks_streams, lacks_prefill):
+                    return link
+                if not shedder.has_free_stream():
+                    shedder.record_capacity_refusal(tenant)
+                return errors.OVER_FAIR_SHARE
+        if link := balancer.choose_for_request(request):
+            return link
+        if not request.is_flex:
+            shedder.record_capacity_refusal(tenant)
+            if shedder.has_dominant_competitor(tenant) and (
+                link := balancer.choose_link_above_target(request)
+            ):
+                return link
+        return errors.OVER_CAPACITY if balancer.links else errors.NO_REPLICAS
+
+    def _update_mean_load(self, loop_lag_s: float) -> None:
+        """Average over several of a balancer's polls, or the weight oscillates with the traffic.
+
+        A timer that is half a tick late counts as full load, since stops between sends escape the cost model.
+        """
+        load = max(self.capacity.load, self._is_at_limit, 2 * loop_lag_s / TICK_INTERVAL_S)
+        # Balancers take whole percents, so a higher load would only delay the recovery.
+        load = min(load, 10 * BUSY_LOAD)
+        decay = math.exp(-(1 + loop_lag_s / TICK_INTERVAL_S) / MEAN_TICK_COUNT)
+        self._mean_load = load + (self._mean_load - load) * decay
+
+    def _is_missing_deadlines(self, now: float) -> bool:
+        """Only a backlog that lasts counts. After a single stall, the worker catches up."""
+        return self.poller.get_wait_s(now) > self._max_backlog_s or self._late_send_tick_count > 1

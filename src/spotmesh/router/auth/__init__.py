@@ -1,0 +1,1 @@
+"""The API keys file and its reloads."""

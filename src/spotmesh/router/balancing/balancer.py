@@ -1,0 +1,422 @@
+"""Chooses the replica for a stream, from what the worker knows locally. docs/routing.md has the rules."""
+
+import math
+import time
+import zlib
+from collections.abc import Iterator
+from operator import attrgetter
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
+from spotmesh.protocol.load import ClientShares
+from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.router.balancing.affinity import ConversationKeys
+from spotmesh.router.balancing.cache_warming import Succession
+from spotmesh.router.balancing.cell_links import OVERFLOW_COST_S, CellLinks
+from spotmesh.router.balancing.cells import CellPlan
+from spotmesh.router.balancing.sampling import SAMPLE_SIZE, get_cost, sample_links
+from spotmesh.router.replicas.conversation_table import PlacementTable
+from spotmesh.router.replicas.fleet_load import (
+    compute_prefill_occupancy,
+    compute_quartile_wait_s,
+    compute_stream_utilization,
+    has_uncounted_streams,
+    update_relative_speeds,
+)
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import FAR_DELAY_S, NO_NOTICE, REFUSAL_DEADLINE_S
+from spotmesh.router.streams.stream import Stream, StreamLink
+
+MAX_LOSS_PER_SAVED_S = 200
+"""A cached turn moves only if that saves queueing and congestion of this many times its whole prefill time.
+So only very short prompts do: each miss lengthens the queues that caused it (journal/routing.md)."""
+NEGLIGIBLE_LOSS_S = 0.025
+REJECTION_DEADLINE_S = 0.11
+"""A Start without credit prefers replicas whose rejection would return this soon after admission."""
+MIN_FREE_LINK_SHARE = 0.9
+"""With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
+STALE_REPORT_WEIGHT = 4
+"""While a load report and a Start are in flight, a queue that all workers prefer grows this fast."""
+ASSUMED_MAX_TOKENS = 512
+FINISH_MARGIN_S = 1.0
+MAX_SLOWDOWN_S = 2.0
+"""A slow replica gets the answers that it delays by at most this much, beyond the prefill that its cache
+saves. It gets others only as a last resort."""
+
+_get_total_stream_count = attrgetter("load.total_stream_count")
+
+
+def _get_flex_rank(link: ReplicaLink) -> tuple[bool, bool, int]:
+    load = link.load
+    return load.remaining_s != NO_NOTICE, load.relative_speed < 1, zlib.crc32(link.entry.slot_id.encode())
+
+
+class Balancer:
+    def __init__(self, config: ServiceConfig, bounds: ReplicaBounds) -> None:
+        self.links: list[ReplicaLink] = []
+        """The links that take new streams."""
+        self.keys = ConversationKeys(bounds.rated_streams)
+        self._bounds = bounds
+        self._max_extra_count = bounds.credit_streams - bounds.target_streams
+        self._tokens_per_s = config.replica.tokens_per_s
+        self._first_token_s = config.replica.first_token_s
+        self._max_tokens = config.limits.max_tokens
+        self.placements = PlacementTable()
+        self._cell = CellLinks(bounds.rated_streams)
+        self._succession = Succession(config, bounds, self.placements, self._cell)
+        self._link_set: set[ReplicaLink] = set()
+        self._uncounted_links: list[ReplicaLink] = []
+        self._idle_queue_links: list[ReplicaLink] = []
+        self._long_flex_links: list[ReplicaLink] | None = None
+        self._prefill_occupancy = 0.0
+        self._stream_utilization = 0.0
+        self._has_spare_prefill = True
+
+    def set_cell(self, plan: CellPlan) -> None:
+        self.keys.cell_worker_count = plan.worker_count
+        self._cell.plan = plan
+
+    def set_links(self, links: list[ReplicaLink]) -> None:
+        """Call on every tick, and when a link opens or closes."""
+        self.links, self._link_set = links, set(links)
+        self._cell.set_links(links, has_reuse=self.keys.has_reuse)
+        self._uncounted_links = [link for link in links if has_uncounted_streams(link.load)]
+        self._idle_queue_links = [link for link in links if link.load.has_idle_queue()]
+        self._long_flex_links = None
+        self._prefill_occupancy = 0.0
+        if loads := [link.load for link in links]:
+            update_relative_speeds(loads)
+            wait_s = compute_quartile_wait_s(loads)
+            self._has_spare_prefill = wait_s < NEGLIGIBLE_LOSS_S
+            self._stream_utilization = compute_stream_utilization(loads, self._bounds)
+            self._prefill_occupancy = compute_prefill_occupancy(
+                wait_s, self._bounds, has_reuse=self.keys.has_reuse
+            )
+
+    def get_utilization(self) -> tuple[float, float]:
+        """Return standard streams over usable streams, and the occupancy of the prefill queues."""
+        loads = [link.load for link in self.links]
+        return compute_stream_utilization(loads, self._bounds), self._prefill_occupancy
+
+    def count_free_and_total_streams(self) -> tuple[int, int]:
+        """Count up to the target, as a new request does."""
+        target_count = self._bounds.target_streams
+        free_count = sum([max(0, target_count - link.load.stream_count) for link in self.links])
+        return free_count, target_count * len(self.links)
+
+    def list_client_shares(self) -> list[ClientShares]:
+        return [link.load.client_shares for link in self.links]
+
+    def assign_key(self, request: CompletionRequest) -> bool:
+        """Set the request's conversation key, and return whether a usable replica has it cached."""
+        key = request.affinity_key = self.keys.choose_key(request)
+        request.segments = []
+        return bool(key) and self._get_holder(key) is not None
+
+    def choose_for_request(self, request: CompletionRequest) -> ReplicaLink | None:
+        """Return a link whose agent will accept the request, or whose rejection can be handled in time."""
+        return self._choose_for_admission(request, 0.0, None)
+
+    def choose_spare_link(
+        self, request: CompletionRequest, lacks_streams: bool, lacks_prefill: bool
+    ) -> ReplicaLink | None:
+        """Return a link for a client above its share of streams or prefill, which would otherwise be idle."""
+        links = [
+            link
+            for link in (self._uncounted_links if lacks_streams else self._idle_queue_links)
+            if (not lacks_streams or has_uncounted_streams(link.load))
+            and (not lacks_prefill or link.load.has_idle_queue())
+        ]
+        return (
+            self._search_links(links, request, self._estimate_duration_s(request, 0), 0.0) if links else None
+        )
+
+    def choose_link_above_target(self, request: CompletionRequest) -> ReplicaLink | None:
+        """For a light client on a full fleet. The dominant one is refused until the excess has ended."""
+        duration_s = self._estimate_duration_s(request, 0)
+        return self._search_links(self.links, request, duration_s, 0.0, self._max_extra_count)
+
+    def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
+        """A request that can no longer be refused in time uses the slack, as a resume does."""
+        request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
+        if any(link is stream.failed_link and link.load.remaining_s != NO_NOTICE for link in self.links):
+            # Only agents know all that prevents a handover, so the others under notice would reject it too.
+            links = [link for link in self.links if link.load.remaining_s == NO_NOTICE]
+            if link := self._search_links(links, request, self._estimate_duration_s(request, 0), elapsed_s):
+                return link
+        can_refuse = elapsed_s <= REFUSAL_DEADLINE_S
+        if request.affinity_key and not request.is_flex and elapsed_s > FAR_DELAY_S:
+            # Without credit, another far replica could reject it too, and no time would be left to queue.
+            links = (
+                self._list_timely_links(request, elapsed_s) if can_refuse else self._list_short_queues(stream)
+            )
+            return self._choose_with_slack(stream, links)
+        link = self._choose_for_admission(request, elapsed_s, stream.failed_link)
+        return (
+            link if link or can_refuse else self._choose_with_slack(stream, self._list_short_queues(stream))
+        )
+
+    def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
+        """Resumes use the slack above the targets, and so go before new requests. Evictable ones do not."""
+        links = self.links if stream.is_resume else self._list_short_queues(stream)
+        if stream.is_evictable:
+            links = [
+                link
+                for link in links
+                if link.load.has_spare_streams(1)
+                and link.load.prefill_wait_s <= self._bounds.spare_prefill_wait_s
+            ]
+        return self._choose_with_slack(stream, links)
+
+    def should_evict(self, stream: Stream) -> bool:
+        """Return whether a stream that found no link is flex on a full fleet. Otherwise it can wait."""
+        return (
+            stream.is_evictable
+            and bool(self.links)
+            and not any(link.load.has_spare_streams(1) for link in self.links)
+        )
+
+    def handle_admission(self, stream: Stream) -> None:
+        if key := stream.request.affinity_key:
+            self.keys.add_stream(key)
+
+    def handle_end(self, stream: Stream) -> None:
+        if key := stream.request.affinity_key:
+            self.keys.remove_stream(key)
+
+    def handle_start(self, stream: Stream, link: ReplicaLink) -> None:
+        if stream.request.affinity_key and not stream.request.is_flex:
+            self._succession.handle_start(stream, link)
+
+    def list_early_handovers(self, interval_s: float) -> Iterator[Stream]:
+        """Warm successors, and yield the streams that should leave a replica under notice now.
+
+        Call once per interval_s.
+        """
+        now, links = time.monotonic(), [link for link in self.links if link.load.remaining_s != NO_NOTICE]
+        self._succession.warm_idle_conversations(links, now)
+        for link in links:
+            yield from self._succession.list_early_handovers(link, interval_s, now)
+
+    def _choose_for_admission(
+        self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
+    ) -> ReplicaLink | None:
+        duration_s = self._estimate_duration_s(request, 0)
+        holder = self._get_holder(request.affinity_key) if request.affinity_key else None
+        if not holder or holder is failed_link or not self._can_stay(holder, request, duration_s, elapsed_s):
+            return self._choose_by_load(request, duration_s, elapsed_s, failed_link)
+        prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
+        min_gain_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
+        if self._has_spare_prefill and self._is_worth_a_miss(holder):
+            min_gain_s = -math.inf
+        if holder.load.loss_s <= min_gain_s:
+            return holder
+        link = self._choose_by_load(request, duration_s, elapsed_s, failed_link)
+        return link if link and holder.load.loss_s - link.load.loss_s > min_gain_s else holder
+
+    def _get_holder(self, key: int) -> ReplicaLink | None:
+        link = self.placements.get_holder(key)
+        return link if link in self._link_set else None
+
+    def _can_stay(
+        self, link: ReplicaLink, request: CompletionRequest, duration_s: float, elapsed_s: float
+    ) -> bool:
+        """The target for streams applies to the fleet's mean, since chance alone takes a replica above it."""
+        load, bounds = link.load, self._bounds
+        extra_count = self._max_extra_count if self._stream_utilization < TARGET_UTILIZATION else 0
+        saved_s = load.estimate_prefill_s(request.prompt_token_count)
+        return load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s and self._has_room(
+            link, request, duration_s, saved_s, extra_count
+        )
+
+    def _is_worth_a_miss(self, link: ReplicaLink) -> bool:
+        """Streams above the rated figure make long answers late, and overflow takes another cell's room.
+
+        Within a standard deviation of that figure, a move only takes another replica above it.
+        """
+        rated_streams = self._bounds.rated_streams
+        has_spare_streams = self._stream_utilization < 1 - rated_streams**-0.5
+        return (has_spare_streams and link.load.stream_count >= rated_streams) or self._cell.is_busy_overflow(
+            link
+        )
+
+    def _choose_by_load(
+        self, request: CompletionRequest, duration_s: float, elapsed_s: float, failed_link: StreamLink | None
+    ) -> ReplicaLink | None:
+        links = self._list_flex_links(request) if request.is_flex else self.links
+        is_cell_sampled = request.affinity_key and links is self.links
+        sample = self._cell.sample_lasting_links() if is_cell_sampled else sample_links(links)
+        for link in sorted(sample, key=_get_total_stream_count if request.is_flex else get_cost):
+            if (
+                link is not failed_link
+                and self._has_room(link, request, duration_s)
+                and self._is_assured(link, request, elapsed_s)
+            ):
+                return link
+        if request.is_flex and len(self.links) > SAMPLE_SIZE:
+            # Flex is refused most of the time, and a search of all links for each refusal would be costly.
+            if links is self.links:
+                return None
+            # No worker's credit may cover a long prompt.
+            links = sample
+        links = [link for link in links if link is not failed_link] if failed_link else links
+        return self._search_links(links, request, duration_s, elapsed_s)
+
+    def _list_flex_links(self, request: CompletionRequest) -> list[ReplicaLink]:
+        """A long prompt closes a replica to standard requests, and is not evicted before its first token.
+
+        So it may use only half of the replicas that standard streams do not need. All workers choose the same
+        ones, since they learn of each other's requests too late.
+        """
+        bounds = self._bounds
+        if request.prompt_token_count <= bounds.target_prefill_wait_s * bounds.prefill_tokens_per_s:
+            return self.links
+        if self._long_flex_links is None:
+            spare_count = len(self.links) * (1 - self._stream_utilization)
+            self._long_flex_links = sorted(self.links, key=_get_flex_rank)[: max(1, round(spare_count / 2))]
+        return self._long_flex_links
+
+    def _search_links(
+        self,
+        links: list[ReplicaLink],
+        request: CompletionRequest,
+        duration_s: float,
+        elapsed_s: float,
+        extra_count: int = 0,
+    ) -> ReplicaLink | None:
+        bounds = self._bounds
+        max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
+        open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
+        links = [link for link in open_links if self._has_room(link, request, duration_s, 0.0, extra_count)]
+        if not links and not request.is_flex:
+            links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
+        candidates = [link for link in links if self._is_assured(link, request, elapsed_s)]
+        if not candidates:
+            candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
+        return min(candidates, key=get_cost, default=None)
+
+    def _list_timely_links(self, request: CompletionRequest, elapsed_s: float) -> list[ReplicaLink]:
+        """Return the links that are idle or could prefill the whole prompt within the TTFT target."""
+        delay_s = self._bounds.max_delay_s - elapsed_s
+        return [
+            link
+            for link in self.links
+            if link.load.has_prefill_room(request.prompt_token_count, delay_s - link.round_trip_s)
+        ]
+
+    def _list_short_queues(self, stream: Stream) -> list[ReplicaLink]:
+        """Return the links on which a request that is too old to refuse would start within the target."""
+        wait_s = stream.admitted_at + self._bounds.max_total_wait_s - time.monotonic()
+        return [link for link in self.links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
+
+    def _choose_with_slack(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
+        request, bounds = stream.request, self._bounds
+        duration_s = self._estimate_duration_s(request, stream.token_count)
+        max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else math.inf
+
+        def is_candidate(link: ReplicaLink) -> bool:
+            return (
+                link.load.has_stream_room(request.choice_count, bounds.max_streams)
+                and link.load.prefill_wait_s <= max_wait_s
+                and self._can_finish(link, request, duration_s)
+                and (link.revision == stream.revision or not stream.token_count)
+            )
+
+        if request.affinity_key and stream.is_resume:
+            link = self._get_holder(request.affinity_key)
+            if (
+                link
+                and not stream.has_left(link)
+                and self._has_room(link, request, duration_s)
+                and is_candidate(link)
+            ):
+                return link
+
+        # A region's replicas die together, and a second cut would cost another first token. The preference
+        # for the cell's own share must not outweigh that.
+        lost_region_cost_s = self._first_token_s + OVERFLOW_COST_S * self.keys.has_reuse
+
+        def get_rank(link: ReplicaLink) -> tuple[bool, bool, float]:
+            # A request without a first token has used its time for round trips. Only its delay counts.
+            delay_s = (1 + STALE_REPORT_WEIGHT) * link.round_trip_s + link.load.prefill_wait_s
+            would_move_again = link.load.relative_speed < 1 or (
+                request.affinity_key != 0 and link.load.remaining_s != NO_NOTICE
+            )
+            cost = link.load.cost + lost_region_cost_s * (link.entry.region == stream.lost_region)
+            return stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
+
+        return min(filter(is_candidate, links), key=get_rank, default=None)
+
+    def _list_links_without_credit(
+        self, links: list[ReplicaLink], token_count: int, elapsed_s: float
+    ) -> list[ReplicaLink]:
+        """For a burst, a prompt larger than one worker's share, or more workers than credits."""
+        max_wait_s = self._bounds.unreserved_prefill_wait_s
+        links = [link for link in links if link.load.has_prefill_room(token_count, max_wait_s)]
+        near_links = [link for link in links if elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S]
+        if near_links:
+            return near_links
+        if len(links) >= MIN_FREE_LINK_SHARE * len(self.links):
+            return [link for link in links if link.load.can_send_start()]
+        return [link for link in links if link.load.is_uncontended()]
+
+    def _can_finish(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+        if request.endpoint not in link.load.resumable_endpoints:
+            duration_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s + FINISH_MARGIN_S
+        return link.is_ready and link.load.remaining_s > duration_s
+
+    def _has_room(
+        self,
+        link: ReplicaLink,
+        request: CompletionRequest,
+        duration_s: float,
+        saved_s: float = 0.0,
+        extra_count: int = 0,
+    ) -> bool:
+        load = link.load
+        if not self._can_finish(link, request, duration_s):
+            return False
+        if request.is_flex:
+            return load.has_flex_room(request.choice_count)
+        if request.affinity_key:
+            extra_count = max(extra_count, load.queued_stream_count)
+        max_count = self._bounds.target_streams + extra_count
+        return load.has_stream_room(request.choice_count, max_count) and (
+            load.relative_speed == 1
+            or (duration_s - FINISH_MARGIN_S) * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S + saved_s
+        )
+
+    def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+        """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
+        max_count = math.ceil(link.load.relative_speed * self._bounds.target_streams)
+        return self._can_finish(link, request, duration_s) and link.load.has_stream_room(
+            request.choice_count, max_count
+        )
+
+    def _is_assured(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:
+        """Return whether the link has a short queue, and credit for the request or no need of it."""
+        load, token_count = link.load, request.prompt_token_count
+        if request.affinity_key:
+            if load.prefill_wait_s >= self._bounds.placement_prefill_wait_s:
+                return False
+            # Only the agent knows how much is cached, so it is asked if there is time for a rejection.
+            if not elapsed_s and link.round_trip_s <= REJECTION_DEADLINE_S:
+                return True
+            delay_s = self._bounds.max_delay_s - elapsed_s - link.round_trip_s
+            return load.stream_credit > 0 and load.has_prefill_room(
+                token_count, min(self._bounds.max_prefill_wait_s, delay_s)
+            )
+        return (
+            load.prefill_wait_s < self._bounds.target_prefill_wait_s
+            and load.stream_credit >= request.choice_count
+            and load.prompt_credit >= token_count
+        )
+
+    def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
+        """Return how long a replica under notice must still live to be given this request."""
+        # done_token_count is an estimate, which can exceed the limit.
+        token_count = max(1, (request.max_tokens or self._max_tokens) - done_token_count)
+        if request.can_resume:
+            # Many clients set max_tokens far above the answer's length, and a handover costs only a prefill.
+            token_count = min(token_count, ASSUMED_MAX_TOKENS)
+        return token_count / self._tokens_per_s + FINISH_MARGIN_S

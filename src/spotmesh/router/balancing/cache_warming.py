@@ -1,0 +1,101 @@
+"""Prepares the successors of a replica under notice, with the prefill capacity that they have to spare."""
+
+import random
+from collections import OrderedDict
+from collections.abc import Iterator
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.load import Warm
+from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.router.balancing.cell_links import CellLinks
+from spotmesh.router.balancing.sampling import get_cost
+from spotmesh.router.replicas.conversation_table import PlacementTable
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import NO_NOTICE
+from spotmesh.router.streams.stream import Stream
+
+EARLY_HANDOVER_PACE = 4
+"""At each moment, a stream is considered for a handover at a rate of this many times per remaining notice."""
+MAX_RETAINED_BYTES = 32 << 20
+MAX_RETAINED_S = 600.0
+"""A worker keeps each recent conversation's last request, to warm those that are idle during a notice."""
+
+
+def _send_warming(request: CompletionRequest, successor: ReplicaLink) -> None:
+    successor.send(Warm(request.endpoint, request.body, successor.load.record_warming(request)))
+
+
+class Succession:
+    def __init__(
+        self, config: ServiceConfig, bounds: ReplicaBounds, placements: PlacementTable, cell: CellLinks
+    ) -> None:
+        self._cell = cell
+        self._placements = placements
+        self._bounds = bounds
+        self._tokens_per_s = config.replica.tokens_per_s
+        self._max_tokens = config.limits.max_tokens
+        self._retained: OrderedDict[int, tuple[CompletionRequest, str, float]] = OrderedDict()
+        """By key, oldest first: the request, the slot ID of its replica, and its time."""
+        self._retained_bytes = 0
+        self._idle_keys: dict[str, list[int]] = {}
+        """For each replica under notice, the retained keys that are still to be warmed, newest last."""
+
+    def handle_start(self, stream: Stream, link: ReplicaLink) -> None:
+        request = stream.request
+        self._discard_request(request.affinity_key)
+        if link.load.remaining_s == NO_NOTICE:
+            self._retained[request.affinity_key] = (request, link.entry.slot_id, stream.admitted_at)
+            self._retained_bytes += len(request.body)
+            while self._retained_bytes > MAX_RETAINED_BYTES:
+                self._discard_request(next(iter(self._retained)))
+        elif successor := self._find_free_successor(request, self._bounds.spare_prefill_wait_s):
+            _send_warming(request, successor)
+
+    def warm_idle_conversations(self, noticed_links: list[ReplicaLink], now: float) -> None:
+        """Call on every tick. They may never return, so each waits for an idle successor."""
+        while self._retained and next(iter(self._retained.values()))[2] < now - MAX_RETAINED_S:
+            self._discard_request(next(iter(self._retained)))
+        self._idle_keys = self._list_idle_keys([link.entry.slot_id for link in noticed_links])
+        for slot_id, keys in self._idle_keys.items():
+            while keys:
+                retained, holder = self._retained.get(keys[-1]), self._placements.get_holder(keys[-1])
+                if retained and holder and holder.entry.slot_id == slot_id:
+                    successor = self._find_free_successor(retained[0], self._bounds.idle_prefill_wait_s / 2)
+                    if successor is None:
+                        break
+                    _send_warming(retained[0], successor)
+                keys.pop()
+
+    def list_early_handovers(self, link: ReplicaLink, interval_s: float, now: float) -> Iterator[Stream]:
+        """Each handover costs a prefill. At the end of a notice, they would fill every queue at once."""
+        streams, remaining_s = list(link.streams.values()), link.load.remaining_s
+        share = min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s))
+        for stream in random.sample(streams, int(share * len(streams) + random.random())):
+            request, age_s = stream.request, now - stream.admitted_at
+            longest_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s - age_s
+            # max_tokens is only a bound, so the stream must also have shown that it is long.
+            if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, 2 * age_s):
+                successor = self._find_free_successor(request, self._bounds.warm_prefill_wait_s)
+                if successor and successor.revision == link.revision and not request.is_flex:
+                    yield stream
+
+    def _list_idle_keys(self, slot_ids: list[str]) -> dict[str, list[int]]:
+        """Search the retained requests only when a notice is new."""
+        new_keys: dict[str, list[int]] = {name: [] for name in slot_ids if name not in self._idle_keys}
+        if new_keys:
+            for key, (_, slot_id, _) in self._retained.items():
+                if slot_id in new_keys:
+                    new_keys[slot_id].append(key)
+        all_keys = self._idle_keys | new_keys
+        return {slot_id: all_keys[slot_id] for slot_id in slot_ids}
+
+    def _find_free_successor(self, request: CompletionRequest, max_wait_s: float) -> ReplicaLink | None:
+        link = min(self._cell.sample_lasting_links(), key=get_cost, default=None)
+        if link is None or link.load.prefill_wait_s >= max_wait_s:
+            return None
+        return link if link.load.has_stream_room(request.choice_count, self._bounds.target_streams) else None
+
+    def _discard_request(self, key: int) -> None:
+        if retained := self._retained.pop(key, None):
+            self._retained_bytes -= len(retained[0].body)

@@ -1,0 +1,65 @@
+"""A worker's links as its cell sees them: the cell's own share, and the others for overflow. No I/O.
+
+Conversations move slowly, so a cell must fill its share evenly before a shortage and not during it.
+"""
+
+import math
+import random
+
+from spotmesh.router.balancing.cells import MAX_LOCAL_UTILIZATION, CellPlan
+from spotmesh.router.balancing.sampling import SAMPLE_SIZE, sample_links
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import NO_NOTICE
+
+SHARE_ROUND_TRIP_WEIGHT = 0.1
+"""Within the share, distance only breaks ties."""
+OVERFLOW_COST_S = 0.15
+"""Added outside the share. It outweighs the usual differences between prefill queues."""
+OVERFLOW_SAMPLE_SIZE = 2
+
+
+class CellLinks:
+    def __init__(self, rated_streams: int) -> None:
+        self.plan = CellPlan(frozenset(), 1, frozenset())
+        self._rated_streams = rated_streams
+        self._share_links: list[ReplicaLink] = []
+        self._overflow_links: list[ReplicaLink] = []
+        self._max_overflow_stream_count = math.inf
+
+    def set_links(self, links: list[ReplicaLink], *, has_reuse: bool) -> None:
+        self._share_links, self._overflow_links = [], []
+        for link in links:
+            slot_id = link.entry.slot_id
+            is_in_share = slot_id in self.plan.share_slot_ids
+            if not has_reuse:
+                link.load.set_distance_cost(link.round_trip_s)
+            elif is_in_share:
+                link.load.set_distance_cost(SHARE_ROUND_TRIP_WEIGHT * link.round_trip_s)
+            else:
+                link.load.set_distance_cost(link.round_trip_s + OVERFLOW_COST_S)
+            if link.load.remaining_s == NO_NOTICE and slot_id in self.plan.slot_ids:
+                (self._share_links if is_in_share else self._overflow_links).append(link)
+        if has_reuse:
+            # Idle replicas have equal costs, and the first would otherwise cache every conversation.
+            random.shuffle(self._share_links)
+        counts = [link.load.stream_count for link in self._share_links]
+        mean_count = sum(counts) / len(counts) if counts else math.inf
+        # One standard deviation above the mean, so that chance alone moves few conversations.
+        self._max_overflow_stream_count = max(
+            mean_count + mean_count**0.5, MAX_LOCAL_UTILIZATION * self._rated_streams
+        )
+
+    def sample_lasting_links(self) -> list[ReplicaLink]:
+        """A conversation belongs on a replica without a notice, which the cell's other workers reach too."""
+        sample = sample_links(self._share_links)
+        return sample + sample_links(
+            self._overflow_links, max(OVERFLOW_SAMPLE_SIZE, SAMPLE_SIZE - len(sample))
+        )
+
+    def is_busy_overflow(self, link: ReplicaLink) -> bool:
+        """Return whether the link is in another cell's share, and busier than this cell's share."""
+        return (
+            link.load.stream_count > self._max_overflow_stream_count
+            and link.entry.slot_id not in self.plan.share_slot_ids
+            and link.load.remaining_s == NO_NOTICE
+        )

@@ -1,0 +1,15 @@
+"""Random samples of a worker's links. No I/O."""
+
+import random
+from operator import attrgetter
+
+from spotmesh.router.replicas.link import ReplicaLink
+
+SAMPLE_SIZE = 8
+"""The best of a random sample, not of all links: every worker would pick that same one."""
+
+get_cost = attrgetter("load.cost")
+
+
+def sample_links(links: list[ReplicaLink], size: int = SAMPLE_SIZE) -> list[ReplicaLink]:
+    return links if len(links) <= size else random.choices(links, k=size)

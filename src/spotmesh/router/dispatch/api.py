@@ -1,0 +1,267 @@
+"""The endpoints: authentication, validation, and the way to admission."""
+
+import itertools
+import secrets
+import time
+from typing import cast
+from urllib.parse import unquote
+
+import msgspec
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.control import ID_SAMPLE_PERIOD, NO_REPLICA_REASON
+from spotmesh.protocol.frames import Endpoint
+from spotmesh.protocol.ledger import RequestKey, make_request_key
+from spotmesh.protocol.load import Tenant
+from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, CompletionRequest, parse_request
+from spotmesh.router import errors
+from spotmesh.router.auth.api_keys import describe_key
+from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.http import routes
+from spotmesh.router.http.connection import HttpConnection
+from spotmesh.router.http.memory_budget import WorkerMemory
+from spotmesh.router.http.request_reader import HttpRequest
+from spotmesh.router.http.responses import CORS_HEADERS, format_options_headers
+from spotmesh.router.streams.stream import Stream
+from spotmesh.router.telemetry.messages import ApiKeys
+from spotmesh.router.telemetry.request_log import Outcome
+from spotmesh.router.telemetry.summary import DRAINING_REASON
+
+_COMPLETION_ID_FORMATS = {
+    "chat": "chatcmpl-%x",
+    "completions": "cmpl-%x",
+    "responses": "resp_%x",
+    "messages": "msg_%x",
+}
+
+
+class Api:
+    def __init__(self, config: ServiceConfig, dispatcher: Dispatcher) -> None:
+        self.limits = config.limits
+        self.memory = WorkerMemory(config.limits)
+        self.connections: set[HttpConnection] = set()
+        self.is_draining = False
+        self._keyless_connections: dict[HttpConnection, None] = {}
+        """Oldest first."""
+        self._keys: dict[bytes, bool] = {}
+        """Whether each secret is a flex key. There may be millions, so its ID is computed when it is used."""
+        self._id_headers = [
+            b"idempotency-key",
+            *(name.lower().encode() for name in self.limits.request_id_headers),
+        ]
+        self._model = config.model
+        self._withhold = config.engine.withhold
+        self._started_at = int(time.time())
+        self._dispatcher = dispatcher
+        self._admission = dispatcher.admission
+        self._counters = dispatcher.counters
+        self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
+
+    def set_keys(self, message: ApiKeys) -> None:
+        self._keys.update({secret: secret in message.flex_keys for secret in message.keys})
+        for secret in message.removed_keys:
+            self._keys.pop(secret, None)
+
+    def get_unready_reason(self) -> str | None:
+        """A ledger outage is not a reason: requests without an ID are still served."""
+        if self.is_draining:
+            return DRAINING_REASON
+        if not self._keys:
+            return "the API keys file grants no key"
+        return None if self._dispatcher.balancer.links else NO_REPLICA_REASON
+
+    def add_connection(self, connection: HttpConnection) -> None:
+        self.connections.add(connection)
+        self._keyless_connections[connection] = None
+
+    def remove_connection(self, connection: HttpConnection) -> None:
+        self.connections.remove(connection)
+        self._keyless_connections.pop(connection, None)
+
+    def close_keyless_connection(self) -> bool:
+        if oldest := next(iter(self._keyless_connections), None):
+            oldest.close()
+        return oldest is not None
+
+    def count_error(self, error: ApiError) -> None:
+        self._counters.errors[error.code] += 1
+
+    def record_unread_response(self, request_id: bytes) -> None:
+        self.count_error(errors.CLIENT_TOO_SLOW)
+        self._counters.log_request("failed", errors.CLIENT_TOO_SLOW.code, request_id)
+
+    def check_head(self, connection: HttpConnection, request: HttpRequest) -> None:
+        path, headers, method = request.target, request.headers, request.method
+        if (endpoint := routes.ENDPOINTS.get(path)) is None:
+            path = routes.normalize_path(path)
+            endpoint = routes.ENDPOINTS.get(path, "")
+        request.path, request.endpoint = path, endpoint
+        secret = next(filter(self._keys.__contains__, routes.get_secrets(headers)), None)
+        request.budget = self.memory.keyless_requests
+        if secret is not None:
+            request.secret, request.api_key = secret, describe_key(secret, is_flex=self._keys[secret])
+            request.budget = self.memory.uploads_by_key_id[request.api_key.id]
+            self._keyless_connections.pop(connection, None)
+        elif method != b"OPTIONS" and path not in routes.PROBE_PATHS:
+            raise _create_key_error()
+        elif headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
+            raise ApiError(400, "invalid_http", "A request without an API key may not have a body.")
+        if not (endpoint and method == b"POST") and method not in (
+            allowed := routes.get_allowed_methods(path)
+        ):
+            raise ApiError(405, "method_not_allowed", f"This path takes only {allowed[0].decode()}.")
+        if (encoding := headers.get(b"content-encoding")) and encoding.strip().lower() != b"identity":
+            message = "A compressed body is not supported. Send it without Content-Encoding."
+            raise ApiError(415, "unsupported_content_encoding", message)
+
+    def handle_request(self, connection: HttpConnection, request: HttpRequest) -> None:
+        headers, serial_number = request.headers, next(self._serial_numbers)
+        error, client_id = request.error, None
+        # The keys may have changed while the body arrived, or while the request was pipelined.
+        if (is_flex := self._keys.get(request.secret)) is not None:
+            request.api_key = ApiKey(request.api_key.id, is_flex)
+        elif request.secret and request.path not in routes.PROBE_PATHS:
+            error = _create_key_error()
+        elif connection.unsent and connection in self._keyless_connections:
+            # Its responses would otherwise fill the memory that is meant for slow readers with a key.
+            connection.close_after_response()
+        try:
+            client_id = routes.get_idempotency_key(headers, self._id_headers)
+        except ApiError as id_error:
+            error = error or id_error.with_traceback(None)
+        trace_id = routes.get_trace_id(headers) if b"x-request-id" in headers else b""
+        request.request_id = client_id or trace_id or b"%b%x" % (routes.MINTED_ID_PREFIX, serial_number)
+        if b"origin" in headers:
+            request.response_headers = CORS_HEADERS
+        if b"anthropic-version" in headers:
+            request.response_headers += b"request-id: %b\r\n" % request.request_id
+        if self._admission.prefers_sibling:
+            connection.request_reconnect()
+        try:
+            if error is not None:
+                self._reject_request(connection, request, error)
+            elif request.method == b"POST":
+                key = make_request_key(request.secret, client_id) if client_id else None
+                self._admit_request(connection, request, key, trace_id, serial_number)
+            elif request.method == b"OPTIONS":
+                connection.respond(200, b"", format_options_headers(routes.get_allowed_methods(request.path)))
+            else:
+                connection.respond(200, self._get_resource(request.path), _format_id_header(request))
+        except ApiError as raised:
+            self._reject_request(connection, request, raised)
+
+    def _admit_request(
+        self,
+        connection: HttpConnection,
+        request: HttpRequest,
+        key: RequestKey | None,
+        trace_id: bytes,
+        serial_number: int,
+    ) -> None:
+        admission, dispatcher = self._admission, self._dispatcher
+        if admission.is_overloaded():
+            is_flex = request.api_key.is_flex or b'"flex"' in request.body
+            if not is_flex and self._count_attempt(request, key):
+                self._counters.totals["prompt_tokens"] += len(request.body) // BYTES_PER_TOKEN
+            self._reject_request(connection, request, errors.ROUTER_OVERLOADED, is_flex=is_flex)
+            return
+        endpoint = cast(Endpoint, request.endpoint)
+        completion = parse_request(
+            endpoint,
+            request.body,
+            self._model,
+            self.limits.max_tokens,
+            request.api_key,
+            request.scanner,
+            self._withhold,
+        )
+        if completion.is_streaming and request.version != "1.1":
+            message = (
+                "Streaming requires HTTP/1.1: an older client cannot tell a cut answer from a whole one."
+            )
+            raise ApiError(400, "http_version_not_supported", message)
+        completion.trace_id = trace_id
+        is_demand = not completion.is_flex and self._count_attempt(request, key)
+        demand_token_count = completion.prompt_token_count if is_demand else 0
+        tenant = Tenant(completion.api_key_id, completion.user)
+        has_ledger = key is None or dispatcher.ledger.is_available_for(key)
+        link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
+        if isinstance(link, ApiError):
+            self._counters.totals["prompt_tokens"] += demand_token_count
+            self._reject_request(connection, request, link, completion, is_flex=completion.is_flex)
+            return
+        self._counters.totals["flex_admitted" if completion.is_flex else "admitted"] += 1
+        completion_id = _COMPLETION_ID_FORMATS[endpoint] % serial_number
+        stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
+        stream.demand_token_count = demand_token_count
+        dispatcher.add_stream(stream, link, key)
+
+    def _reject_request(
+        self,
+        connection: HttpConnection,
+        request: HttpRequest,
+        error: ApiError,
+        completion: CompletionRequest | None = None,
+        *,
+        is_flex: bool = False,
+    ) -> None:
+        if request.path not in routes.PROBE_PATHS:
+            outcome: Outcome = "invalid"
+            if error.status in (429, 503):
+                outcome = "refused"
+                self._counters.totals["flex_refused" if is_flex else "refused"] += 1
+            self._counters.log_request(
+                outcome,
+                error.code,
+                request.request_id,
+                completion,
+                trace_id=routes.get_trace_id(request.headers),
+                api_key_id=request.api_key.id,
+                is_flex=is_flex,
+            )
+        if b"anthropic-version" in request.headers and not request.endpoint:
+            request.endpoint = "messages"
+        headers = _format_id_header(request)
+        if error.status == 405:
+            headers += b"Allow: %b\r\n" % b", ".join(routes.get_allowed_methods(request.path))
+        if error is errors.NO_REPLICAS:
+            # A TCP proxy reads no /readyz, and can give the retry to another router only on a new connection.
+            connection.request_reconnect()
+        invites_retry = error is not errors.ROUTER_OVERLOADED or self._admission.can_afford_retries()
+        connection.respond_error(error, headers, invites_retry=invites_retry)
+
+    def _count_attempt(self, request: HttpRequest, key: RequestKey | None) -> bool:
+        """Return whether the request counts as demand."""
+        counters = self._counters
+        if key is None:
+            # OpenAI's and Anthropic's SDKs send no request ID, but they number their retries.
+            if request.headers.get(b"x-stainless-retry-count", b"0") != b"0":
+                return False
+        elif (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
+            counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))
+        counters.totals["attempts"] += 1
+        return True
+
+    def _get_resource(self, path: bytes) -> bytes:
+        if path in routes.PROBE_PATHS:
+            if path == b"/readyz" and (reason := self.get_unready_reason()):
+                raise ApiError(503, "not_ready", f"Not ready: {reason}.")
+            return b'{"status":"ok"}'
+        model = {"id": self._model, "object": "model", "created": self._started_at, "owned_by": "spotmesh"}
+        if lengths := [link.max_model_len for link in self._dispatcher.links if link.max_model_len]:
+            model["max_model_len"] = min(lengths)
+        if path == routes.MODELS_PATH:
+            return msgspec.json.encode({"object": "list", "data": [model]})
+        if unquote(path.removeprefix(routes.MODELS_PATH + b"/")).strip("/") != self._model.strip("/"):
+            message = f"This service has only the model {self._model!r}."
+            raise ApiError(404, "model_not_found", message, "model")
+        return msgspec.json.encode(model)
+
+
+def _create_key_error() -> ApiError:
+    message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
+    return ApiError(401, "invalid_api_key", message)
+
+
+def _format_id_header(request: HttpRequest) -> bytes:
+    return b"x-request-id: %b\r\n" % request.request_id

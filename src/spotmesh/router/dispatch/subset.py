@@ -1,0 +1,264 @@
+"""Keeps a worker linked to a subset of the replicas, whose size follows the worker's load.
+
+Every worker ranks the replicas in its own random order, weighted toward nearby ones, and links to the first
+few. Sized in proportion to load, the subsets give each replica the same few links however many workers
+there are. They overlap at random, so load that moves along them reaches free capacity anywhere. Chance alone
+would leave some replicas without a link, so each also has one home worker nearby, which ranks it first.
+
+While the traffic has conversations, the replicas of the worker's cell rank first too, and carry the load.
+"""
+
+import asyncio
+import random
+import time
+import zlib
+from collections import Counter
+from dataclasses import dataclass
+
+from spotmesh.config.base import ConfigError
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.control import MIN_LINK_COUNT
+from spotmesh.protocol.geography_demand import GeographyDemand
+from spotmesh.router.admission.fair_share import normalize_to_range
+from spotmesh.router.balancing.cells import Cell
+from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
+from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import NO_NOTICE
+from spotmesh.runtime.credentials import Credentials
+from spotmesh.runtime.link import open_link
+
+MIN_LINKS_PER_REPLICA = 3
+MAX_LINKS_PER_REPLICA = 5
+SHORTAGE_UTILIZATION_RANGE = (0.91, 0.99)
+"""More links spread load more evenly, which matters only as the fleet fills. Fewer have fuller frames."""
+SIZE_DECAY_PER_UPDATE = 0.998
+RETIREMENT_MARGIN = 1.25
+MAX_PENDING_DIALS = 12
+"""A TLS handshake stops the worker for a few milliseconds, and when a partition heals, all pending ones
+finish together. First dials and retries have this many each, so that dead replicas delay no new one."""
+HALF_WEIGHT_ROUND_TRIP_S = 0.1
+RETRY_DELAY_RANGE_S = (0.25, 4.0)
+
+
+@dataclass(eq=False, slots=True)
+class _Candidate:
+    entry: ReplicaEntry
+    round_trip_s: float
+    rank: float
+    is_home: bool
+    is_pinned: bool = False
+    """Linked whatever its rank."""
+    in_cell_at: float = 0.0
+    """A replica that leaves the cell keeps its conversations, so it ranks before those that have none."""
+    is_listed: bool = True
+    link: ReplicaLink | None = None
+    failure_count: int = 0
+    retry_at: float = 0.0
+    needed_until: float = 0.0
+    """A draining replica is not listed, but the streams that lost it may have nowhere else to resume."""
+
+    def is_eligible(self) -> bool:
+        """Return whether the replica takes new requests, or is expected to once it is linked."""
+        link = self.link
+        if link is None or not link.revision:
+            return self.failure_count == 0
+        return link.is_ready and not link.is_ejected and link.load.remaining_s == NO_NOTICE
+
+
+def _list_nearest_workers(config: ServiceConfig, region: str) -> list[tuple[str, int]]:
+    geography = config.regions[region].geography
+    round_trips_s = {
+        name: config.get_round_trip_s(geography, config.regions[router.region].geography)
+        for name, router in config.routers.items()
+    }
+    return sorted(
+        (name, index)
+        for name, router in config.routers.items()
+        if round_trips_s[name] == min(round_trips_s.values())
+        for index in range(router.worker_count)
+    )
+
+
+class LinkSubset:
+    def __init__(
+        self,
+        config: ServiceConfig,
+        worker: tuple[str, int],
+        credentials: Credentials,
+        dispatcher: Dispatcher,
+    ) -> None:
+        """worker is the router's name and the worker's index."""
+        router_name, worker_index = worker
+        geography = config.regions[config.routers[router_name].region].geography
+        self._worker = worker
+        self._nearest_workers = {name: _list_nearest_workers(config, name) for name in config.regions}
+        self._round_trips_s = {
+            name: config.get_round_trip_s(geography, other.geography)
+            for name, other in config.regions.items()
+        }
+        self._credentials = credentials
+        self._dispatcher = dispatcher
+        self._stall_timeout_s = config.limits.stall_timeout_s
+        self._floor = config.min_ready_replicas
+        self._verifies_floor = worker_index == 0
+        """One worker of each router tells, without a controller, whether the floor holds."""
+        self._sampled_replica_count = 0
+        """The ready replicas in the whole directory, extrapolated from the candidates that were dialed."""
+        self._size = 0.0
+        self._cell = Cell(config, router_name)
+        self._demand: GeographyDemand = {}
+        self._ranked_for_reuse: bool | None = None
+        """None if the directory has changed since the ranking."""
+        self._pinned_count = 0
+        self._candidates: dict[str, _Candidate] = {}
+        self._ranking: list[_Candidate] = []
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def apply_update(self, update: DirectoryUpdate) -> None:
+        # A missing record closes no link: the store may have been lost, and the agent states its own state.
+        for slot_id in update.removed_slot_ids:
+            if candidate := self._candidates.get(slot_id):
+                candidate.is_listed = False
+        for entry in update.added:
+            if candidate := self._candidates.get(entry.slot_id):
+                candidate.entry, candidate.is_listed = entry, True
+            else:
+                round_trip_s = self._round_trips_s.get(entry.region, max(self._round_trips_s.values()))
+                rank = random.expovariate(1 / (1 + round_trip_s / HALF_WEIGHT_ROUND_TRIP_S))
+                self._candidates[entry.slot_id] = _Candidate(entry, round_trip_s, rank, self._is_home(entry))
+        self._candidates = {
+            slot_id: candidate
+            for slot_id, candidate in self._candidates.items()
+            if candidate.is_listed or candidate.link or candidate.needed_until > time.monotonic()
+        }
+        if update.demand is not None:
+            self._demand = update.demand
+        self._ranked_for_reuse = None
+
+    def update_links(self) -> None:
+        has_reuse = self._dispatcher.balancer.keys.has_reuse
+        if self._ranked_for_reuse is not has_reuse:
+            self._rank_candidates(has_reuse)
+        # Its pinned replicas must not crowd out the random ones, which connect this worker to the others.
+        size = max(self._update_size(), self._pinned_count + MIN_LINK_COUNT / 2)
+        if self._verifies_floor and self._is_near_floor():
+            size = max(size, self._floor * 9 / 8)
+        now, eligible_count, pinned_ready_count = time.monotonic(), 0, 0
+        due_candidates: list[_Candidate] = []
+        sample: list[bool] = []
+        regions: set[str] = set()
+        for candidate in self._ranking:
+            link = candidate.link
+            if link is None and not candidate.is_listed and candidate.needed_until < now:
+                continue
+            is_eligible = candidate.is_eligible()
+            if candidate.is_pinned:
+                pinned_ready_count += is_eligible
+            elif eligible_count < size:
+                sample.append(is_eligible)
+            # One link into every region lets the router verify the floor's regions.
+            is_first_in_region = candidate.entry.region not in regions
+            if link is not None:
+                link.is_retiring = eligible_count >= size * RETIREMENT_MARGIN and not is_first_in_region
+                if link.is_retiring and link.is_open and not link.streams:
+                    link.close()
+            elif eligible_count >= size and not is_first_in_region:
+                continue
+            elif now >= candidate.retry_at:
+                due_candidates.append(candidate)
+            if is_eligible:
+                eligible_count += 1
+                regions.add(candidate.entry.region)
+        self._dial_candidates(due_candidates)
+        listed_count = sum(each.is_listed and not each.is_pinned for each in self._ranking)
+        self._sampled_replica_count = pinned_ready_count + listed_count * sum(sample) // max(1, len(sample))
+
+    def estimate_ready_replicas(self, ready_link_count: int) -> int:
+        """Return a count that is exact near the floor, for a worker that verifies the floor."""
+        if self._is_near_floor() or ready_link_count < MIN_LINK_COUNT / 2:
+            return ready_link_count
+        return self._sampled_replica_count
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _rank_candidates(self, has_reuse: bool) -> None:
+        candidates = self._candidates.values()
+        entries = [each.entry for each in candidates if each.is_listed]
+        plan = self._cell.compute_plan(entries, self._demand)
+        self._dispatcher.balancer.set_cell(plan)
+        now = time.monotonic()
+        for candidate in candidates:
+            is_in_cell = has_reuse and candidate.entry.slot_id in plan.slot_ids
+            candidate.is_pinned = candidate.is_home or is_in_cell
+            if is_in_cell or not has_reuse:
+                candidate.in_cell_at = now if has_reuse else 0.0
+        self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, -each.in_cell_at, each.rank))
+        self._pinned_count = sum(candidate.is_pinned for candidate in candidates)
+        self._ranked_for_reuse = has_reuse
+
+    def _is_home(self, entry: ReplicaEntry) -> bool:
+        workers = self._nearest_workers.get(entry.region)
+        return (
+            workers is not None and workers[zlib.crc32(entry.slot_id.encode()) % len(workers)] == self._worker
+        )
+
+    def _is_near_floor(self) -> bool:
+        # The margin covers the sample's error and its bias toward nearby replicas.
+        return self._sampled_replica_count < 3 * self._floor
+
+    def _update_size(self) -> float:
+        dispatcher = self._dispatcher
+        stream_utilization, prefill_utilization = dispatcher.balancer.get_utilization()
+        shortage = normalize_to_range(stream_utilization, SHORTAGE_UTILIZATION_RANGE)
+        links_per_replica = MIN_LINKS_PER_REPLICA + shortage * (MAX_LINKS_PER_REPLICA - MIN_LINKS_PER_REPLICA)
+        load_in_replicas = len(dispatcher.streams) / dispatcher.bounds.rated_streams
+        size = links_per_replica * max(load_in_replicas, MIN_LINK_COUNT / MIN_LINKS_PER_REPLICA)
+        if prefill_utilization > 0.25:
+            # Short answers to long prompts fill replicas without holding many streams.
+            size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))
+        self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE)
+        return self._size
+
+    def _dial_candidates(self, due: list[_Candidate]) -> None:
+        """Regions share the retries, and replicas take turns, since a dial to a silent one takes seconds."""
+        pending = [each for each in self._ranking if each.link and not each.link.revision]
+        retry_counts = Counter(each.entry.region for each in pending if each.failure_count)
+        free_count = max(0, MAX_PENDING_DIALS - len(pending) + retry_counts.total())
+        for candidate in [each for each in due if not each.failure_count][:free_count]:
+            self._dial_candidate(candidate)
+        retries = {each for each in due if each.failure_count}
+        while retries and retry_counts.total() < MAX_PENDING_DIALS:
+            candidate = min(retries, key=lambda each: (retry_counts[each.entry.region], each.retry_at))
+            retries.remove(candidate)
+            retry_counts[candidate.entry.region] += 1
+            self._dial_candidate(candidate)
+
+    def _dial_candidate(self, candidate: _Candidate) -> None:
+        candidate.link = ReplicaLink(self._dispatcher, candidate.entry, candidate.round_trip_s)
+        task = asyncio.create_task(self._hold_link(candidate, candidate.link))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _hold_link(self, candidate: _Candidate, link: ReplicaLink) -> None:
+        try:
+            await open_link(candidate.entry.address, self._credentials, link)
+            await link.closed.wait()
+        except (OSError, ConfigError):
+            link.is_retiring = False
+        finally:
+            if link.is_open:
+                link.close()
+            candidate.link = None
+        if link.is_retiring:
+            candidate.failure_count = 0
+        else:
+            candidate.failure_count = 1 if link.revision else min(candidate.failure_count + 1, 10)
+            if link.is_draining:
+                candidate.needed_until = time.monotonic() + self._stall_timeout_s
+            shortest_s, longest_s = RETRY_DELAY_RANGE_S
+            delay_s = min(longest_s, shortest_s * 2 ** (candidate.failure_count - 1))
+            candidate.retry_at = time.monotonic() + delay_s * random.uniform(0.5, 1.0)

@@ -1,0 +1,1 @@
+"""The supervisor, its worker processes and the sockets that they share."""

@@ -1,0 +1,308 @@
+"""The router's parent process. It does everything that is not on a request's path."""
+
+import asyncio
+import contextlib
+import hmac
+import logging
+import math
+import os
+import secrets
+import time
+from collections.abc import Iterator
+
+import msgspec
+import uvloop
+from aiohttp import web
+from prometheus_client import Metric
+
+from spotmesh.config.base import ConfigError, split_address
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.replicas import REPLICAS_PATH
+from spotmesh.protocol.status import RouterStatus
+from spotmesh.protocol.traffic import TrafficWindow, build_router_status
+from spotmesh.router.auth.key_reloader import KeyGrants
+from spotmesh.router.directory import Directory
+from spotmesh.router.process.siblings import claim_address
+from spotmesh.router.process.worker_pool import WorkerPool
+from spotmesh.router.telemetry.counters import Counters
+from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerReport
+from spotmesh.router.telemetry.metrics import collect_router_metrics
+from spotmesh.router.telemetry.request_log import RequestLog
+from spotmesh.router.telemetry.summary import DRAINING_REASON, RouterSummary
+from spotmesh.runtime.admin import read_chain_expiry_time, read_expiry_times, serve_admin
+from spotmesh.runtime.credentials import create_tls_context, load_credentials
+from spotmesh.runtime.link import Link, TrackedLink, maintain_link
+from spotmesh.runtime.process import LoopFactory
+from spotmesh.runtime.sockets import explain_listen_error
+from spotmesh.store.factory import open_store
+
+REPORT_INTERVAL_S = 1.0
+SUCCESSOR_POLL_INTERVAL_S = 0.2
+DRAIN_ANNOUNCEMENT_S = 1.0
+"""Two of HAProxy's agent-checks. Closing a listener resets the connections that are not accepted yet, so the
+workers listen for this long after weight_port has begun to answer "drain"."""
+EXPIRED_REASON = "a certificate of the client port has expired; replace it and restart the router"
+EXPIRED_ANCESTOR_WARNING = "the client port's chain has an expired certificate, which some clients may need"
+
+logger = logging.getLogger(__name__)
+
+
+class _ControllerLink(TrackedLink[None]):
+    decoder = msgspec.msgpack.Decoder(None)
+
+
+async def _is_listening(host: str, port: int) -> bool:
+    try:
+        _, writer = await asyncio.open_connection(host, port)
+    except OSError:
+        return False
+    writer.close()
+    return True
+
+
+class Supervisor:
+    def __init__(self, config: ServiceConfig, name: str, loop_factory: LoopFactory) -> None:
+        self._config = config
+        self._name = name
+        self._router = config.routers[name]
+        self._credentials = load_credentials(config.security)
+        self._key_grants = KeyGrants(config.security.api_keys_file)
+        self._draining = asyncio.Event()
+        self._pool = WorkerPool(
+            config, name, self._credentials, loop_factory, self._get_initial_messages, self._add_report
+        )
+        self._store = open_store(config.control_store, config.security)
+        self._directory = Directory(self._store, self._pool.broadcast)
+        self._controller_links: set[Link[None]] = set()
+        self._all_counters = Counters()
+        self._recent_counters = Counters()
+        self._instance_id = secrets.token_hex(8)
+        self._traffic = TrafficWindow()
+        self._request_log = RequestLog(name)
+        self._certificate_expires_at = self._first_expiry_at = math.inf
+        """When verifying clients fail, and when any certificate in the client port's file expires."""
+
+    async def run(self) -> None:
+        """Serve until cancelled, then wait for the workers to finish their streams."""
+        with contextlib.ExitStack() as stack:
+            self._check_listener(stack)
+            self._check_worker_cpus()
+            await self._run_tasks()
+
+    async def _run_tasks(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            background = [tasks.create_task(self._directory.follow_store())]
+            background.append(tasks.create_task(self._follow_peers()))
+            background.append(tasks.create_task(self._report_demand()))
+            background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
+            for controller in self._config.controllers.values():
+                link = maintain_link(
+                    controller.address, self._credentials, lambda: _ControllerLink(self._controller_links)
+                )
+                polling = self._directory.follow_controller(controller.admin_address, self._config.security)
+                background += [tasks.create_task(link), tasks.create_task(polling)]
+            workers = tasks.create_task(self._pool.run())
+            background.append(tasks.create_task(self._serve_operators()))
+            try:
+                await asyncio.shield(workers)
+            except asyncio.CancelledError:
+                logger.info("draining: open streams have %g s to finish", self._router.drain_timeout_s)
+                self._draining.set()
+                self._pool.stop(DRAIN_ANNOUNCEMENT_S if self._router.weight_port else 0.0)
+                await asyncio.wait([workers])
+                for task in background:
+                    task.cancel()
+        await self._store.close()
+
+    async def _follow_peers(self) -> None:
+        """This router's own address is included, because a predecessor may share it."""
+        addresses = [controller.admin_address for controller in self._config.controllers.values()]
+        addresses += [router.admin_address for router in self._config.routers.values()]
+        await self._directory.follow_peers(addresses, self._config.security)
+
+    async def _list_replicas(self, _: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(list(self._directory.entries.values())))
+
+    async def _serve_operators(self) -> None:
+        """Serve the admin and weight ports through a drain, until a successor shares them."""
+        async with contextlib.AsyncExitStack() as stack:
+            await stack.enter_async_context(
+                serve_admin(
+                    self._router.admin_address,
+                    self._config.security,
+                    get_unready_reason=self._get_unready_reason,
+                    collect_metrics=self._collect_metrics,
+                    routes=[
+                        web.get("/status", self._get_status),
+                        web.get(REPLICAS_PATH, self._list_replicas),
+                    ],
+                    reuse_port=True,
+                    client_port_tls=self._router.tls,
+                )
+            )
+            if (port := self._router.weight_port) is not None:
+                await self._serve_weight(stack, split_address(self._router.address)[0], port)
+            await self._draining.wait()
+            while not await self._has_successor():
+                await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+
+    async def _serve_weight(self, stack: contextlib.AsyncExitStack, host: str, port: int) -> None:
+        """Return at the drain. A copy that starts or drains leaves the port to another copy, if there is one.
+
+        Its "drain" would otherwise take that copy out of the load balancer too.
+        """
+
+        async def start_server() -> asyncio.Server:
+            with explain_listen_error(f"{host}:{port}"):
+                server = await asyncio.start_server(self._write_weight, host, port, reuse_port=True)
+            stack.callback(server.close)
+            return server
+
+        while self._summarize().get_outage_reason() and await _is_listening(host, port):
+            await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
+        server = await start_server()
+        await self._draining.wait()
+        server.close()
+        if not await _is_listening(host, port):
+            await start_server()
+
+    async def _has_successor(self) -> bool:
+        """A draining worker has closed its listener, so only another router can accept a connection."""
+        if any(report.unready_reason != DRAINING_REASON for report in self._pool.reports.values()):
+            return False
+        return await _is_listening(*split_address(self._router.address))
+
+    def _write_weight(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Answer HAProxy's agent-check.
+
+        Until a worker listens, the health check excludes this router. A "drain" would outlast its start.
+        """
+        is_listening = any(report.is_listening for report in self._pool.reports.values())
+        if self._draining.is_set() or (is_listening and self._summarize().get_outage_reason()):
+            writer.write(b"drain\n")
+        else:
+            writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))
+        writer.close()
+
+    def _check_listener(self, stack: contextlib.ExitStack) -> None:
+        """Fail here, with the cause, instead of in every worker."""
+        if self._router.tls:
+            create_tls_context(self._router.tls, is_server=True)
+            self._certificate_expires_at = read_chain_expiry_time(self._router.tls.certificate_file)
+            self._first_expiry_at = min(read_expiry_times(self._router.tls.certificate_file))
+        service_id = hmac.digest(self._credentials.cluster_token, self._config.name.encode(), "sha256")[
+            :4
+        ].hex()
+        addresses = [self._router.address, self._router.admin_address]
+        if self._router.weight_port is not None:
+            addresses.append(f"{self._router.address.rpartition(':')[0]}:{self._router.weight_port}")
+        for address in addresses:
+            with explain_listen_error(address):
+                stack.enter_context(claim_address(address, service_id))
+
+    def _check_worker_cpus(self) -> None:
+        """Try each CPU, because a worker may use one outside this process's own affinity."""
+        for cpu in self._router.worker_cpus:
+            own_cpus = os.sched_getaffinity(0)
+            try:
+                os.sched_setaffinity(0, {cpu})
+            except OSError:
+                raise ConfigError(f"routers.{self._name}.worker_cpus: CPU {cpu} is not available") from None
+            os.sched_setaffinity(0, own_cpus)
+
+    def _get_initial_messages(self) -> Iterator[SupervisorMessage]:
+        """A worker listens only after the directory has arrived, and so has all keys by then."""
+        yield from self._key_grants.build_snapshot()
+        if self._directory.is_loaded:
+            yield self._directory.build_snapshot()
+
+    def _add_report(self, report: WorkerReport) -> None:
+        self._all_counters.add(report.counters)
+        self._recent_counters.add(report.counters)
+        self._recent_counters.sampled_ids += report.counters.sampled_ids
+        counters = report.counters
+        self._request_log.write_events(counters.events, counters.dropped_event_count, time.monotonic())
+
+    async def _wait_for_worker_reports(self) -> None:
+        """Wait for REPORT_INTERVAL_S, and longer while any worker has not reported since the call.
+
+        Controllers thus see a stalled worker as a gap in the reports, and discount its backlog of requests.
+        """
+        earlier_reports = dict(self._pool.reports)
+        await asyncio.sleep(REPORT_INTERVAL_S)
+        while any(earlier_reports.get(index) is report for index, report in self._pool.reports.items()):
+            await asyncio.sleep(REPORT_INTERVAL_S)
+
+    async def _report_demand(self) -> None:
+        while True:
+            started_at = time.monotonic()
+            await self._wait_for_worker_reports()
+            counters, self._recent_counters = self._recent_counters, Counters()
+            report = self._summarize().build_demand_report(
+                counters, time.monotonic() - started_at, self._instance_id, self._directory.has_recent_entries
+            )
+            certificate_error = EXPIRED_REASON if self._is_certificate_expired() else None
+            report = msgspec.structs.replace(
+                report, certificate_error=certificate_error, warnings=self._list_warnings()
+            )
+            self._traffic.add_report(report, time.monotonic())
+            for link in self._controller_links:
+                link.send(report)
+
+    def _summarize(self) -> RouterSummary:
+        summary = RouterSummary(self._config, self._name, self._pool.reports.values())
+        summary.open_stream_count += self._pool.count_retired_streams()
+        return summary
+
+    def _is_certificate_expired(self) -> bool:
+        """This does not fail /readyz: a balancer that verifies no certificate would drop every router."""
+        return time.time() > self._certificate_expires_at
+
+    def _list_warnings(self) -> list[str]:
+        has_expired_ancestor = self._first_expiry_at < time.time() <= self._certificate_expires_at
+        return [*self._key_grants.errors[:1], *[EXPIRED_ANCESTOR_WARNING] * has_expired_ancestor]
+
+    def _get_unready_reason(self) -> str | None:
+        return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
+
+    def _build_router_status(self) -> RouterStatus:
+        return build_router_status(self._router.region, [self._traffic])
+
+    def _get_degraded_reasons(self) -> list[str]:
+        errors = [*self._key_grants.errors[:1], *[EXPIRED_REASON] * self._is_certificate_expired()]
+        reasons = self._summarize().get_degraded_reasons(self._build_router_status().traffic)
+        return reasons + [f"router {self._name}: {error}" for error in errors]
+
+    async def _get_status(self, _: web.Request) -> web.Response:
+        summary, reasons = self._summarize(), self._get_degraded_reasons()
+        return web.json_response(
+            {
+                "health": "degraded" if reasons else "healthy",
+                "reasons": reasons,
+                "ready_replicas": summary.ready_replica_count,
+                "ready_regions": summary.ready_region_count,
+                "worker_pids": self._pool.get_pids(),
+                "open_streams": summary.open_stream_count,
+                "router": msgspec.to_builtins(self._build_router_status()),
+            }
+        )
+
+    def _collect_metrics(self) -> Iterator[Metric]:
+        flags = {
+            "ready": ("1 if every worker can serve.", self._get_unready_reason() is None),
+            "degraded": ("1 while /status gives a reason.", bool(self._get_degraded_reasons())),
+            "draining": ("1 after SIGTERM, while open streams finish.", self._draining.is_set()),
+            "ledger_available": (
+                "1 while requests with an ID can complete.",
+                not self._summarize().ledger_error,
+            ),
+            "store_connected": ("1 while the slot records are current.", self._directory.is_current),
+        }
+        self._all_counters.totals["suppressed_log_lines"] = self._request_log.suppressed_count
+        return collect_router_metrics(self._all_counters, self._pool.reports, flags)
+
+
+async def serve_router(
+    config: ServiceConfig, name: str, loop_factory: LoopFactory = uvloop.new_event_loop
+) -> None:
+    await Supervisor(config, name, loop_factory).run()

@@ -1,0 +1,49 @@
+"""How full a worker's replicas are as a whole. No I/O."""
+
+from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.router.replicas.load import ReplicaLoad
+
+SLOW_RELATIVE_SPEED = 0.8
+"""Above this share of the fast replicas' speed, a difference may be noise."""
+LASTING_S = 60.0
+"""A replica with less time left is not counted as capacity."""
+
+
+def update_relative_speeds(loads: list[ReplicaLoad]) -> None:
+    """Compare with the fast replicas, so that a wrong rated figure makes none look slow."""
+    fast_speed = min(1.0, sorted([load.speed for load in loads])[len(loads) * 9 // 10])
+    for load in loads:
+        is_slow = load.speed < SLOW_RELATIVE_SPEED * fast_speed
+        load.relative_speed = max(0.01, load.speed / fast_speed) if is_slow else 1.0
+
+
+def compute_quartile_wait_s(loads: list[ReplicaLoad]) -> float:
+    """Return the lower quartile: while some replicas are free, long queues on others are no shortage."""
+    return sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
+
+
+def compute_prefill_occupancy(wait_s: float, bounds: ReplicaBounds, *, has_reuse: bool) -> float:
+    """Return 1 at the quartile's wait_s at which new requests find no queue that takes them."""
+    if not has_reuse:
+        return wait_s / bounds.target_prefill_wait_s
+    # A wave fills the queues for a few seconds, which ends by itself as conversations become cached.
+    return max(0.0, 1 - 4 * (1 - wait_s / bounds.placement_prefill_wait_s))
+
+
+def has_uncounted_streams(load: ReplicaLoad) -> bool:
+    """Return whether the replica may have room although compute_stream_utilization() shows none."""
+    return load.remaining_s <= LASTING_S or not load.stream_count
+
+
+def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds) -> float:
+    """Return standard streams over rated streams. A slow replica counts in proportion to its speed."""
+    stream_count = usable_count = 0.0
+    for load in [load for load in loads if load.remaining_s > LASTING_S] or loads:
+        # What a slow replica or a request with many choices adds beyond this takes no room from the others.
+        is_slow = load.relative_speed < 1
+        stream_count += min(
+            load.stream_count,
+            bounds.target_streams * load.relative_speed if is_slow else bounds.credit_streams,
+        )
+        usable_count += bounds.rated_streams * load.relative_speed
+    return stream_count / usable_count if usable_count else 0.0

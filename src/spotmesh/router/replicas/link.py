@@ -1,0 +1,257 @@
+"""A worker's link to one agent: starts streams, and writes their output to the clients. This is the hot path.
+
+A stream's objects leave the CPU's caches between two of its tokens, so the cost of a send is the number of
+objects that it touches. In the usual case it touches only the client's socket.
+"""
+
+import itertools
+import time
+from typing import Protocol
+
+import msgspec
+
+from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.frames import (
+    AgentFrame,
+    Cancel,
+    Cut,
+    Finish,
+    Fragment,
+    Response,
+    Seal,
+    Start,
+    StreamMessage,
+    decode_entries,
+)
+from spotmesh.protocol.load import Status
+from spotmesh.router.directory import ReplicaEntry
+from spotmesh.router.http.tls_handshake import clear_tls_error
+from spotmesh.router.replicas.conversation_table import PlacementTable
+from spotmesh.router.replicas.health import LinkHealth
+from spotmesh.router.replicas.load import ReplicaLoad
+from spotmesh.router.scheduling.send_queue import SendQueue
+from spotmesh.router.streams.stream import Send, State, Stream
+from spotmesh.runtime.link import Link
+
+TRANSCRIPT_BATCH_SIZE = 32
+"""Frames whose entries go to their streams together, so that a stream is loaded once for all of them."""
+
+
+class LinkOwner(Protocol):
+    bounds: ReplicaBounds
+    placements: PlacementTable
+    send_queue: SendQueue
+
+    def check_pause(self) -> None: ...
+
+    def handle_link_ready(self, link: "ReplicaLink") -> None: ...
+
+    def handle_link_closed(self, link: "ReplicaLink") -> None: ...
+
+    def handle_cut(self, stream: Stream, link: "ReplicaLink", cut: Cut) -> None: ...
+
+    def handle_stall(self, stream: Stream, link: "ReplicaLink", duration_s: float) -> None: ...
+
+
+class ReplicaLink(Link[AgentFrame]):
+    decoder = msgspec.msgpack.Decoder(AgentFrame)
+    accepts_replicas = True
+
+    def __init__(self, owner: LinkOwner, entry: ReplicaEntry, round_trip_s: float) -> None:
+        super().__init__()
+        self.entry = entry
+        self.round_trip_s = round_trip_s
+        self.load = ReplicaLoad(owner.bounds, round_trip_s)
+        self.health = LinkHealth(self.load)
+        self.streams: dict[int, Stream] = {}
+        self.revision = ""
+        self.max_model_len: int | None = None
+        self.last_received_id = 0
+        """The agent has confirmed the Starts up to this one."""
+        self.is_ready = False
+        self.is_draining = False
+        self.is_retiring = False
+        """Outside the worker's subset: takes no new stream, and closes when it has none."""
+        self.sent_at = 0.0
+        self._owner = owner
+        self._stream_ids = itertools.count(1)
+        self._senders: dict[int, Send] = {}
+        self._queued_outputs: dict[int, bytes] = {}
+        self._fragments: dict[int, bytearray] = {}
+        self._is_queued = False
+        self._transcripts: list[tuple[list[int], bytes]] = []
+        self._active_ids: set[int] = set()
+        """The streams that had output since take_silent_streams()."""
+        self._silent_since: dict[int, float] = {}
+        """For the streams that its last call returned: the first of the calls in a row that did."""
+
+    @property
+    def slot_id(self) -> str:
+        return self.entry.slot_id
+
+    @property
+    def is_ejected(self) -> bool:
+        return self.health.is_ejected
+
+    def start_stream(self, stream: Stream) -> None:
+        request, stream_id = stream.request, next(self._stream_ids)
+        stream.attach(self, stream_id)
+        self.streams[stream_id] = stream
+        key = request.affinity_key
+        is_cached = key != 0 and self._owner.placements.get_holder(key) is self
+        self.send(
+            Start(
+                stream_id,
+                stream.request_id.decode(),
+                request.endpoint,
+                request.body,
+                self.load.record_start(stream, is_cached),
+                stream.completion_id,
+                stream.created,
+                stream.is_resume,
+                bytes(stream.transcript),
+                request.is_streaming,
+                accepts_fragments=True,
+            )
+        )
+
+    def cancel_stream(self, stream: Stream) -> None:
+        self._detach_stream(stream)
+        self.send(Cancel(stream.stream_id))
+
+    def update_transcripts(self) -> None:
+        """Give the streams the entries that this link holds."""
+        get_stream = self.streams.get
+        for stream_ids, transcript in self._transcripts:
+            for stream, entry in zip(map(get_stream, stream_ids), decode_entries(transcript), strict=True):
+                if stream is not None and entry:
+                    stream.transcript.extend(entry)
+                    stream.entry_count += 1
+        self._transcripts.clear()
+
+    def take_silent_streams(self) -> list[Stream]:
+        """Return the streams without output since the previous call. The caller may write to them."""
+        silent_ids = self.streams.keys() - self._active_ids
+        self._active_ids.clear()
+        now = time.monotonic()
+        self._silent_since = {stream_id: self._silent_since.get(stream_id, now) for stream_id in silent_ids}
+        for stream_id in silent_ids:
+            self._senders.pop(stream_id, None)
+        return [self.streams[stream_id] for stream_id in silent_ids]
+
+    def get_silent_s(self, stream: Stream) -> float:
+        """Return the time without output, as far as take_silent_streams() has observed it."""
+        silent_since = self._silent_since.get(stream.stream_id)
+        if silent_since is None or stream.stream_id in self._active_ids:
+            return 0.0
+        return time.monotonic() - silent_since
+
+    def handle_message(self, message: AgentFrame) -> None:
+        # After a pause, the event loop may deliver all stale frames before it runs the next tick.
+        self._owner.check_pause()
+        if message.status is not None and self.is_open:
+            self._apply_status(message.status)
+        if not self.is_open:
+            return
+        self.health.silent_s = 0.0
+        if message.stream_ids:
+            self._accept_outputs(message)
+        for stream_message in message.messages:
+            if stream := self.streams.get(stream_message.stream_id):
+                with stream.isolate_errors():
+                    self._apply_stream_message(stream, stream_message)
+
+    def send_chunks(self) -> None:
+        outputs, self._queued_outputs, self._is_queued = self._queued_outputs, {}, False
+        get_sender = self._senders.get
+        for stream_id, data in outputs.items():
+            if (send := get_sender(stream_id)) is None:
+                self._write_output(stream_id, data)
+                continue
+            try:
+                sent_size = send(data)
+            except OSError as error:
+                clear_tls_error(error)
+                sent_size = 0
+            if sent_size < len(data):
+                self._write_output(stream_id, data, sent_size)
+
+    def handle_close(self) -> None:
+        self.is_ready = False
+        self._owner.handle_link_closed(self)
+
+    def _accept_outputs(self, frame: AgentFrame) -> None:
+        self.health.idle_s = 0.0
+        self._active_ids.update(frame.stream_ids)
+        self._transcripts.append((frame.stream_ids, frame.transcript))
+        outputs, queued = zip(frame.stream_ids, frame.outputs, strict=True), self._queued_outputs
+        if frame.is_urgent:
+            for stream_id, data in outputs:
+                self._write_output(stream_id, queued.pop(stream_id, b"") + data)
+        elif self._is_queued:
+            for stream_id, data in outputs:
+                queued[stream_id] = queued.get(stream_id, b"") + data
+        else:
+            self._queued_outputs, self._is_queued = dict(outputs), True
+            self._owner.send_queue.add_sender(self)
+        if len(self._transcripts) >= TRANSCRIPT_BATCH_SIZE:
+            self.update_transcripts()
+
+    def _write_output(self, stream_id: int, data: bytes, sent_size: int | None = None) -> None:
+        if stream := self.streams.get(stream_id):
+            if send := stream.write_output(data, sent_size):
+                self._senders[stream_id] = send
+            else:
+                self._senders.pop(stream_id, None)
+
+    def _apply_stream_message(self, stream: Stream, message: StreamMessage) -> None:
+        if isinstance(message, Finish):
+            self._detach_stream(stream, needs_transcript=False)
+            self.health.record_success()
+            stream.commit(message)
+        elif isinstance(message, Cut):
+            self._detach_stream(stream, needs_transcript=message.cause != "rejected")
+            self._owner.handle_cut(stream, self, message)
+        elif isinstance(message, Response):
+            self._detach_stream(stream, needs_transcript=False)
+            stream.reject(message)
+        elif isinstance(message, Seal):
+            if message.may_resume:
+                stream.is_pinned = True
+            else:
+                stream.seal()
+        elif isinstance(message, Fragment):
+            self._fragments.setdefault(message.stream_id, bytearray()).extend(message.data)
+            if message.is_last:
+                self.handle_message(self.decoder.decode(self._fragments.pop(message.stream_id)))
+        else:
+            self._owner.handle_stall(stream, self, message.duration_s)
+
+    def _detach_stream(self, stream: Stream, *, needs_transcript: bool = True) -> None:
+        """A stream that goes on has then been given exactly the output that its transcript describes."""
+        stream_id = stream.stream_id
+        data = self._queued_outputs.pop(stream_id, None)
+        if stream.state is not State.ENDED:
+            if data is not None:
+                stream.write_output(data)
+            if needs_transcript:
+                self.update_transcripts()
+        del self.streams[stream_id]
+        self._fragments.pop(stream_id, None)
+        self._senders.pop(stream_id, None)
+        stream.detach()
+
+    def _apply_status(self, status: Status) -> None:
+        if status.slot_id != self.entry.slot_id:
+            # Another replica has taken over the address.
+            self.close()
+            return
+        self.revision, self.max_model_len = status.revision, status.max_model_len
+        self.last_received_id = status.last_stream_id
+        self.load.apply_status(status)
+        if status.conversation_changes:
+            self._owner.placements.apply_changes(self, status.conversation_changes)
+        was_usable = self.is_ready or self.is_draining
+        self.is_ready, self.is_draining = status.state == "ready", status.state == "draining"
+        if (self.is_ready or self.is_draining) and not was_usable:
+            self._owner.handle_link_ready(self)

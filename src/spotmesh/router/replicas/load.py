@@ -1,0 +1,191 @@
+"""A worker's view of one replica's load and credit: the last Status, plus the Starts not counted in it."""
+
+import math
+import random
+import time
+from typing import TYPE_CHECKING
+
+from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.load import ClientShares, Status, Workload, WorkloadKind, compute_tenant_id
+from spotmesh.protocol.openai import CompletionRequest
+
+if TYPE_CHECKING:
+    from spotmesh.router.streams.stream import Stream
+
+NO_NOTICE = float("inf")
+_UNTYPED_ENDPOINTS = ["chat", "completions"]
+REFUSAL_DEADLINE_S = 0.15
+"""After this, a refusal might not reach the client within the promised 200 ms if the worker is busy."""
+FAR_DELAY_S = 0.4 * REFUSAL_DEADLINE_S
+EVICTION_COST_S = 0.05
+"""Less than a round trip between geographies, so flex streams never push standard ones away from home."""
+SLOWNESS_COST_S = 0.5
+
+
+class ReplicaLoad:
+    def __init__(self, bounds: ReplicaBounds, round_trip_s: float) -> None:
+        self.speed = 1.0
+        self.relative_speed = 1.0
+        """Set by the balancer: below 1 only if the replica is clearly slower than the fleet's fast ones."""
+        self.remaining_s = NO_NOTICE
+        self.resumable_endpoints = _UNTYPED_ENDPOINTS
+        self.stream_count = 0
+        self.flex_stream_count = 0
+        self.prefill_wait_s = 0.0
+        self.queued_stream_count = 0
+        """Streams that wait for prefill. They are gone from the count as soon as the queue is."""
+        self.stream_credit = 0
+        self.prompt_credit = 0
+        self.total_stream_count = 0.0
+        """With flex streams."""
+        self.congestion_s = 0.0
+        self.cost = 0.0
+        self.client_shares = ClientShares()
+        self._bounds = bounds
+        self._round_trip_s = self._distance_cost_s = round_trip_s
+        self._prefill_tokens_per_s = bounds.prefill_tokens_per_s
+        self._sent_stream_count = 0
+        self._sent_token_count = 0
+        self._link_count = 1
+        self._busy_at = time.monotonic()
+        self._contender_count = 1
+        self._backoff_s: float | None = None
+        self._unreported_count = 0
+        self._unevictable_count = 0
+
+    @property
+    def loss_s(self) -> float:
+        """`cost` without the distance."""
+        return self.prefill_wait_s + self.congestion_s
+
+    def record_start(self, stream: "Stream", is_cached: bool) -> Workload:
+        request = stream.request
+        token_count = request.prompt_token_count + stream.token_count
+        delay_s = self._round_trip_s + (time.monotonic() - stream.admitted_at if stream.failed_link else 0.0)
+        kind: WorkloadKind = "conversation" if request.affinity_key else "balanced"
+        if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
+            kind = "committed"
+        max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > FAR_DELAY_S
+        workload = Workload(
+            token_count,
+            kind,
+            request.choice_count,
+            request.is_flex,
+            max_delay_s,
+            is_far,
+            request.affinity_key,
+            is_cached,
+            math.inf if stream.is_resume else self._bounds.max_total_wait_s - delay_s,
+            request.api_key_id,
+            compute_tenant_id(request.api_key_id, request.user),
+        )
+        self._sent_stream_count += request.choice_count
+        self._sent_token_count += workload.charged_token_count
+        self._unreported_count += request.choice_count
+        self.stream_count += request.choice_count
+        self.stream_credit -= request.choice_count
+        self.prompt_credit -= workload.charged_token_count
+        self.prefill_wait_s += workload.charged_token_count / self._prefill_tokens_per_s
+        self._update_cost()
+        return workload
+
+    def record_warming(self, request: CompletionRequest) -> Workload:
+        self._sent_token_count += request.prompt_token_count
+        self.prefill_wait_s += request.prompt_token_count / self._prefill_tokens_per_s
+        self._update_cost()
+        return Workload(request.prompt_token_count, "warm", conversation_key=request.affinity_key)
+
+    def apply_status(self, status: Status) -> None:
+        load = status.load
+        self.speed = status.speed
+        self.remaining_s = NO_NOTICE if status.remaining_s is None else status.remaining_s
+        self.resumable_endpoints = _UNTYPED_ENDPOINTS * status.can_resume + status.resumable_typed_endpoints
+        if load.client_shares is not None:
+            self.client_shares = load.client_shares
+        self._link_count = load.link_count
+        self._prefill_tokens_per_s = load.prefill_tokens_per_s
+        self._unreported_count = self._sent_stream_count - load.received_stream_count
+        self.stream_count = load.stream_count + self._unreported_count
+        self.flex_stream_count = load.flex_stream_count
+        self._unevictable_count = load.unevictable_stream_count
+        self.queued_stream_count = load.queued_stream_count
+        unreported_token_count = self._sent_token_count - load.received_token_count
+        self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s
+        self.stream_credit = load.stream_limit - self._sent_stream_count
+        self.prompt_credit = load.token_limit - self._sent_token_count
+        self._update_cost()
+
+    def estimate_prefill_s(self, token_count: int) -> float:
+        """Return the time for token_count uncached tokens, at the rate that the agent has observed."""
+        return token_count / self._prefill_tokens_per_s
+
+    def set_distance_cost(self, cost_s: float) -> None:
+        """cost_s replaces the round trip in `cost`."""
+        self.cost += cost_s - self._distance_cost_s
+        self._distance_cost_s = cost_s
+
+    def has_stream_room(self, stream_count: int, max_count: float) -> bool:
+        """An empty replica takes a request with any number of choices."""
+        return self.stream_count + stream_count <= max_count or not self.stream_count
+
+    def has_spare_streams(self, stream_count: int) -> bool:
+        """Return whether stream_count flex streams would slow no other stream."""
+        total_count = self.total_stream_count
+        return total_count + stream_count <= self._bounds.flex_streams or not total_count
+
+    def has_flex_room(self, stream_count: int) -> bool:
+        unevictable_count = self._unevictable_count + self._unreported_count * (self._link_count + 1) / 2
+        return (
+            self.has_spare_streams(stream_count)
+            and (
+                unevictable_count + stream_count <= self._bounds.unevictable_streams or not unevictable_count
+            )
+            and self.has_idle_queue()
+        )
+
+    def has_idle_queue(self) -> bool:
+        # Half of the agent's limit, so that the queue may grow while the Start is in flight.
+        return self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+
+    def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
+        return (
+            self.has_idle_queue() or self.prefill_wait_s + self.estimate_prefill_s(token_count) <= max_wait_s
+        )
+
+    def can_send_start(self) -> bool:
+        """Without credit, one Start at a time bounds the overshoot of workers that see the same room."""
+        return self.stream_credit > 0 or not self._unreported_count
+
+    def is_uncontended(self) -> bool:
+        """Return whether the replica has been idle for so long that no other worker needs it.
+
+        In a shortage every worker would send to a replica that has just become idle, and a far one learns of
+        its rejection too late to refuse. So each waits for a random number of round trips, as in CSMA.
+        """
+        if self._backoff_s is None:
+            self._backoff_s = random.uniform(1, self._contender_count) * self._round_trip_s
+        return (
+            self.has_idle_queue()
+            and self.can_send_start()
+            and time.monotonic() - self._busy_at >= self._backoff_s
+        )
+
+    def _update_cost(self) -> None:
+        """Estimate, in seconds, what a request loses here.
+
+        The load term is negligible up to about 70% and steep near 100%, so traffic stays local while there is
+        room and evens out across the fleet before any replica is full. The other workers see the same Status,
+        so they are assumed to match each unreported Start.
+        """
+        stream_count = self.stream_count + self._unreported_count * (self._link_count - 1) / 2
+        if not self.has_idle_queue() or self.stream_count >= self._bounds.target_streams:
+            self._busy_at, self._backoff_s = time.monotonic(), None
+            self._contender_count = self._link_count if self.client_shares.streams.by_key else 1
+        rated_streams = self._bounds.rated_streams
+        utilization = (stream_count + self._unevictable_count) / rated_streams
+        self.total_stream_count = stream_count + self.flex_stream_count
+        self.congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
+        if self.flex_stream_count and self.total_stream_count >= rated_streams:
+            would_evict = self.total_stream_count >= self._bounds.eviction_streams
+            self.congestion_s += EVICTION_COST_S if would_evict else EVICTION_COST_S / 2
+        self.cost = self._distance_cost_s + self.prefill_wait_s + self.congestion_s

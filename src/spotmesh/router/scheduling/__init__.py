@@ -1,0 +1,1 @@
+"""The order of reads, sends and batch jobs in a worker's event loop."""

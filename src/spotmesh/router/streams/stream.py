@@ -1,0 +1,443 @@
+"""One admitted request, from admission to its end. Only its own methods change it.
+
+Replicas come and go underneath (resumption.py), and `transcript` says where the next one continues. Any state
+can end with an error: an HTTP status before the head is sent, and afterwards an error event followed by a
+close without the last chunk. Only the ledger's grant leads to a completion marker.
+"""
+
+import asyncio
+import contextlib
+import enum
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Protocol
+
+from spotmesh.ledger.client import LedgerClient
+from spotmesh.protocol.frames import Finish, Response, format_chunk
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RequestKey, Verdict
+from spotmesh.protocol.load import Tenant
+from spotmesh.protocol.openai import ApiError, CompletionRequest
+from spotmesh.router import errors
+from spotmesh.router.http.connection import HttpConnection
+from spotmesh.router.http.responses import LAST_CHUNK, STREAM_HEAD
+from spotmesh.router.streams.failure_history import FailureHistory
+from spotmesh.router.telemetry.counters import Counters
+from spotmesh.router.telemetry.request_log import Outcome
+
+CLAIM_TIMEOUT_S = 0.4
+"""Output waits this long after admission for the claim, so that a duplicate gets a 409, not an event."""
+TRANSCRIPT_BYTES_PER_TOKEN = 8
+KEEP_ALIVE_CHUNK = format_chunk(b": keep-alive\n\n")
+
+Send = Callable[[bytes], int]
+
+
+class State(enum.Enum):
+    WAITING = enum.auto()
+    """The client has nothing yet. A non-streaming request stays here while it is generated."""
+    HOLDING = enum.auto()
+    """The first output waits for the ledger's claim."""
+    STREAMING = enum.auto()
+    COMMITTING = enum.auto()
+    """The answer is whole, and its end waits for the ledger's grant."""
+    ENDED = enum.auto()
+
+
+TRANSITIONS = {
+    State.WAITING: (State.STREAMING, State.HOLDING, State.COMMITTING, State.ENDED),
+    State.HOLDING: (State.STREAMING, State.WAITING, State.COMMITTING, State.ENDED),
+    State.STREAMING: (State.COMMITTING, State.ENDED),
+    State.COMMITTING: (State.ENDED,),
+    State.ENDED: (),
+}
+
+
+class StreamOwner(Protocol):
+    ledger: LedgerClient
+    counters: Counters
+    id_retention_s: float
+
+    def remove_stream(self, stream: "Stream") -> None: ...
+
+
+class StreamLink(Protocol):
+    revision: str
+
+    @property
+    def slot_id(self) -> str: ...
+
+    def cancel_stream(self, stream: "Stream") -> None: ...
+
+
+class Stream:
+    __slots__ = (
+        "_claim_timer",
+        "_connection",
+        "_finish",
+        "_has_head",
+        "_has_output",
+        "_held_output",
+        "_is_claim_pending",
+        "_is_sealed",
+        "_key",
+        "_owner",
+        "_token",
+        "_ttft_s",
+        "admitted_at",
+        "attached_at",
+        "completion_id",
+        "created",
+        "demand_token_count",
+        "entry_count",
+        "failed_link",
+        "failures",
+        "is_pinned",
+        "is_resume",
+        "link",
+        "lost_region",
+        "request",
+        "request_id",
+        "revision",
+        "served_at",
+        "slot_id",
+        "state",
+        "stream_id",
+        "tenant",
+        "transcript",
+    )
+
+    def __init__(
+        self,
+        owner: StreamOwner,
+        connection: HttpConnection,
+        request: CompletionRequest,
+        request_id: bytes,
+        tenant: Tenant,
+        completion_id: str,
+    ) -> None:
+        self.request = request
+        self.request_id = request_id
+        self.tenant = tenant
+        self.completion_id = completion_id
+        self.created = int(time.time())
+        self.demand_token_count = 0
+        """Counted as demand at the first token or the end, unless the engine rejects the prompt."""
+        self.admitted_at = self.attached_at = time.monotonic()
+        self.state = State.WAITING
+        self.transcript = bytearray()
+        """The stream's link appends to it in batches, and at the latest when the stream leaves."""
+        self.link: StreamLink | None = None
+        self.failed_link: StreamLink | None = None
+        self.failures: FailureHistory | None = None
+        self.lost_region: str | None = None
+        """The region of the last replica that died with this stream."""
+        self.is_resume = False
+        self.served_at: float | None = None
+        """When the current replica sent its first token."""
+        self.entry_count = 0
+        """The transcript's non-empty entries from the current replica."""
+        self.stream_id = 0
+        self.slot_id = self.revision = ""
+        self._owner = owner
+        self._connection = connection
+        self._has_head = self._has_output = self._is_sealed = self._is_claim_pending = False
+        self.is_pinned = False
+        """A resume may fail, so the stream leaves only a replica that has stopped serving it."""
+        self._held_output = b""
+        self._ttft_s: float | None = None
+        self._finish: Finish | None = None
+        self._key: RequestKey | None = None
+        self._token = 0
+        self._claim_timer: asyncio.TimerHandle | None = None
+        connection.on_hang_up = self._handle_hang_up
+        connection.on_stalled = self._handle_stalled_reader
+
+    @property
+    def token_count(self) -> int:
+        """An estimate of the answer's length so far, which is 0 only without any output."""
+        return -(-len(self.transcript) // TRANSCRIPT_BYTES_PER_TOKEN)
+
+    @property
+    def has_first_token(self) -> bool:
+        return self._ttft_s is not None
+
+    @property
+    def is_served(self) -> bool:
+        return self.served_at is not None
+
+    @property
+    def has_progress(self) -> bool:
+        """A resume keeps more than the current replica's first output. The transcript must be up to date."""
+        return self.entry_count > 1 and not self._is_sealed
+
+    @property
+    def is_resumable(self) -> bool:
+        return not (self._is_sealed and self._has_head)
+
+    @property
+    def is_evictable(self) -> bool:
+        """Without output for the client, an eviction would be a late refusal."""
+        return self.request.is_flex and self._has_output
+
+    def has_left(self, link: StreamLink) -> bool:
+        return link is self.failed_link or (
+            (failures := self.failures) is not None
+            and (link.slot_id in failures.slot_ids or link.slot_id in failures.avoided_slot_ids)
+        )
+
+    def claim(self, key: RequestKey) -> None:
+        self._key = key
+        self._is_claim_pending = True
+        if not self.request.is_streaming:
+            self._connection.set_probing(True)
+        self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
+
+    def attach(self, link: StreamLink, stream_id: int) -> None:
+        self.link, self.stream_id, self.slot_id, self.revision = link, stream_id, link.slot_id, link.revision
+        self.attached_at, self.served_at, self.entry_count = time.monotonic(), None, 0
+
+    def detach(self) -> None:
+        self.link = None
+
+    def seal(self) -> None:
+        self._is_sealed = True
+
+    def record_cut(self, link: StreamLink, *, was_accepted: bool) -> FailureHistory:
+        """Prepare for another replica, and return the history for the caller to extend."""
+        self.failed_link = link
+        self.is_resume |= was_accepted
+        if self.failures is None:
+            self.failures = FailureHistory()
+        if was_accepted:
+            self.failures.slot_ids.add(link.slot_id)
+            self.failures.queued_s = 0.0
+        return self.failures
+
+    def record_replica_loss(self, region: str) -> None:
+        self.lost_region = region
+
+    def prepare_resume(self) -> None:
+        """Call without a link."""
+        if self._is_sealed:
+            self.discard_unseen_output()
+
+    def discard_unseen_output(self) -> bool:
+        """Return whether there was output that the client had not seen, so that the answer starts again."""
+        if self._has_head or not (self.transcript or self._is_sealed):
+            return False
+        self.transcript.clear()
+        self._held_output, self._has_output, self._is_sealed = b"", False, False
+        if self.state is State.HOLDING:
+            self._move_to(State.WAITING)
+        return True
+
+    def write_output(self, data: bytes, sent_size: int | None = None) -> Send | None:
+        """Return a function that takes the next output directly, if nothing is buffered ahead of it.
+
+        When that function takes only a part, call this method with the size that it did take.
+        """
+        connection = self._connection
+        if self.served_at is None:
+            self.served_at = time.monotonic()
+        self._has_output |= bool(data)
+        if sent_size is not None:
+            connection.buffer_unsent(data[sent_size:])
+        elif self._has_head:
+            connection.write(data)
+        elif data:
+            self._held_output += data
+            self._begin_response()
+        if self._ttft_s is None:
+            self._ttft_s = time.monotonic() - self.admitted_at
+            self._count_demand()
+            if not self.request.is_flex:
+                self._owner.counters.record_ttft(self._ttft_s)
+        return connection.send if self._has_head and self._has_output and not connection.unsent else None
+
+    def send_keep_alive(self) -> None:
+        """This gives up the chance to answer with an HTTP error."""
+        if not self._has_head:
+            self._send_head()
+        self._connection.write(KEEP_ALIVE_CHUNK)
+
+    def send_overdue_head(self) -> None:
+        if not self._has_head:
+            self.send_keep_alive()
+
+    def commit(self, finish: Finish) -> None:
+        """The replica's work is done. Hold the completion marker until the ledger grants it."""
+        if finish.last_output:
+            self.write_output(finish.last_output)
+        self._move_to(State.COMMITTING)
+        self._finish = finish
+        totals = self._owner.counters.totals
+        totals["tokens"] += finish.completion_tokens
+        if not self.request.is_flex:
+            # Controllers apply this hit rate to the demand, which excludes flex.
+            totals["engine_prompt_tokens"] += finish.prompt_tokens
+            totals["cached_prompt_tokens"] += finish.cached_tokens or 0
+        if self._key is None:
+            self._handle_commit_verdict(Verdict.GRANTED)
+        elif self._connection.is_behind():
+            # A commit uses up the ID, so it waits for the client, whose retry may meanwhile go elsewhere.
+            if is_released := self._connection.is_unreachable():
+                self._owner.ledger.release(self._key, self._token)
+            self._connection.call_when_caught_up(partial(self._request_grant, self._key, is_released))
+        else:
+            self._request_grant(self._key)
+
+    def reject(self, response: Response) -> None:
+        """Pass on the error with which the engine blamed the request."""
+        self.demand_token_count = 0
+        error = errors.create_engine_rejection(response.status, response.body)
+        if self._has_head:
+            self.fail(error)
+        else:
+            self._end_with_error(error)
+            self._owner.counters.errors[error.code] += 1
+            self._connection.respond(response.status, response.body, self._format_id_header())
+
+    def fail(self, error: ApiError) -> None:
+        if self.state is State.ENDED:
+            return
+        self._end_with_error(error)
+        if self._has_head:
+            self._owner.counters.errors[error.code] += 1
+            self._connection.abort_response(format_chunk(error.format_event(self.request.endpoint)))
+        else:
+            self._connection.respond_error(error, self._format_id_header())
+
+    @contextlib.contextmanager
+    def isolate_errors(self) -> Iterator[None]:
+        """End only this stream on an unexpected exception, instead of the caller's link or worker."""
+        try:
+            yield
+        except Exception as error:
+            errors.log_internal_error(error)
+            if self._connection.on_hang_up == self._handle_hang_up:
+                self.log_event("failed", errors.INTERNAL_ERROR.code)
+                self._connection.on_hang_up = None if self.state is State.ENDED else self._end_as_failed
+                self._connection.handle_internal_error()
+
+    def evict(self) -> None:
+        """End a flex request. Held output goes first, since a refusal would be too late by now."""
+        self._stop_holding()
+        self.fail(errors.FLEX_EVICTED)
+
+    def count_event(self, name: str) -> None:
+        self._owner.counters.totals["flex_" + name if self.request.is_flex else name] += 1
+
+    def log_event(self, outcome: Outcome, cause: str) -> None:
+        self._owner.counters.log_request(
+            outcome,
+            cause,
+            self.request_id,
+            self.request,
+            replica=self.slot_id,
+            elapsed_s=time.monotonic() - self.admitted_at,
+            ttft_s=self._ttft_s,
+        )
+
+    def _count_demand(self) -> None:
+        self._owner.counters.totals["prompt_tokens"] += self.demand_token_count
+        self.demand_token_count = 0
+
+    def _move_to(self, state: State) -> None:
+        if state not in TRANSITIONS[self.state]:
+            raise RuntimeError(f"a stream cannot go from {self.state.name} to {state.name}")
+        self.state = state
+
+    def _begin_response(self) -> None:
+        """Send the head and the first output, unless the claim is still worth waiting for."""
+        wait_s = self.admitted_at + CLAIM_TIMEOUT_S - time.monotonic()
+        if not self._is_claim_pending or wait_s <= 0:
+            self._send_head()
+        elif self.state is State.WAITING:
+            self._move_to(State.HOLDING)
+            if self._claim_timer is None:
+                self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_holding)
+
+    def _stop_holding(self) -> None:
+        self._is_claim_pending = False
+        if self._held_output:
+            self._send_head()
+
+    def _send_head(self) -> None:
+        if self.state is not State.COMMITTING:
+            self._move_to(State.STREAMING)
+        head = STREAM_HEAD % (self.request_id, self._connection.announce_last_stream())
+        self._connection.write(head + self._held_output)
+        self._has_head, self._held_output = True, b""
+
+    def _handle_claim_verdict(self, verdict: Verdict) -> None:
+        if verdict is Verdict.GRANTED:
+            self._stop_holding()
+        else:
+            self.count_event("duplicates")
+            if verdict is Verdict.EXPIRED and self._has_current_id():
+                # A recovery has raised the ledger's watermark. The request is valid, so it counts as demand.
+                self.count_event("refused")
+                self.fail(errors.CURRENT_ID_REFUSED)
+            else:
+                self.fail(errors.VERDICT_ERRORS[verdict])
+
+    def _has_current_id(self) -> bool:
+        """Whether the UUIDv7 is neither older than the retention nor too far ahead, by this host's clock."""
+        assert self._key is not None
+        return -MAX_ID_LEAD_MS / 1000 < time.time() - self._key.time_ms / 1000 < self._owner.id_retention_s
+
+    def _request_grant(self, key: RequestKey, is_released: bool = False) -> None:
+        if is_released:
+            self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
+        if not self.request.is_streaming:
+            self._connection.set_probing(False)
+        self._owner.ledger.commit(key, self._token, self._handle_commit_verdict)
+
+    def _handle_commit_verdict(self, verdict: Verdict) -> None:
+        if verdict is not Verdict.GRANTED:
+            self.fail(errors.VERDICT_ERRORS[verdict])
+            return
+        assert self._finish is not None
+        end, key, self._key = self._finish.end, self._key, None
+        if self.request.is_streaming and not self._has_head:
+            self._send_head()
+        self._end("completed")
+        if self.request.is_streaming:
+            self._connection.end_response(format_chunk(end) + LAST_CHUNK)
+        else:
+            self._connection.respond(200, end, self._format_id_header())
+        if key is not None and self._connection.unsent:
+            # Any part of a stream's end may show the finish reason. A whole reply needs its closing brace.
+            is_streaming = self.request.is_streaming
+            size = len(format_chunk(end) + LAST_CHUNK) if is_streaming else len(end) - len(end.rstrip()) + 1
+            self._connection.call_if_never_sent(size, partial(self._owner.ledger.revoke, key, self._token))
+
+    def _handle_hang_up(self) -> None:
+        self._end("cancelled")
+
+    def _handle_stalled_reader(self) -> None:
+        self.fail(errors.CLIENT_TOO_SLOW)
+
+    def _end_with_error(self, error: ApiError) -> None:
+        is_refusal = error is errors.OVER_CAPACITY or error is errors.CURRENT_ID_REFUSED
+        self.log_event("refused" if is_refusal else "failed", error.code)
+        self._end_as_failed()
+
+    def _end_as_failed(self) -> None:
+        self._end("failed")
+
+    def _end(self, outcome: str) -> None:
+        self._move_to(State.ENDED)
+        self._owner.counters.totals[outcome] += 1
+        self._count_demand()
+        if self._claim_timer is not None:
+            self._claim_timer.cancel()
+        if self._key is not None:
+            self._owner.ledger.release(self._key, self._token)
+        if self.link is not None:
+            self.link.cancel_stream(self)
+        self._owner.remove_stream(self)
+
+    def _format_id_header(self) -> bytes:
+        return b"x-request-id: %b\r\n" % self.request_id

@@ -1,0 +1,1 @@
+"""Counters, request logs and metrics, and the messages that carry them."""

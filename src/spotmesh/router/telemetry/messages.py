@@ -1,0 +1,40 @@
+"""Messages between a router's supervisor and its workers."""
+
+import msgspec
+
+from spotmesh.router.directory import DirectoryUpdate
+from spotmesh.router.telemetry.counters import Counters
+
+
+class ApiKeys(msgspec.Struct, tag=True):
+    """A change of the granted keys. Those that it does not name stay as they are."""
+
+    keys: frozenset[bytes]
+    flex_keys: frozenset[bytes] = frozenset()
+    removed_keys: frozenset[bytes] = frozenset()
+
+
+class WorkerReport(msgspec.Struct):
+    counters: Counters
+    """Since the previous report."""
+    unready_reason: str | None
+    ledger_error: str | None
+    stream_count: int
+    flex_stream_count: int
+    committing_count: int
+    """The streams that wait for the ledger, and so no longer use a replica."""
+    connection_count: int
+    ready_link_count: int
+    ready_replica_count: int
+    ready_region_count: int
+    ejected_link_count: int
+    backlog_s: float
+    load: float
+    """1 is the most that the worker serves with smooth streams."""
+    pressure: float
+    flush_interval_s: float
+    cpu_s: float
+    is_listening: bool
+
+
+SupervisorMessage = ApiKeys | DirectoryUpdate
