@@ -20,7 +20,7 @@ def grant_no_credit(pool, account, free):
 
 
 def patch_worker():
-    patch("spotmesh.router.balancing.balancer.Balancer._is_assured", has_reported_room).start()
+    patch("spotmesh.router.balancing.balancer.Balancer._passes_credit_check", has_reported_room).start()
 
 
 def patch_agent():

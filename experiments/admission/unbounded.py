@@ -27,8 +27,8 @@ def has_time_left(balancer, link, request, duration_s):
 
 
 def patch_worker():
-    patch("spotmesh.router.balancing.balancer.Balancer._has_room", has_time_left).start()
-    patch("spotmesh.router.balancing.balancer.Balancer._is_assured", return_true).start()
+    patch("spotmesh.router.balancing.balancer.Balancer._has_capacity", has_time_left).start()
+    patch("spotmesh.router.balancing.balancer.Balancer._passes_credit_check", return_true).start()
     patch("spotmesh.router.balancing.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
     patch("spotmesh.router.admission.fair_share.LoadShedder.get_pressure", return_zero).start()
 

@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 _NO_WARMING = patch("spotmesh.router.balancing.cache_warming._send_warming", lambda *_: None)
 _NO_EARLY_HANDOVER = patch(
-    "spotmesh.router.balancing.cache_warming.Succession.list_early_handovers", lambda *_: ()
+    "spotmesh.router.balancing.cache_warming.CacheWarmer.list_early_handovers", lambda *_: ()
 )
 _NO_INDEX = patch("spotmesh.agent.cache.prefix_index.PrefixIndex.record_usage", lambda *_: None)
 

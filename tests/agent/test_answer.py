@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from spotmesh.agent.answer.answer import Answer, Ending, Piece
+from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.answer.errors import NotResumableError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import decode_transcript
@@ -64,7 +64,7 @@ def test_transcript_describes_what_the_client_has_and_ends_where_an_engine_can_c
             assert not delivered.endswith(tuple(stop[: length + 1] for length in range(len(stop))))
     expected = {"role": "assistant", "reasoning": "".join(reasoning), "content": "".join(content)}
     if arguments:
-        answer.add_piece(Piece({"tool_calls": [{"index": 0, "function": {"name": "f"}}]}, 1))
+        answer.add_piece(TextSegment({"tool_calls": [{"index": 0, "function": {"name": "f"}}]}, 1))
         expected["tool_calls"] = [{"name": "f", "arguments": "".join(arguments)}]
     for text in arguments:
         answer.add_arguments(0, text, 1)
@@ -119,7 +119,7 @@ def resume_with_token_ids(label):
     """Return an answer that continues `a`, which was delivered with the token IDs 7 and 8."""
     generation = RecordedGeneration(BODY)
     answer = Answer(generation, ID_TRAITS)
-    for piece in (Piece({}, 1, [7]), Piece({label: "a"}, 1, [8]), Piece({}, 1, [9])):
+    for piece in (TextSegment({}, 1, [7]), TextSegment({label: "a"}, 1, [8]), TextSegment({}, 1, [9])):
         answer.add_piece(piece)
     return Answer(RecordedGeneration(BODY, generation), ID_TRAITS)
 
@@ -153,7 +153,7 @@ async def test_reasoning_that_continues_as_content_without_a_closing_token_is_de
     for answer in (mislabelled, closed):
         answer.plan_from_token_ids([1, 2], "a")
         answer.record_prompt(4, None)
-    closed.add_piece(Piece({}, 1, [3]))
+    closed.add_piece(TextSegment({}, 1, [3]))
     closed.add_text("content", "b", 1)
     with pytest.raises(NotResumableError, match="as content"):
         mislabelled.add_text("content", "b", 1)

@@ -3,7 +3,7 @@
 import asyncio
 import math
 
-from spotmesh.agent.answer.answer import Answer, Ending, Piece
+from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.config.engine import WITHHELD_OUTPUTS
 
@@ -28,7 +28,7 @@ class ScriptedGeneration:
 
     def add_delta(self, delta):
         self._token_count += 1
-        self.answer.add_piece(Piece(delta, 1))
+        self.answer.add_piece(TextSegment(delta, 1))
 
     def finish(self, finish_reason="stop"):
         self.answer.finish(Ending(finish_reason, self._token_count))

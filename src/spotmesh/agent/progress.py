@@ -43,7 +43,7 @@ class Progress:
     """The prompt is long even without the part that is probably cached."""
     worked_at: float
     """When the engine last reported work while this prompt waited."""
-    excused_until: float = -math.inf
+    grace_deadline: float = -math.inf
     """Until then, that report explains why the prompt has no token."""
     token_count: int = 0
     event_token_count: int = 0
@@ -77,19 +77,19 @@ class ProgressMeter:
         self.needs_work_report = False
         """The last sample had no token, although a generation awaited its first or was silent by design."""
         self._worked_at = self._token_at = -math.inf
-        self._deepest_step = 1, math.inf
+        self._longest_context_step = 1, math.inf
         """read_token_count and max_step_s of the full batch with the longest context."""
         self._replica = replica
         self._prefill = prefill
         self._progresses: dict[Hashable, Progress] = {}
         self._ended: list[tuple[Progress, float]] = []
         self._sampled_at = now
-        self._explained_at = now
+        self._measurement_paused_at = now
         """When the engine last had a reason to generate less."""
         self._generated_at = now
         """When the engine last had a token, a long prefill or nothing to do."""
         self._accepts_activity = True
-        self._is_awaiting_proof = False
+        self._is_probe_required = False
         self._samples: deque[tuple[int, float]] = deque()
 
     @property
@@ -101,7 +101,7 @@ class ProgressMeter:
         """Tokens were expected in the last two samples, and there were none or only signs of work."""
         recent = list(self._samples)[-2:]
         has_missed = len(recent) == 2 and all(expected and not count for count, expected in recent)
-        return has_missed or self._is_awaiting_proof
+        return has_missed or self._is_probe_required
 
     def record_start(self, key: Hashable, prompt_token_count: int, now: float) -> Progress:
         """Call after the prompt has joined the prefill queue. prompt_token_count includes cached tokens."""
@@ -117,7 +117,7 @@ class ProgressMeter:
             silent_since=due_at,
             active_at=now,
             worked_at=now,
-            excused_until=self._worked_at + DURATION_TOLERANCE * MIN_ACTIVITY_INTERVAL_S,
+            grace_deadline=self._worked_at + DURATION_TOLERANCE * MIN_ACTIVITY_INTERVAL_S,
             prompt_token_count=prompt_token_count,
             has_long_prompt=cold_s > SPEED_WINDOW_S,
             is_predicted_long=min(cold_s, wait_s) > SPEED_WINDOW_S,
@@ -148,11 +148,11 @@ class ProgressMeter:
         ]
         for progress in prompts:
             interval_s = max(now - progress.worked_at, MIN_ACTIVITY_INTERVAL_S)
-            progress.excused_until = max(progress.excused_until, now + DURATION_TOLERANCE * interval_s)
+            progress.grace_deadline = max(progress.grace_deadline, now + DURATION_TOLERANCE * interval_s)
             progress.worked_at = now
         if prompts:
             # The others are queued behind this one, and may still move.
-            prompts[0].due_at = max(prompts[0].due_at, prompts[0].excused_until)
+            prompts[0].due_at = max(prompts[0].due_at, prompts[0].grace_deadline)
             if self.speed < HUNG_SPEED:
                 self.reset_speed()
 
@@ -167,7 +167,9 @@ class ProgressMeter:
             elif token_count == progress.step_token_count:
                 progress.max_step_s = step_s
             if token_count == progress.step_token_count:
-                self._deepest_step = max(self._deepest_step, (read_token_count, progress.max_step_s))
+                self._longest_context_step = max(
+                    self._longest_context_step, (read_token_count, progress.max_step_s)
+                )
             progress.step_token_count = token_count
         progress.read_token_count, progress.stepped_at = read_token_count, now
 
@@ -206,14 +208,14 @@ class ProgressMeter:
         if token_count or is_prefilling or (not self.is_measuring and self.speed >= HUNG_SPEED):
             self._generated_at = now
         if self._has_recent_activity(waiting, now) or is_prefilling:
-            self._explained_at = now
+            self._measurement_paused_at = now
         if not token_count:
             # While others get tokens, a late prompt is queued in a working engine.
             stream_s = self._sum_silence_s(waiting, now)
         share = min(1.0, self._replica.rated_streams / max(1, stream_count))
         expected_count = stream_s * share * self._replica.tokens_per_s
         # A sample with an excuse is still a lower bound. Without it, one low reading could last indefinitely.
-        if self._explained_at < self._sampled_at or (
+        if self._measurement_paused_at < self._sampled_at or (
             self.speed < 1 and token_count > self.speed * expected_count
         ):
             self._add_sample(token_count, expected_count)
@@ -228,12 +230,14 @@ class ProgressMeter:
         of a prefill of over min_duration_s is listed with 0: it should move, but never fail.
         """
         stalls = []
-        is_blocked = self._explained_at == self._sampled_at and self._prefill.get_wait_s(now) > min_duration_s
+        is_blocked = (
+            self._measurement_paused_at == self._sampled_at and self._prefill.get_wait_s(now) > min_duration_s
+        )
         for key, progress in self._progresses.items():
             is_queued = now > progress.due_at and progress.first_token_at is None and not progress.is_silent
             if is_blocked and is_queued:
                 stalls.append((key, 0.0))
-            duration_s = now - max(progress.active_at, progress.due_at, self._explained_at)
+            duration_s = now - max(progress.active_at, progress.due_at, self._measurement_paused_at)
             has_reason = progress.may_be_silent or (
                 progress.has_long_prompt and progress.first_token_at is None
             )
@@ -249,7 +253,7 @@ class ProgressMeter:
         prompts = [each for each in waiting if each.first_token_at is None]
         if not (prompts and self.has_work_reports):
             return False
-        context_token_count, deepest_step_s = self._deepest_step
+        context_token_count, deepest_step_s = self._longest_context_step
         max_step_s = max(
             min(each.max_step_s, deepest_step_s * max(1.0, each.prompt_token_count / context_token_count))
             for each in prompts
@@ -269,7 +273,7 @@ class ProgressMeter:
         self._accepts_activity = silence_s < max_silence_s
         has_activity = any(progress.has_activity and now <= progress.due_at for progress in measured)
         is_withholding = any(progress.may_be_silent and now > progress.due_at for progress in measured)
-        self._is_awaiting_proof = (is_withholding and silence_s > 1.5 * SAMPLE_INTERVAL_S) or (
+        self._is_probe_required = (is_withholding and silence_s > 1.5 * SAMPLE_INTERVAL_S) or (
             has_activity and silence_s > SPEED_WINDOW_S + self._replica.first_token_s
         )
         return has_activity and self._accepts_activity and silence_s > 0
@@ -305,7 +309,7 @@ class ProgressMeter:
 
     def _get_token_due_time(self, progress: Progress) -> float:
         if progress.first_token_at is None:
-            return max(progress.due_at, progress.excused_until)
+            return max(progress.due_at, progress.grace_deadline)
         event_s = (progress.event_token_count - 1) / self._replica.tokens_per_s
         return progress.silent_since + event_s if event_s > SAMPLE_INTERVAL_S else progress.first_token_at
 
@@ -325,6 +329,6 @@ class ProgressMeter:
 
 def _is_long_prefill(progress: Progress, engine_token_count: int, now: float) -> bool:
     """A prompt that was predicted to be cached may not be, so it explains silence, but not slowness."""
-    if now > max(progress.silent_since, progress.excused_until) or progress.first_token_at is not None:
+    if now > max(progress.silent_since, progress.grace_deadline) or progress.first_token_at is not None:
         return False
     return progress.is_predicted_long if engine_token_count else progress.has_long_prompt

@@ -47,7 +47,7 @@ class SetFlushInterval(Message, tag=2):
     interval_s: float
 
 
-class Seal(Message, tag=3):
+class MarkNonResumable(Message, tag=3):
     """No replica can continue the stream's output, from this frame on."""
 
     stream_id: int
@@ -103,7 +103,7 @@ class Fragment(Message, tag=8):
 
 
 RouterMessage = Start | Cancel | SetFlushInterval | Warm
-StreamMessage = Seal | Stall | Finish | Response | Cut | Fragment
+StreamMessage = MarkNonResumable | Stall | Finish | Response | Cut | Fragment
 
 
 class AgentFrame(Message):

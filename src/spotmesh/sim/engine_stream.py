@@ -2,7 +2,7 @@
 
 from zlib import crc32
 
-from spotmesh.agent.answer.answer import Answer, Ending, Piece
+from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.engine import Generation
 from spotmesh.sim.engine_request import ARGUMENTS, EngineRequest
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
@@ -33,7 +33,7 @@ class _CallWriter:
         self._log.write(EngineEvent.CALL, compute_request_key(request.request_id))
         function = {"name": self._tool_name, label: ARGUMENTS_START + text}
         call = {"index": 0, "id": f"call_{request.completion_id}", "type": "function", "function": function}
-        self._answer.add_piece(Piece({"tool_calls": [call]}, token_count))
+        self._answer.add_piece(TextSegment({"tool_calls": [call]}, token_count))
 
 
 class EngineStream:

@@ -29,7 +29,7 @@ from spotmesh.agent.answer.deltas import (
     merge_delta,
 )
 from spotmesh.agent.answer.errors import NotResumableError
-from spotmesh.agent.answer.held_text import MARKUP_OPENERS, HeldText, Piece
+from spotmesh.agent.answer.held_text import MARKUP_OPENERS, HeldText, TextSegment
 from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
 from spotmesh.agent.answer.replay import Replay, ReplayDivergedError
 from spotmesh.agent.answer.request import parse_answer_request
@@ -47,7 +47,7 @@ from spotmesh.agent.answer.verifier import ContinuationVerifier
 from spotmesh.agent.engine import Generation, TokenCounts
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
 
-__all__ = ["Answer", "Ending", "Piece"]
+__all__ = ["Answer", "Ending", "TextSegment"]
 
 
 class _State(enum.Enum):
@@ -60,7 +60,7 @@ class Ending(NamedTuple):
     finish_reason: str
     completion_tokens: int
     """What this engine generated."""
-    last_piece: Piece | None = None
+    last_piece: TextSegment | None = None
     stop_text: str = ""
     """The engine left this at the end of its output only because the agent asked it to."""
     extras: Extras = NO_EXTRAS
@@ -228,7 +228,7 @@ class Answer:
             output.token_count += token_count
             self._generation.record_tokens(token_count, output)
         else:
-            self.add_piece(Piece({label: text}, token_count))
+            self.add_piece(TextSegment({label: text}, token_count))
 
     def add_arguments(self, call_index: int, text: str, token_count: int) -> None:
         """Like add_piece() for more arguments of a call that has begun. This is a hot path too."""
@@ -236,11 +236,11 @@ class Answer:
             self._arguments += text
             self._generation.record_tokens(token_count, None)
         else:
-            self.add_piece(Piece(build_arguments_delta(call_index, text), token_count))
+            self.add_piece(TextSegment(build_arguments_delta(call_index, text), token_count))
             if self._state is _State.WITHHOLDING:
                 self._open_call_index = call_index
 
-    def add_piece(self, piece: Piece) -> None:
+    def add_piece(self, piece: TextSegment) -> None:
         token_count = piece.token_count
         self._remove_hidden_reasoning(piece.delta)
         if self._replay:
@@ -270,7 +270,7 @@ class Answer:
 
     def finish(self, ending: Ending) -> None:
         self._withhold_pieces()
-        last_piece = ending.last_piece or Piece({}, 0)
+        last_piece = ending.last_piece or TextSegment({}, 0)
         self._remove_hidden_reasoning(last_piece.delta)
         if self._replay:
             last_piece = self._replay.remove_prefix(last_piece)
@@ -333,7 +333,7 @@ class Answer:
         self._labels.update(delta, self._hidden_texts or ())
         return find_obstacle(request, self._traits, self._labels)
 
-    def _deliver_pieces(self, pieces: list[Piece]) -> None:
+    def _deliver_pieces(self, pieces: list[TextSegment]) -> None:
         output, self.has_new_output = self._output, True
         if self._hidden_texts is not None and any(piece.delta for piece in pieces):
             if self._hidden_texts and self._state is _State.DELIVERING:

@@ -19,7 +19,7 @@ _MAX_MARKUP_LENGTH = 24
 _find_partial_markup = re.compile(r'[<\[{][\w/|\uff5c\u2581":=-]*\Z').search
 
 
-class Piece(NamedTuple):
+class TextSegment(NamedTuple):
     """One event of the engine. With token IDs, it is delivered whole or not at all."""
 
     delta: JsonObject
@@ -46,7 +46,7 @@ class HeldText:
         characters = _SEPARATOR_CHARACTERS if has_tools else _WHITESPACE
         self.characters = characters.union(*stop_strings) if stop_strings else characters
         """If nothing is held, text that has no MARKUP_OPENERS and ends in another character is not either."""
-        self.pieces: list[Piece] = []
+        self.pieces: list[TextSegment] = []
         self._text = ""
         self._stop_prefixes = tuple(
             {stop[: length + 1] for stop in stop_strings for length in range(len(stop))}
@@ -55,7 +55,7 @@ class HeldText:
         self._has_tools = has_tools
         self._keeps_whitespace = keeps_whitespace
 
-    def add_piece(self, piece: Piece) -> list[Piece]:
+    def add_piece(self, piece: TextSegment) -> list[TextSegment]:
         """Return the pieces that can be delivered now. The end of piece may move to a piece of its own."""
         self.pieces.append(piece)
         if not piece.delta:
@@ -84,10 +84,10 @@ class HeldText:
             return []
         pieces = self.take_pieces()
         piece.delta[label], self._text = head, text[len(head) :]
-        self.pieces.append(Piece({label: self._text}, 0))
+        self.pieces.append(TextSegment({label: self._text}, 0))
         return pieces
 
-    def take_unsplit_pieces(self, next_piece: Piece) -> list[Piece]:
+    def take_unsplit_pieces(self, next_piece: TextSegment) -> list[TextSegment]:
         """Return the held pieces if next_piece, which is yet to be added, shows that they end with a token.
 
         What a parser has held of their last token would be the start of next_piece.
@@ -101,7 +101,7 @@ class HeldText:
         is_unsplit = text.removeprefix(" ").startswith(_PLAIN_PUNCTUATION)
         return self.take_pieces() if is_unsplit and not self._ends_in_partial_match(self._text) else []
 
-    def take_pieces(self) -> list[Piece]:
+    def take_pieces(self) -> list[TextSegment]:
         pieces, self.pieces, self._text = self.pieces, [], ""
         return pieces
 

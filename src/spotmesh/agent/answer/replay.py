@@ -2,7 +2,7 @@
 
 from spotmesh.agent.answer.deltas import CONTENT
 from spotmesh.agent.answer.errors import NotResumableError
-from spotmesh.agent.answer.held_text import Piece
+from spotmesh.agent.answer.held_text import TextSegment
 from spotmesh.agent.answer.transcript import Prefix
 
 
@@ -19,7 +19,7 @@ class Replay:
     def is_complete(self) -> bool:
         return not any(self._texts.values())
 
-    def remove_prefix(self, piece: Piece) -> Piece:
+    def remove_prefix(self, piece: TextSegment) -> TextSegment:
         """Return the part of piece that the client does not have."""
         delta = {}
         for label, value in piece.delta.items():
@@ -33,7 +33,7 @@ class Replay:
             raise ReplayDivergedError("the replay omits the end of the prefix")
         repeated_count = min(self._token_count, piece.token_count)
         self._token_count -= repeated_count
-        return Piece(
+        return TextSegment(
             delta,
             piece.token_count - repeated_count,
             piece.token_ids[repeated_count:],

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Set
 
-from spotmesh.agent.answer.answer import Answer, Ending, Piece
+from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.answer.deltas import (
     CONTENT,
     TEXT_LABELS,
@@ -74,12 +74,12 @@ class StreamRelay:
             OutputTail(answer.prefix.content) if has_two_parsers and not traits.lacks_running_counts else None
         )
         self.head = OutputHead() if request.uses_token_ids and answer.prefix.content else None
-        self._pending_piece: Piece | None = None
+        self._pending_piece: TextSegment | None = None
         """The latest text, while it may be the part of a token that precedes a stop string."""
         self._token_count = 0
         self._ends_in_text = True
         self._last_choice: Choice | None = None
-        self._last_piece: Piece | None = None
+        self._last_piece: TextSegment | None = None
         self._end_extras = Extras({}, {})
         self._usage_fields: JsonObject = {}
 
@@ -167,7 +167,7 @@ class StreamRelay:
         self._deliver_pending_piece()
         self._answer.finish(ending)
 
-    def _build_piece(self, reply: Reply, choice: Choice, delta: JsonObject) -> Piece:
+    def _build_piece(self, reply: Reply, choice: Choice, delta: JsonObject) -> TextSegment:
         request, token_count = self._answer.request, self._count_new_tokens(reply, choice, delta)
         for call_index, text in list_arguments(delta):
             self._arguments.add_text(call_index, text)
@@ -184,7 +184,7 @@ class StreamRelay:
         if self._tail:
             self._tail.add_event(delta, token_count, choice.token_ids or [])
         token_ids = (request.uses_token_ids and choice.token_ids) or ()
-        return Piece(delta, token_count, token_ids, may_hide_tokens=token_count > 1)
+        return TextSegment(delta, token_count, token_ids, may_hide_tokens=token_count > 1)
 
     def _count_new_tokens(self, reply: Reply, choice: Choice, delta: JsonObject) -> int:
         total = reply.get_generated_token_count()
@@ -193,7 +193,7 @@ class StreamRelay:
         new_count, self._token_count = max(0, total - self._token_count), total
         return new_count
 
-    def _add_piece(self, piece: Piece, extras: Extras) -> None:
+    def _add_piece(self, piece: TextSegment, extras: Extras) -> None:
         answer, request = self._answer, self._answer.request
         if not piece.token_count:
             self._record_activity()
@@ -219,7 +219,7 @@ class StreamRelay:
             self._deliver_piece(self._pending_piece)
             self._pending_piece = None
 
-    def _deliver_piece(self, piece: Piece) -> None:
+    def _deliver_piece(self, piece: TextSegment) -> None:
         answer = self._answer
         match list(piece.delta.items()) if piece.extras is NO_EXTRAS else None:
             case [(label, text)] if label in TEXT_LABELS and not (piece.token_ids or piece.may_hide_tokens):

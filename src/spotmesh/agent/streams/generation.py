@@ -10,8 +10,8 @@ from spotmesh.protocol.frames import (
     Cut,
     CutCause,
     Finish,
+    MarkNonResumable,
     Response,
-    Seal,
     Stall,
     Start,
     StreamMessage,
@@ -128,7 +128,7 @@ class ForwardedGeneration:
         self._add_message(Stall(self._stream_id, duration_s), is_urgent=True)
 
     def seal(self, *, may_resume: bool = False) -> None:
-        self._add_message(Seal(self._stream_id, may_resume), is_urgent=True)
+        self._add_message(MarkNonResumable(self._stream_id, may_resume), is_urgent=True)
 
     def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
         self.counts = counts

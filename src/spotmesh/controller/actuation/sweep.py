@@ -70,7 +70,7 @@ class Sweeper:
         record = self._table.records.get(report.identity.slot_id)
         if record is None or record.machine_id != report.identity.machine_id:
             is_launching = record is not None and record.state == "launching"
-            if not is_launching and self._observer.is_contradicted(report.identity):
+            if not is_launching and self._observer.conflicts_with_listing(report.identity):
                 return
             launched_at = agent.reported_at
             if report.state != "loading":

@@ -93,7 +93,7 @@ class BootFailures:
             if streak is None or record.created_at > streak.failed_at:
                 self._extend_streak(record, record.offering, cause)
 
-    def record_successes(self, records: Mapping[str, SlotRecord], proven_ids: Set[str]) -> None:
+    def record_successes(self, records: Mapping[str, SlotRecord], stable_slot_ids: Set[str]) -> None:
         self._failed_slot_ids = {slot_id for slot_id in self._failed_slot_ids if slot_id in records}
         now = self._get_time()
         self._streaks = {
@@ -103,7 +103,7 @@ class BootFailures:
             return
         oldest_time = min(streak.launched_at for streak in self._streaks.values()) - BATCH_DURATION_S
         for record in records.values():
-            if record.slot_id not in proven_ids or record.created_at < oldest_time:
+            if record.slot_id not in stable_slot_ids or record.created_at < oldest_time:
                 continue
             for offering in (None, *_list_zone_offerings(record.offering)):
                 streak = self._streaks.get((record.revision, offering))
@@ -111,13 +111,13 @@ class BootFailures:
                     del self._streaks[record.revision, offering]
 
     def choose_revision(
-        self, revision: str, records: Mapping[str, SlotRecord], proven_ids: Set[str], has_shortage: bool
+        self, revision: str, records: Mapping[str, SlotRecord], stable_slot_ids: Set[str], has_shortage: bool
     ) -> str:
         """Return the revision of new machines: `revision`, unless its rollout is incomplete and failing.
 
         A revision that serves somewhere and fails elsewhere gives way only while `has_shortage`.
         """
-        proven = [record for record in records.values() if record.slot_id in proven_ids]
+        proven = [record for record in records.values() if record.slot_id in stable_slot_ids]
         counts = Counter(record.revision for record in proven)
         min_regions = min(self._config.min_regions, self._config.min_ready_replicas)
         is_serving = counts.pop(revision, 0) > 0
@@ -165,13 +165,13 @@ class BootFailures:
         return sorted(streaks.keys() - self._get_offering_streaks(self.fallback_revision or revision).keys())
 
     def get_restrictions(
-        self, revision: str, selling_offerings: Set[Offering], records: Mapping[str, SlotRecord]
+        self, revision: str, available_offerings: Set[Offering], records: Mapping[str, SlotRecord]
     ) -> Restrictions:
-        """`selling_offerings` are those that are usable and did not refuse their last launch."""
+        """`available_offerings` are those that are usable and did not refuse their last launch."""
         restrictions, streaks = Restrictions(), self._get_offering_streaks(revision)
         if not streaks:
             return restrictions
-        if selling_offerings <= streaks.keys():
+        if available_offerings <= streaks.keys():
             restrictions.fails_everywhere = self._is_failing(revision)
             if restrictions.fails_everywhere:
                 restrictions.launch_limit = self._get_launch_limit(self._streaks[revision, None], records)

@@ -27,7 +27,7 @@ REDIAL_TIMEOUT_S = 1.75
 """A live agent whose link closed dials again within 1.5 s."""
 LOSS_TIMEOUT_S = 5.0
 """A replica that has been silent, hung or restarting its engine for this long gets a successor."""
-MAX_SETTLING_S = 20.0
+RECONNECT_GRACE_S = 20.0
 """The same, while the silence may be this controller's own fault."""
 UNSTABLE_LINK_TIMEOUT_S = 40.0
 """The same, within UNSTABLE_LINK_RETENTION_S of a loss, while routers may still reach the replica."""
@@ -73,7 +73,7 @@ class Assessment:
     """By slot, the share of its rated load that it can serve. The default is 1."""
     lost: list[SlotRecord] = field(default_factory=list)
     """Missing slots whose agents' processes have ended."""
-    abandoned: list[SlotRecord] = field(default_factory=list)
+    silence_timed_out: list[SlotRecord] = field(default_factory=list)
     """Missing slots that have been silent for FULL_FLEET_SILENCE_TIMEOUT_S, in one outage or several."""
     failed_boots: list[tuple[SlotRecord, str]] = field(default_factory=list)
     """Missing slots that never served, each with the cause."""
@@ -242,11 +242,11 @@ class HealthMonitor:
 
     def select_silent_slots(self, floor_deficit: int, target_deficit: int, now: float) -> list[SlotRecord]:
         """Return the silent slots that a fleet at max_replicas needs. The floor's are not rate-limited."""
-        if not self._previous.abandoned or self._can_silent_replicas_serve(now):
+        if not self._previous.silence_timed_out or self._can_silent_replicas_serve(now):
             return []
         return [
             record
-            for index, record in enumerate(self._previous.abandoned)
+            for index, record in enumerate(self._previous.silence_timed_out)
             if index < floor_deficit or (index < target_deficit and self._take_token())
         ]
 
@@ -303,8 +303,8 @@ class HealthMonitor:
             slot_id: time for slot_id, time in self._lost_at.items() if now - time < UNSTABLE_LINK_RETENTION_S
         }
         for record, agent in silent:
-            heard_at = agent.reported_at if agent else record.state_changed_at
-            silence_s = now - max(observed_since, heard_at)
+            reported_at = agent.reported_at if agent else record.state_changed_at
+            silence_s = now - max(observed_since, reported_at)
             is_unlisted = self._track_absence(record, unlisted_since, now)
             if record.offering.region in self._reachable_since and (
                 reason := self._get_silence_expiry_reason(record, silence_s, is_unlisted, now)
@@ -313,7 +313,7 @@ class HealthMonitor:
                 continue
             if record.state == "loading":
                 # It may have finished loading while this process could not hear its agent.
-                if silence_s >= MAX_SETTLING_S:
+                if silence_s >= RECONNECT_GRACE_S:
                     self._assess_load(record, None, is_fleet_full, assessment, now)
                 is_expired = bool(assessment.expired) and assessment.expired[-1][0] is record
                 if is_expired or (agent is None and has_never_loaded(record)):
@@ -323,11 +323,11 @@ class HealthMonitor:
             assessment.capacities[record.slot_id] = agent.capacity if agent else 1.0
             closed_at = agent.closed_by_peer_at if agent else None
             has_exited = closed_at is not None and now - max(closed_at, observed_since) >= REDIAL_TIMEOUT_S
-            is_lost = silence_s >= MAX_SETTLING_S or (
+            is_lost = silence_s >= RECONNECT_GRACE_S or (
                 is_settled and not is_minority and (has_exited or silence_s >= LOSS_TIMEOUT_S)
             )
             if is_lost and is_outage and agent is not None and not is_cut_off:
-                self._outages.record_outage(record.slot_id, heard_at, silence_s, now)
+                self._outages.record_outage(record.slot_id, reported_at, silence_s, now)
                 region = record.offering.region
                 if self._outages.is_flapping(record.slot_id) and region not in self._reporting_since:
                     self._outages.flapping_regions[region] = now
@@ -343,7 +343,7 @@ class HealthMonitor:
                 reachable_s = now - self._reachable_since.get(record.offering.region, now)
                 outage_s = max(silence_s, self._outages.get_total_duration(record.slot_id))
                 if min(outage_s, reachable_s) >= FULL_FLEET_SILENCE_TIMEOUT_S:
-                    assessment.abandoned.append(record)
+                    assessment.silence_timed_out.append(record)
 
     def _track_absence(self, record: SlotRecord, unlisted_since: Mapping[str, float], now: float) -> bool:
         """Return whether every complete listing of the last MAX_LISTING_DELAY_S has omitted the machine."""

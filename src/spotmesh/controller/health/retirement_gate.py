@@ -44,7 +44,7 @@ class RetirementGate:
         plan: Plan,
         snapshot: Snapshot,
         records: Mapping[str, SlotRecord],
-        trusted_ids: Set[str],
+        verified_slot_ids: Set[str],
     ) -> list[Retire]:
         """Return those of `retirements` that are safe together. Call it in every planning pass."""
         now = snapshot.now
@@ -77,7 +77,7 @@ class RetirementGate:
         verified = {
             slot_id: item
             for slot_id, item in expected.items()
-            if slot_id in trusted_ids and routability.is_routable(records[slot_id], now)
+            if slot_id in verified_slot_ids and routability.is_routable(records[slot_id], now)
         }
         # The policy may accept a shortfall, as after a cordon, but not one that unverified replicas hide.
         retired_ids = {item.slot_id for item in retirements}

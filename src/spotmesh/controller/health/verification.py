@@ -17,9 +17,9 @@ WARM_UP_LOAD_SHARE = 0.25
 class WorkingSlots(NamedTuple):
     """Slots whose agents report now, and can generate."""
 
-    proven_ids: set[str]
+    stable_slot_ids: set[str]
     """Those that have been able to for their revision's proving duration."""
-    trusted_ids: set[str]
+    verified_slot_ids: set[str]
     """Those, and the warmed-up replicas of a revision that has a proven replica and no early failures."""
 
 
@@ -28,7 +28,7 @@ def list_working_slots(
 ) -> WorkingSlots:
     durations_s = _get_proving_durations(observer.registry)
     warm_up_s = WARM_UP_LOAD_SHARE * observer.config.replica.load_time_s
-    proven_ids, warm_records = set(), []
+    stable_slot_ids, warm_records = set(), []
     for slot_id, record in records.items():
         agent = observer.registry.get_agent(record)
         if (
@@ -40,12 +40,13 @@ def list_working_slots(
         ):
             uptime_s = agent.working_at - max(record.state_changed_at, agent.state_since, agent.hung_at)
             if uptime_s >= durations_s.get(record.revision, PROVING_DURATION_S):
-                proven_ids.add(slot_id)
+                stable_slot_ids.add(slot_id)
             elif uptime_s >= warm_up_s and record.revision not in durations_s and not agent.failure_count:
                 warm_records.append(record)
-    revisions = {records[slot_id].revision for slot_id in proven_ids}
+    revisions = {records[slot_id].revision for slot_id in stable_slot_ids}
     return WorkingSlots(
-        proven_ids, proven_ids | {item.slot_id for item in warm_records if item.revision in revisions}
+        stable_slot_ids,
+        stable_slot_ids | {item.slot_id for item in warm_records if item.revision in revisions},
     )
 
 

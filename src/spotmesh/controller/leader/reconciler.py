@@ -94,10 +94,10 @@ class Reconciler:
             self._terminator.terminate_slot(record, reason)
         for region in assessment.regions_to_list:
             self._observer.markets[region].request_listing()
-        proven_ids, trusted_ids = list_working_slots(
+        stable_slot_ids, verified_slot_ids = list_working_slots(
             self._observer, self._table.records, assessment.missing, now
         )
-        self._boot_failures.record_successes(self._table.records, proven_ids)
+        self._boot_failures.record_successes(self._table.records, stable_slot_ids)
         is_teardown = self._observer.mirror.settings.mode == "teardown"
         for record in self._get_configured_records().values():
             if record.state == "draining":
@@ -110,9 +110,9 @@ class Reconciler:
             self.plan = Plan([], [], 0.0, 0)
         elif self._observer.has_inventory():
             self._launch_revision = self._boot_failures.choose_revision(
-                self._observer.revision, self._table.records, proven_ids, self._has_shortage(assessment)
+                self._observer.revision, self._table.records, stable_slot_ids, self._has_shortage(assessment)
             )
-            snapshot, restrictions = self._build_snapshot(assessment, proven_ids, reachable_regions, now)
+            snapshot, restrictions = self._build_snapshot(assessment, stable_slot_ids, reachable_regions, now)
             self._gate.track_demand(snapshot, self._table.records)
             self.plan = self._policy.plan(snapshot)
             self._launch_fallback_revision(snapshot, reachable_regions - assessment.silent_regions)
@@ -120,7 +120,11 @@ class Reconciler:
             failures = [Retire(slot_id, reason) for slot_id, reason in assessment.failing.items()]
             failures += self._list_unreachable_retirements(snapshot, self.plan)
             for retirement in self._gate.select_retirements(
-                [*failures, *self.plan.retirements], self.plan, snapshot, self._table.records, trusted_ids
+                [*failures, *self.plan.retirements],
+                self.plan,
+                snapshot,
+                self._table.records,
+                verified_slot_ids,
             ):
                 self._terminator.retire_slot(self._table.records[retirement.slot_id], retirement.reason)
             self._probe_failing_revision(snapshot)
@@ -133,8 +137,8 @@ class Reconciler:
         regions = set(observer.mirror.settings.cordoned_regions) - self._config.regions.keys()
         for record in [item for item in self._table.records.values() if item.offering.region in regions]:
             agent = observer.registry.get_agent(record)
-            heard_at = max(agent.reported_at if agent else 0.0, observer.get_observation_start())
-            if now - heard_at >= FULL_FLEET_SILENCE_TIMEOUT_S:
+            reported_at = max(agent.reported_at if agent else 0.0, observer.get_observation_start())
+            if now - reported_at >= FULL_FLEET_SILENCE_TIMEOUT_S:
                 self._terminator.abandon_slot(
                     record, "its agent is silent, and its region is cordoned and unconfigured"
                 )
@@ -163,24 +167,26 @@ class Reconciler:
             self._terminator.terminate_slot(record, "teardown")
 
     def _build_snapshot(
-        self, assessment: Assessment, proven_ids: set[str], reachable_regions: set[str], now: float
+        self, assessment: Assessment, stable_slot_ids: set[str], reachable_regions: set[str], now: float
     ) -> tuple[Snapshot, Restrictions]:
         settings, records = self._observer.mirror.settings, self._table.records
         usable_regions = reachable_regions.difference(settings.cordoned_regions)
         usable_offerings = {offering for offering in self._offerings if offering.region in usable_regions}
         usable_offerings -= self._launcher.get_unresolved_offerings(now).keys()
         # An offering that the policy never tries never refuses, and is no alternative to a failing one.
-        selling_offerings = {
+        available_offerings = {
             offering
             for offering in usable_offerings - self._launcher.refusal_times.keys()
             if self._policy.uses_spot or offering.capacity_type != "spot"
         }
-        restrictions = self._boot_failures.get_restrictions(self._launch_revision, selling_offerings, records)
-        other_offerings = selling_offerings - restrictions.closed_offerings - restrictions.probed_offerings
+        restrictions = self._boot_failures.get_restrictions(
+            self._launch_revision, available_offerings, records
+        )
+        other_offerings = available_offerings - restrictions.closed_offerings - restrictions.probed_offerings
         self._restrict_disconnected_offerings(assessment, other_offerings, restrictions)
         other_offerings -= restrictions.closed_offerings
         replicas = self._list_replicas(
-            assessment, proven_ids, restrictions, reachable_regions, selling_offerings
+            assessment, stable_slot_ids, restrictions, reachable_regions, available_offerings
         )
         is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
         self.offerings_in_backoff = (
@@ -212,14 +218,14 @@ class Reconciler:
         return snapshot, restrictions
 
     def _restrict_disconnected_offerings(
-        self, assessment: Assessment, selling_offerings: set[Offering], restrictions: Restrictions
+        self, assessment: Assessment, available_offerings: set[Offering], restrictions: Restrictions
     ) -> None:
         """Avoid those that were lately cut off while others sell. Probe a region that the floor needs."""
         zones, probed_regions = self._observer.unreachable_zones, set(assessment.silent_regions)
         suspects = self._list_suspect_offerings()
         suspects.update(item for item in self._offerings if item.region in assessment.flapping_regions)
         restrictions.closed_offerings.update(filter(zones.is_unreachable, suspects))
-        other_counts = Counter(offering.region for offering in selling_offerings - suspects)
+        other_counts = Counter(offering.region for offering in available_offerings - suspects)
         restrictions.has_stable_offering = bool(other_counts)
         # The policy does not count a flapping zone's replicas, so it would keep launching in their region.
         flapping_regions = {
@@ -292,10 +298,10 @@ class Reconciler:
     def _list_replicas(
         self,
         assessment: Assessment,
-        proven_ids: set[str],
+        stable_slot_ids: set[str],
         restrictions: Restrictions,
         reachable_regions: set[str],
-        selling_offerings: set[Offering],
+        available_offerings: set[Offering],
     ) -> list[Replica]:
         cordoned_regions, revision = self._observer.mirror.settings.cordoned_regions, self._observer.revision
         is_rollout_suspended = revision != self._launch_revision
@@ -312,7 +318,7 @@ class Reconciler:
                 continue
             if state == "ready" and is_excluded(record) and not self._is_awaiting_link(record):
                 continue
-            if is_rollout_suspended and record.revision == revision and record.slot_id not in proven_ids:
+            if is_rollout_suspended and record.revision == revision and record.slot_id not in stable_slot_ids:
                 continue
             if state == "ready" and record.address is None:
                 # Adopted from a listing. It prevents a second launch, but must not justify a retirement.
@@ -336,7 +342,7 @@ class Reconciler:
                 # A revision that has never served may not boot, so its successors do not wait for their turn.
                 if state != "ready" and record.revision != self._boot_failures.fallback_revision:
                     replica.needs_replacement |= has_never_loaded(record)
-        ranks = self._rank_regions_for_replacement(selling_offerings)
+        ranks = self._rank_regions_for_replacement(available_offerings)
         # The order is stable, so the same replicas stay selected until they are retired.
         outdated_replicas.sort(
             key=lambda item: (item.state == "ready", ranks[item.offering.region], item.slot_id)
@@ -352,10 +358,10 @@ class Reconciler:
         is_new = self._observer.get_time() - record.state_changed_at < LINK_TIMEOUT_S
         return is_new and bool(self._observer.unreachable_replicas.unlinked_revisions - {record.revision})
 
-    def _rank_regions_for_replacement(self, selling_offerings: set[Offering]) -> dict[str, int]:
+    def _rank_regions_for_replacement(self, available_offerings: set[Offering]) -> dict[str, int]:
         """The floor may need a successor in the same region or cloud, so those that sell nothing go last."""
         regions, cordoned_regions = self._config.regions, self._observer.mirror.settings.cordoned_regions
-        selling_regions = {offering.region for offering in selling_offerings}
+        selling_regions = {offering.region for offering in available_offerings}
         selling_clouds = {regions[name].cloud for name in selling_regions}
         return {
             name: 0

@@ -95,7 +95,7 @@ class Observer:
         has_stalled = listing.requested_at < self.get_observation_start()
         return now - (listing.requested_at if has_stalled else listing.received_at) <= MAX_LISTING_AGE_S
 
-    def is_contradicted(self, identity: MachineIdentity) -> bool:
+    def conflicts_with_listing(self, identity: MachineIdentity) -> bool:
         """Any replica can send any identity. Only a slot ID is secret, so a machine ID proves nothing."""
         market = self.markets.get(identity.offering.region)
         listing = market.listing if market else None
@@ -116,12 +116,12 @@ class Observer:
             or (observation is not None and observation.record.machine_id == identity.machine_id)
         )
 
-    def _is_invented(self, identity: MachineIdentity) -> bool:
+    def _is_unknown_machine(self, identity: MachineIdentity) -> bool:
         """Whether the current records lack the machine, and no leader would adopt it."""
         record = self.mirror.records.get(identity.slot_id)
         if not self.mirror.is_current or (record and record.machine_id in (None, identity.machine_id)):
             return False
-        return identity.offering.region not in self.markets or self.is_contradicted(identity)
+        return identity.offering.region not in self.markets or self.conflicts_with_listing(identity)
 
     def count_ready_replicas(self) -> Counter[str]:
         """Count by region those that routers can use. The count needs neither the store nor a market."""
@@ -196,7 +196,7 @@ class Observer:
         self.closed_slots.add_record(record)
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
-        if not self._is_invented(report.identity):
+        if not self._is_unknown_machine(report.identity):
             self.registry.record_report(connection, report)
         if settings := self._signer.read_backup(report.settings_backup):
             self.mirror.apply_settings(settings)

@@ -62,7 +62,7 @@ class Admission:
         now = time.monotonic()
         return self._credit.get_pressure(now) == 1 or self._is_missing_deadlines(now)
 
-    def can_afford_retries(self) -> bool:
+    def should_allow_retries(self) -> bool:
         """Return False while even refusals miss the TTFT target. Retries would turn them into timeouts."""
         return self.poller.get_wait_s(time.monotonic()) < self._ttft_target_s
 

@@ -26,7 +26,7 @@ PREFILL_UNIT_S = 0.5
 """This much recent prefill time counts as one stream does: it is about one replica's queue at its target."""
 RESERVATION_INCREASE = 0.3
 """Pressure per refusal for capacity. It is large because each worker may see few of them."""
-MEMORY_S = 20.0
+HISTORY_WINDOW_S = 20.0
 """A few stream durations. A light tenant is expected back for this long, and longer demand is no surge."""
 
 
@@ -67,10 +67,10 @@ class LoadShedder:
     ) -> None:
         """Take the state of the worker's replicas. An occupancy is 1 where every request is refused."""
         self._fleet_shares = None
-        self._refusal_pressure = max(0.0, self._refusal_pressure - elapsed_s / MEMORY_S)
-        self._reserved_count *= 1 - elapsed_s / MEMORY_S
+        self._refusal_pressure = max(0.0, self._refusal_pressure - elapsed_s / HISTORY_WINDOW_S)
+        self._reserved_count *= 1 - elapsed_s / HISTORY_WINDOW_S
         has_several_keys = len(self._worker_shares.by_key) > 1
-        self._competition_s = MEMORY_S if has_several_keys else self._competition_s - elapsed_s
+        self._competition_s = HISTORY_WINDOW_S if has_several_keys else self._competition_s - elapsed_s
         self.prefill_pressure = normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0))
         self._free_count = free_count
         self._stream_occupancy, self._total_count = stream_occupancy, max(1, total_count)
@@ -90,7 +90,7 @@ class LoadShedder:
         """Any client's refusal counts, since the light ones may use other workers. A sole one does not."""
         shares = self._get_fleet_shares().streams
         if shares.by_key.keys() - {tenant.api_key_id}:
-            self._competition_s = MEMORY_S
+            self._competition_s = HISTORY_WINDOW_S
         amounts = shares.by_key if self._competition_s > 0 else shares.by_tenant
         if self._competition_s > 0 or len(amounts) > (compute_tenant_id(*tenant) in amounts):
             self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
@@ -150,7 +150,7 @@ class LoadShedder:
                 shares.streams.add_shares(report.streams)
                 shares.prefill_s.add_shares(report.prefill_s)
             if len(shares.streams.by_key) > 1:
-                self._competition_s = MEMORY_S
+                self._competition_s = HISTORY_WINDOW_S
         return self._fleet_shares
 
     def _is_over_limit(

@@ -16,7 +16,7 @@ import math
 from collections import deque
 
 from spotmesh.router.admission.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_S, WINDOW_TICK_COUNT, Costs
-from spotmesh.router.admission.fair_share import MEMORY_S
+from spotmesh.router.admission.fair_share import HISTORY_WINDOW_S
 
 MAX_UTILIZATION = 0.8
 """The rest of the core absorbs bursts of requests and variations of the machine's speed."""
@@ -24,7 +24,7 @@ BUSY_LOAD = 0.75
 """Below this a worker has room: its demand may grow by a third before it reaches its limit."""
 MAX_FLUSH_INTERVAL_S = 1.0
 """Of a slow worker. It delays an answer's end by half of the 2 s that a good request may lose."""
-MAX_USUAL_GAP_S = 0.135
+TARGET_TOKEN_GAP_S = 0.135
 """The flush interval plus a token interval. With a poll's delay, it leaves 100 of 250 ms for stalls."""
 _HALF_RESERVE = (1 - MAX_UTILIZATION) / 2
 RATED_STREAMS = 3000
@@ -45,8 +45,8 @@ class CapacityModel:
         """The open streams exceed the baseline by more than a worker with room could take."""
         self._token_interval_s = token_interval_s
         self._baseline_count: float = RATED_STREAMS
-        """The fewest open streams in the last period of MEMORY_S that had no refusal."""
-        self._stream_counts: deque[float] = deque(maxlen=round(MEMORY_S / TICK_INTERVAL_S))
+        """The fewest open streams in the last period of HISTORY_WINDOW_S that had no refusal."""
+        self._stream_counts: deque[float] = deque(maxlen=round(HISTORY_WINDOW_S / TICK_INTERVAL_S))
         self._mean_rate = self._mean_request_cpu_share = 0.0
         """Over the last few windows without a limit on the rate, and hence without the cost of refusals."""
         self._mean_count = 0.0
@@ -146,7 +146,7 @@ class CapacityModel:
         current_s, smooth_s, step_s = self.flush_interval_s, self.smooth_interval_s, self._token_interval_s
         # Sends are merged from half of the full load, since agents and clients also pay for each one.
         # The last smooth steps leave less of a gap for stalls, so they wait for a higher utilization.
-        last_step_s = (max(1, min(round(smooth_s / step_s), int(MAX_USUAL_GAP_S / step_s))) - 1) * step_s
+        last_step_s = (max(1, min(round(smooth_s / step_s), int(TARGET_TOKEN_GAP_S / step_s))) - 1) * step_s
         required_s = max(
             min(last_step_s, self._find_interval_s(costs, MAX_UTILIZATION / 2)),
             min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION + _HALF_RESERVE)),

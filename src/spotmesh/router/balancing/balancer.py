@@ -11,7 +11,7 @@ from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.balancing.affinity import ConversationKeys
-from spotmesh.router.balancing.cache_warming import Succession
+from spotmesh.router.balancing.cache_warming import CacheWarmer
 from spotmesh.router.balancing.cell_links import OVERFLOW_COST_S, CellLinks
 from spotmesh.router.balancing.cells import CellPlan
 from spotmesh.router.balancing.sampling import SAMPLE_SIZE, get_cost, sample_links
@@ -63,7 +63,7 @@ class Balancer:
         self._max_tokens = config.limits.max_tokens
         self.placements = PlacementTable()
         self._cell = CellLinks(bounds.rated_streams)
-        self._succession = Succession(config, bounds, self.placements, self._cell)
+        self._cache_warmer = CacheWarmer(config, bounds, self.placements, self._cell)
         self._link_set: set[ReplicaLink] = set()
         self._uncounted_links: list[ReplicaLink] = []
         self._idle_queue_links: list[ReplicaLink] = []
@@ -148,12 +148,14 @@ class Balancer:
         if request.affinity_key and not request.is_flex and elapsed_s > FAR_DELAY_S:
             # Without credit, another far replica could reject it too, and no time would be left to queue.
             links = (
-                self._list_timely_links(request, elapsed_s) if can_refuse else self._list_short_queues(stream)
+                self._list_links_within_deadline(request, elapsed_s)
+                if can_refuse
+                else self._list_short_queues(stream)
             )
-            return self._choose_with_slack(stream, links)
+            return self._choose_from_reserve(stream, links)
         link = self._choose_for_admission(request, elapsed_s, stream.failed_link)
         return (
-            link if link or can_refuse else self._choose_with_slack(stream, self._list_short_queues(stream))
+            link if link or can_refuse else self._choose_from_reserve(stream, self._list_short_queues(stream))
         )
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
@@ -166,7 +168,7 @@ class Balancer:
                 if link.load.has_spare_streams(1)
                 and link.load.prefill_wait_s <= self._bounds.spare_prefill_wait_s
             ]
-        return self._choose_with_slack(stream, links)
+        return self._choose_from_reserve(stream, links)
 
     def should_evict(self, stream: Stream) -> bool:
         """Return whether a stream that found no link is flex on a full fleet. Otherwise it can wait."""
@@ -186,7 +188,7 @@ class Balancer:
 
     def handle_start(self, stream: Stream, link: ReplicaLink) -> None:
         if stream.request.affinity_key and not stream.request.is_flex:
-            self._succession.handle_start(stream, link)
+            self._cache_warmer.handle_start(stream, link)
 
     def list_early_handovers(self, interval_s: float) -> Iterator[Stream]:
         """Warm successors, and yield the streams that should leave a replica under notice now.
@@ -194,20 +196,24 @@ class Balancer:
         Call once per interval_s.
         """
         now, links = time.monotonic(), [link for link in self.links if link.load.remaining_s != NO_NOTICE]
-        self._succession.warm_idle_conversations(links, now)
+        self._cache_warmer.warm_idle_conversations(links, now)
         for link in links:
-            yield from self._succession.list_early_handovers(link, interval_s, now)
+            yield from self._cache_warmer.list_early_handovers(link, interval_s, now)
 
     def _choose_for_admission(
         self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
         duration_s = self._estimate_duration_s(request, 0)
         holder = self._get_holder(request.affinity_key) if request.affinity_key else None
-        if not holder or holder is failed_link or not self._can_stay(holder, request, duration_s, elapsed_s):
+        if (
+            not holder
+            or holder is failed_link
+            or not self._can_keep_affinity(holder, request, duration_s, elapsed_s)
+        ):
             return self._choose_by_load(request, duration_s, elapsed_s, failed_link)
         prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
         min_gain_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
-        if self._has_spare_prefill and self._is_worth_a_miss(holder):
+        if self._has_spare_prefill and self._should_rebalance(holder):
             min_gain_s = -math.inf
         if holder.load.loss_s <= min_gain_s:
             return holder
@@ -218,18 +224,19 @@ class Balancer:
         link = self.placements.get_holder(key)
         return link if link in self._link_set else None
 
-    def _can_stay(
+    def _can_keep_affinity(
         self, link: ReplicaLink, request: CompletionRequest, duration_s: float, elapsed_s: float
     ) -> bool:
         """The target for streams applies to the fleet's mean, since chance alone takes a replica above it."""
         load, bounds = link.load, self._bounds
         extra_count = self._max_extra_count if self._stream_utilization < TARGET_UTILIZATION else 0
         saved_s = load.estimate_prefill_s(request.prompt_token_count)
-        return load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s and self._has_room(
-            link, request, duration_s, saved_s, extra_count
+        return (
+            load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s
+            and self._has_capacity(link, request, duration_s, saved_s, extra_count)
         )
 
-    def _is_worth_a_miss(self, link: ReplicaLink) -> bool:
+    def _should_rebalance(self, link: ReplicaLink) -> bool:
         """Streams above the rated figure make long answers late, and overflow takes another cell's room.
 
         Within a standard deviation of that figure, a move only takes another replica above it.
@@ -249,8 +256,8 @@ class Balancer:
         for link in sorted(sample, key=_get_total_stream_count if request.is_flex else get_cost):
             if (
                 link is not failed_link
-                and self._has_room(link, request, duration_s)
-                and self._is_assured(link, request, elapsed_s)
+                and self._has_capacity(link, request, duration_s)
+                and self._passes_credit_check(link, request, elapsed_s)
             ):
                 return link
         if request.is_flex and len(self.links) > SAMPLE_SIZE:
@@ -287,15 +294,17 @@ class Balancer:
         bounds = self._bounds
         max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
         open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
-        links = [link for link in open_links if self._has_room(link, request, duration_s, 0.0, extra_count)]
+        links = [
+            link for link in open_links if self._has_capacity(link, request, duration_s, 0.0, extra_count)
+        ]
         if not links and not request.is_flex:
             links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
-        candidates = [link for link in links if self._is_assured(link, request, elapsed_s)]
+        candidates = [link for link in links if self._passes_credit_check(link, request, elapsed_s)]
         if not candidates:
             candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
         return min(candidates, key=get_cost, default=None)
 
-    def _list_timely_links(self, request: CompletionRequest, elapsed_s: float) -> list[ReplicaLink]:
+    def _list_links_within_deadline(self, request: CompletionRequest, elapsed_s: float) -> list[ReplicaLink]:
         """Return the links that are idle or could prefill the whole prompt within the TTFT target."""
         delay_s = self._bounds.max_delay_s - elapsed_s
         return [
@@ -309,7 +318,7 @@ class Balancer:
         wait_s = stream.admitted_at + self._bounds.max_total_wait_s - time.monotonic()
         return [link for link in self.links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
 
-    def _choose_with_slack(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
+    def _choose_from_reserve(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
         request, bounds = stream.request, self._bounds
         duration_s = self._estimate_duration_s(request, stream.token_count)
         max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else math.inf
@@ -327,7 +336,7 @@ class Balancer:
             if (
                 link
                 and not stream.has_left(link)
-                and self._has_room(link, request, duration_s)
+                and self._has_capacity(link, request, duration_s)
                 and is_candidate(link)
             ):
                 return link
@@ -365,7 +374,7 @@ class Balancer:
             duration_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s + FINISH_MARGIN_S
         return link.is_ready and link.load.remaining_s > duration_s
 
-    def _has_room(
+    def _has_capacity(
         self,
         link: ReplicaLink,
         request: CompletionRequest,
@@ -393,7 +402,7 @@ class Balancer:
             request.choice_count, max_count
         )
 
-    def _is_assured(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:
+    def _passes_credit_check(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:
         """Return whether the link has a short queue, and credit for the request or no need of it."""
         load, token_count = link.load, request.prompt_token_count
         if request.affinity_key:

@@ -26,7 +26,7 @@ def _send_warming(request: CompletionRequest, successor: ReplicaLink) -> None:
     successor.send(Warm(request.endpoint, request.body, successor.load.record_warming(request)))
 
 
-class Succession:
+class CacheWarmer:
     def __init__(
         self, config: ServiceConfig, bounds: ReplicaBounds, placements: PlacementTable, cell: CellLinks
     ) -> None:

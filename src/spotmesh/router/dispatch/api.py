@@ -227,8 +227,8 @@ class Api:
         if error is errors.NO_REPLICAS:
             # A TCP proxy reads no /readyz, and can give the retry to another router only on a new connection.
             connection.request_reconnect()
-        invites_retry = error is not errors.ROUTER_OVERLOADED or self._admission.can_afford_retries()
-        connection.respond_error(error, headers, invites_retry=invites_retry)
+        is_retryable = error is not errors.ROUTER_OVERLOADED or self._admission.should_allow_retries()
+        connection.respond_error(error, headers, is_retryable=is_retryable)
 
     def _count_attempt(self, request: HttpRequest, key: RequestKey | None) -> bool:
         """Return whether the request counts as demand."""

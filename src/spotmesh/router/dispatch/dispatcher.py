@@ -55,7 +55,7 @@ class Dispatcher:
         self._checked_at = math.inf
         self._pause_deadline = math.inf
         self._keep_alive_at = 0.0
-        self._young_streams: OrderedDict[Stream, None] = OrderedDict()
+        self._streams_before_keep_alive: OrderedDict[Stream, None] = OrderedDict()
         """Oldest first. They get no comment yet, so that an engine's error can become an HTTP status."""
         self._detached_streams: set[Stream] = set()
         """At the previous round of keep-alives. Most only waited for the ledger, for a few milliseconds."""
@@ -63,7 +63,7 @@ class Dispatcher:
     def add_stream(self, stream: Stream, link: ReplicaLink, key: RequestKey | None) -> None:
         self.streams.add(stream)
         if stream.request.is_streaming:
-            self._young_streams[stream] = None
+            self._streams_before_keep_alive[stream] = None
         self.flex_stream_count += stream.request.is_flex
         self.admission.shedder.add_stream(stream.tenant, _count_standard_sequences(stream))
         self.resumer.record_admission()
@@ -75,7 +75,7 @@ class Dispatcher:
 
     def remove_stream(self, stream: Stream) -> None:
         self.streams.remove(stream)
-        self._young_streams.pop(stream, None)
+        self._streams_before_keep_alive.pop(stream, None)
         self.flex_stream_count -= stream.request.is_flex
         self.admission.shedder.remove_stream(stream.tenant, _count_standard_sequences(stream))
         self.resumer.discard_stream(stream)
@@ -142,8 +142,11 @@ class Dispatcher:
             self._send_keep_alives()
 
     def _send_overdue_heads(self, admitted_before: float) -> None:
-        while self._young_streams and next(iter(self._young_streams)).admitted_at < admitted_before:
-            self._young_streams.popitem(last=False)[0].send_overdue_head()
+        while (
+            self._streams_before_keep_alive
+            and next(iter(self._streams_before_keep_alive)).admitted_at < admitted_before
+        ):
+            self._streams_before_keep_alive.popitem(last=False)[0].send_overdue_head()
 
     def _send_keep_alives(self) -> None:
         streams = [stream for link in self.links for stream in link.take_silent_streams()]
@@ -151,7 +154,7 @@ class Dispatcher:
         streams += detached_streams & self._detached_streams
         self._detached_streams = detached_streams
         for stream in streams:
-            if stream.request.is_streaming and stream not in self._young_streams:
+            if stream.request.is_streaming and stream not in self._streams_before_keep_alive:
                 stream.send_keep_alive()
 
     def _update_balancer(self) -> None:

@@ -49,7 +49,7 @@ class Resumer:
         """The ticks since the last one that moved streams."""
         self._queue: dict[Stream, bool] = {}
         """In order of arrival: whether the resume is charged to the budget."""
-        self._suspects: set[Stream] = set()
+        self._crash_candidates: set[Stream] = set()
         """The streams that may have crashed their last engine."""
         self._outage_indexes = itertools.count()
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
@@ -63,7 +63,7 @@ class Resumer:
 
     def discard_stream(self, stream: Stream) -> None:
         self._queue.pop(stream, None)
-        self._suspects.discard(stream)
+        self._crash_candidates.discard(stream)
 
     def run_tick(self, interval_s: float, open_count: int) -> None:
         self._budget = min(
@@ -136,7 +136,7 @@ class Resumer:
                 is_urgent = stream.request.is_streaming and not stream.has_first_token
                 if health.stalled_s and (health.requires_evacuation or is_urgent):
                     self.handle_stall(stream, link, health.stalled_s)
-                elif health.requires_evacuation and has_target and self._is_worth_prefill(stream, link):
+                elif health.requires_evacuation and has_target and self._should_migrate(stream, link):
                     self._move_stream(stream, link, "slow")
             if stream.link is not link:
                 yield
@@ -181,8 +181,8 @@ class Resumer:
     def _is_cause_of_engine_failure(
         self, stream: Stream, failures: FailureHistory, link: ReplicaLink, cut: Cut
     ) -> bool:
-        if stream in self._suspects and not stream.has_progress:
-            for other in self._suspects.intersection(link.streams.values()):
+        if stream in self._crash_candidates and not stream.has_progress:
+            for other in self._crash_candidates.intersection(link.streams.values()):
                 if other.failures and other.is_served == stream.is_served and not other.has_progress:
                     failures.is_ambiguous = other.failures.is_ambiguous = True
         failure = EngineFailure(
@@ -191,7 +191,7 @@ class Resumer:
             stream.has_progress,
             cut.withheld_token_count,
         )
-        (self._suspects.add if failure.could_repeat else self._suspects.discard)(stream)
+        (self._crash_candidates.add if failure.could_repeat else self._crash_candidates.discard)(stream)
         # After a retryable error, the request would crash as many engines again.
         return failures.add_engine_failure(failure) or failures.engine_failure_count > MAX_FAILURES
 
@@ -199,7 +199,7 @@ class Resumer:
         """A suspect prefers a replica without another, and waits for one for half of its TTFT target."""
         if stream.failures is None:
             return self._balancer.choose_for_resume(stream)
-        others = self._suspects if stream in self._suspects else ()
+        others = self._crash_candidates if stream in self._crash_candidates else ()
         avoided_ids = {other.slot_id for other in others if other.link and not other.is_served}
         stream.failures.avoided_slot_ids = avoided_ids
         link = self._choose_working_link(stream, stream.failures) or self._balancer.choose_for_resume(stream)
@@ -230,7 +230,7 @@ class Resumer:
             return False
         return failures.is_cause_of_outage(index)
 
-    def _is_worth_prefill(self, stream: Stream, link: ReplicaLink) -> bool:
+    def _should_migrate(self, stream: Stream, link: ReplicaLink) -> bool:
         """Leave once slowness has cost as much as a move at its start would have.
 
         A move costs a cold prefill, and the output that the agent withheld before the slowdown. Later output

@@ -46,7 +46,7 @@ class _Candidate:
     entry: ReplicaEntry
     round_trip_s: float
     rank: float
-    is_home: bool
+    is_assigned: bool
     is_pinned: bool = False
     """Linked whatever its rank."""
     in_cell_at: float = 0.0
@@ -193,7 +193,7 @@ class LinkSubset:
         now = time.monotonic()
         for candidate in candidates:
             is_in_cell = has_reuse and candidate.entry.slot_id in plan.slot_ids
-            candidate.is_pinned = candidate.is_home or is_in_cell
+            candidate.is_pinned = candidate.is_assigned or is_in_cell
             if is_in_cell or not has_reuse:
                 candidate.in_cell_at = now if has_reuse else 0.0
         self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, -each.in_cell_at, each.rank))

@@ -146,10 +146,10 @@ class HttpConnection(RequestReader):
         response = format_response(status, body, headers)
         self.end_response(response.removesuffix(body) if request.method == b"HEAD" else response)
 
-    def respond_error(self, error: ApiError, headers: bytes = b"", *, invites_retry: bool = True) -> None:
+    def respond_error(self, error: ApiError, headers: bytes = b"", *, is_retryable: bool = True) -> None:
         assert self._request is not None
         self._application.count_error(error)
-        headers += format_error_headers(error, invites_retry=invites_retry)
+        headers += format_error_headers(error, is_retryable=is_retryable)
         self.respond(error.status, error.encode(self._request.endpoint), headers)
 
     def end_response(self, data: bytes) -> None:

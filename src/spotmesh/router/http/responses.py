@@ -41,9 +41,9 @@ def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
     )
 
 
-def format_error_headers(error: ApiError, *, invites_retry: bool = True) -> bytes:
+def format_error_headers(error: ApiError, *, is_retryable: bool = True) -> bytes:
     if error.status in (429, 503, 504) or error.code == "request_in_progress":
-        advice = b"x-should-retry: true\r\n" if invites_retry else b"x-should-retry: false\r\n"
+        advice = b"x-should-retry: true\r\n" if is_retryable else b"x-should-retry: false\r\n"
         return _RETRY_HEADERS[int(random.random() * len(_RETRY_HEADERS))] + advice
     if error.status == 401:
         return b"WWW-Authenticate: Bearer\r\n"

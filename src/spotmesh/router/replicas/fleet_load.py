@@ -5,7 +5,7 @@ from spotmesh.router.replicas.load import ReplicaLoad
 
 SLOW_RELATIVE_SPEED = 0.8
 """Above this share of the fast replicas' speed, a difference may be noise."""
-LASTING_S = 60.0
+MIN_REMAINING_LIFETIME_S = 60.0
 """A replica with less time left is not counted as capacity."""
 
 
@@ -32,13 +32,13 @@ def compute_prefill_occupancy(wait_s: float, bounds: ReplicaBounds, *, has_reuse
 
 def has_uncounted_streams(load: ReplicaLoad) -> bool:
     """Return whether the replica may have room although compute_stream_utilization() shows none."""
-    return load.remaining_s <= LASTING_S or not load.stream_count
+    return load.remaining_s <= MIN_REMAINING_LIFETIME_S or not load.stream_count
 
 
 def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds) -> float:
     """Return standard streams over rated streams. A slow replica counts in proportion to its speed."""
     stream_count = usable_count = 0.0
-    for load in [load for load in loads if load.remaining_s > LASTING_S] or loads:
+    for load in [load for load in loads if load.remaining_s > MIN_REMAINING_LIFETIME_S] or loads:
         # What a slow replica or a request with many choices adds beyond this takes no room from the others.
         is_slow = load.relative_speed < 1
         stream_count += min(

@@ -17,8 +17,8 @@ from spotmesh.protocol.frames import (
     Cut,
     Finish,
     Fragment,
+    MarkNonResumable,
     Response,
-    Seal,
     Start,
     StreamMessage,
     decode_entries,
@@ -215,7 +215,7 @@ class ReplicaLink(Link[AgentFrame]):
         elif isinstance(message, Response):
             self._detach_stream(stream, needs_transcript=False)
             stream.reject(message)
-        elif isinstance(message, Seal):
+        elif isinstance(message, MarkNonResumable):
             if message.may_resume:
                 stream.is_pinned = True
             else:

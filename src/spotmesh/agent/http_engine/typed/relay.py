@@ -11,7 +11,7 @@ import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import EngineError
-from spotmesh.agent.answer.held_text import HeldText, Piece
+from spotmesh.agent.answer.held_text import HeldText, TextSegment
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
@@ -166,7 +166,7 @@ class TypedRelay:
 
     def _add_text(self, event: JsonObject, text: Text) -> None:
         label = _LABELS[text.kind]
-        piece = Piece({label: text.text} if text.text else {}, 1)
+        piece = TextSegment({label: text.text} if text.text else {}, 1)
         ends_in_text = self._text_event_count == len(self._held_events) and not self._is_withholding
         if ends_in_text and self._held_text.take_unsplit_pieces(piece):
             self._release_events(0)
