@@ -13,7 +13,7 @@ from collections import Counter
 from examples.real_engine.sweep_requests import REQUESTS, find_defect
 from spotmesh.agent.answer import held_text
 from spotmesh.config.engine import WITHHELD_OUTPUTS
-from tests.http_engine.harness import STREAM_FIELDS, attach_engine, run_generation
+from tests.agent.http_engine.harness import STREAM_FIELDS, attach_engine, run_generation
 
 VARIANTS = ("product", "live", "whitespace-delivered", "messages-only")
 MAX_CUT_COUNT = 32

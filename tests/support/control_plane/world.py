@@ -288,3 +288,9 @@ def create_world(
             world.loop.run_for(
                 max(0, *(item.paused_until - world.now for item in world.controllers.values())) + 2
             )
+
+
+def reclaim_region(world, region, notice_s=5):
+    market = world.markets[region]
+    for machine in market.machines:
+        market.reclaim_machine(machine, notice_s)

@@ -1,0 +1,37 @@
+"""The replica directory while the control store is unreachable."""
+
+import asyncio
+from unittest.mock import Mock
+
+from spotmesh.router.directory import Directory, ReplicaEntry
+from spotmesh.store.base import StoreUnavailableError
+from tests.support.data_plane import wait_until
+
+
+async def test_directory_without_the_store_is_not_held_by_a_stale_peer(monkeypatch):
+    async def fetch_entries(address, *_):
+        return [ReplicaEntry(f"slot-of-{address}", "r", "127.0.0.1:1")]
+
+    monkeypatch.setattr("spotmesh.router.directory._fetch_entries", fetch_entries)
+    monkeypatch.setattr("spotmesh.router.directory.PEER_POLL_INTERVAL_S", 0.01)
+    directory = Directory(Mock(), lambda update: None)
+    task = asyncio.create_task(directory.follow_peers(["stale", "current"], Mock()))
+    await wait_until(lambda: directory.is_loaded)
+    task.cancel()
+    assert "slot-of-current" in directory.entries
+
+
+async def test_directory_stops_if_the_store_fails_at_the_same_moment():
+    failure = asyncio.Event()
+
+    async def read_range(*_):
+        await failure.wait()
+        task.cancel()
+        raise StoreUnavailableError
+
+    task = asyncio.create_task(Directory(Mock(read_range=read_range), Mock()).follow_store())
+    await asyncio.sleep(0.01)
+    failure.set()
+    failure.clear()
+    await asyncio.wait([task], timeout=5)
+    assert not task.cancel()
