@@ -1,9 +1,7 @@
 """Integer indexes for offerings, regions and clouds, so that a planning pass works on flat lists."""
 
 from spotmesh.config.service import FleetConfig
-from spotmesh.protocol.slots import CapacityType, Offering
-
-CAPACITY_TYPES: tuple[CapacityType, ...] = ("spot", "on-demand")
+from spotmesh.protocol.slots import CAPACITY_TYPES, Offering
 
 
 class Topology:
