@@ -4,7 +4,7 @@
     python benchmarks/main_job.py CHECKOUT one-worker --flush-interval-s 0.17
 
 CHECKOUT needs its own .venv. The scenarios come from this checkout, so that every commit gets the same input.
-Other options go to `spotmesh run`. journal/main-job-timing.md has the results.
+Other options go to `spotmesh run`. journal/measurements/main-job-timing.md has the results.
 """
 
 import argparse

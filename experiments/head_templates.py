@@ -1,6 +1,6 @@
 """Skips the HTTP parser for a head that differs from an earlier one only in its length and ID.
 
-Compares that with the product, drawing the variant for each request (journal/http-front-end.md):
+Compares that with the product, drawing the variant for each request (journal/decisions/http-front-end.md):
 
     python -m experiments.head_templates [BATCH_SIZE]
 """

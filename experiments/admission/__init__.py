@@ -1,4 +1,4 @@
-"""Alternatives to the product's admission, and a negative control. See journal/admission.md.
+"""Alternatives to the product's admission, and a negative control. See journal/decisions/admission.md.
 
 Each variant is a module whose `patch_worker` and `patch_agent` replace product classes in that process.
 """

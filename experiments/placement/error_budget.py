@@ -1,6 +1,6 @@
 """A rejected design: feedback from the demand that went unserved to the risk that the policy takes.
 
-It cost 0.003 to 0.004 more, and as many weeks missed the target (journal/risk-policy.md).
+It cost 0.003 to 0.004 more, and as many weeks missed the target (journal/decisions/risk-policy.md).
 """
 
 import math

@@ -1,1 +1,2 @@
-"""Measures routing by conversation, each idea by itself and against a peer. See journal/routing.md."""
+"""Measures routing by conversation, each idea by itself and against a peer. See
+journal/decisions/routing.md."""

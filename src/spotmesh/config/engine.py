@@ -26,7 +26,7 @@ class EngineConfig(Section, frozen=True):
     withhold: tuple[WithheldOutput, ...] = WITHHELD_OUTPUTS
     """Output that the server cannot continue is sent when the answer is whole, so that a cut can generate it
     again. Remove a kind if clients must show it as it arrives: a cut inside it then ends the stream with an
-    error (journal/resumable-answers.md)."""
+    error (journal/decisions/resumable-answers.md)."""
 
     def __post_init__(self) -> None:
         if PORT_PLACEHOLDER in self.url and not any(PORT_PLACEHOLDER in word for word in self.command):

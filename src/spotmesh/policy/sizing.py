@@ -14,7 +14,7 @@ from spotmesh.policy.storm_reserve import StormReserve
 from spotmesh.policy.topology import Topology
 
 MODEL_PESSIMISM = 1.25
-"""Predicted over actual unserved demand, on average over traces (journal/risk-policy.md)."""
+"""Predicted over actual unserved demand, on average over traces (journal/decisions/risk-policy.md)."""
 MAX_HEADROOM_SHARE = 0.7
 """With very few zones no amount of spot reaches the target, so headroom stops at this share of demand."""
 SHORTFALL_MEMORY_S = 86400.0

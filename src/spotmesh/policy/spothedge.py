@@ -23,7 +23,7 @@ GROWTH_LOAD_TIMES = 1.1
 
 
 class SpotHedgeVariant(NamedTuple):
-    """The defaults are the best of the variants compared in journal/spothedge-baseline.md."""
+    """The defaults are the best of the variants compared in journal/decisions/spothedge-baseline.md."""
 
     placement: Literal["least-loaded", "random"] = "least-loaded"
     """`random` is the paper's rule: an unused zone if there is one, or else any."""

@@ -1,6 +1,6 @@
 """HTTP calls from a machine to its metadata service.
 
-Every replica makes these, and importing aiohttp would add 9 MB to each: see journal/market.md.
+Every replica makes these, and importing aiohttp would add 9 MB to each: see journal/decisions/market.md.
 """
 
 import asyncio

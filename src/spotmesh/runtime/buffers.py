@@ -1,7 +1,7 @@
 """Receives into one buffer per thread, and hence per event loop.
 
 recv() and a TLS read otherwise allocate their maximum size for each call. Small, long-lived objects then
-split those holes, and a worker's heap grows by about 1 MB a minute (journal/soak.md).
+split those holes, and a worker's heap grows by about 1 MB a minute (journal/measurements/soak.md).
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Gives back the memory that a burst or an outage leaves behind (journal/soak.md)."""
+"""Gives back the memory that a burst or an outage leaves behind (journal/measurements/soak.md)."""
 
 import asyncio
 import ctypes

@@ -10,7 +10,7 @@ def open_store(store_config: StoreConfig, security: SecurityConfig, burst_bytes:
     """Return a store that connects on its first call.
 
     burst_bytes prepares each etcd connection for a write of that size. It saves the ledger over 1 s after
-    a failover (journal/store-client.md), and is off by default because other clients write little.
+    a failover (journal/decisions/store-client.md), and is off by default because other clients write little.
     """
     if isinstance(store_config, SqliteConfig):
         return SqliteStore(store_config.database_file)

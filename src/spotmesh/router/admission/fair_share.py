@@ -9,7 +9,7 @@ the cap continues below one stream, as the probability of admitting a tenant tha
 
 On a small fleet the range of rising pressure is narrower than one stream. So after a request has found no
 free stream while clients compete, pressure also applies to the last few, which reserves them for the light
-clients (trunk reservation). See journal/admission.md.
+clients (trunk reservation). See journal/decisions/admission.md.
 """
 
 import random

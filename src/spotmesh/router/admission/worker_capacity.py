@@ -9,7 +9,7 @@ requests at the rate that takes the spare CPU time, so the rate falls as streams
 
 A load above 1 has two causes, which call for opposite reactions. In a surge, refusing the excess keeps the
 open streams smooth. Under its baseline demand the machine is slow, and every request can still meet its
-deadlines at a longer interval. journal/overload-control.md has the alternatives.
+deadlines at a longer interval. journal/decisions/overload-control.md has the alternatives.
 """
 
 import math

@@ -29,7 +29,8 @@ from spotmesh.router.streams.stream import Stream, StreamLink
 
 MAX_LOSS_PER_SAVED_S = 200
 """A cached turn moves only if that saves queueing and congestion of this many times its whole prefill time.
-So only very short prompts do: each miss lengthens the queues that caused it (journal/routing.md)."""
+So only very short prompts do: each miss lengthens the queues that caused it
+(journal/decisions/routing.md)."""
 NEGLIGIBLE_LOSS_S = 0.025
 REJECTION_DEADLINE_S = 0.11
 """A Start without credit prefers replicas whose rejection would return this soon after admission."""

@@ -1,7 +1,8 @@
 """Reads from clients in time slices, so that new requests cannot starve the admitted ones.
 
 The event loop by itself handles every readable socket before it runs a timer or a send, and polls again while
-clients keep retrying. On a starved worker one iteration then takes seconds (journal/overload-control.md).
+clients keep retrying. On a starved worker one iteration then takes seconds
+(journal/decisions/overload-control.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Makes a busy worker's event loop handle its events in batches.
 
 A worker at peak load would wake 2,000 times a second, each time for one request or frame and with cold
-caches. Batches save a tenth of its CPU time (journal/router-performance.md).
+caches. Batches save a tenth of its CPU time (journal/measurements/router-performance.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """An event loop whose outgoing connections cross the emulated network.
 
 Product code dials through loop.create_connection and so needs no branch for simulation. The dialing side
-delays and cuts both directions, which leaves listeners untouched. See journal/network-emulation.md.
+delays and cuts both directions, which leaves listeners untouched. See journal/decisions/network-emulation.md.
 """
 
 import asyncio

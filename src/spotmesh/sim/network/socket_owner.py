@@ -1,7 +1,7 @@
 """Finds the process at the other end of a local TCP connection. Linux only.
 
 psutil and /proc/net/tcp list every socket of the machine, which takes too long under load
-(journal/network-emulation.md). sock_diag(7) looks up one.
+(journal/decisions/network-emulation.md). sock_diag(7) looks up one.
 """
 
 import contextlib

@@ -17,7 +17,8 @@ from spotmesh.sim.traffic.clients import Clients
 from spotmesh.sim.traffic.polling import LoopPoller
 
 TOKENS_PER_GENERATOR_S = 75_000
-"""About 2,300 streams, or two thirds of a core at three tokens per read (journal/traffic-and-checker.md)."""
+"""About 2,300 streams, or two thirds of a core at three tokens per read
+(journal/decisions/traffic-and-checker.md)."""
 UNMERGED_TOKENS_PER_GENERATOR_S = 39_000
 """About 1,200 streams: the same CPU at one token per read, which is how routers with idle time deliver."""
 MAX_UNMERGED_GENERATORS = 16

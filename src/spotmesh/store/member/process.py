@@ -24,7 +24,7 @@ SOCKET_SCAN_INTERVAL_S = 0.5
 HEARTBEAT_INTERVAL_MS = 50
 SNAPSHOT_ENTRY_COUNT = 100
 """etcd keeps this many log entries, plus 5,000, in memory; its default is 100,000. Until the first snapshot a
-learner replays the whole log, which is slow over a WAN (journal/member-supervisor.md)."""
+learner replays the whole log, which is slow over a WAN (journal/decisions/member-supervisor.md)."""
 
 FREELIST_FLAG_BY_SERIES = {
     "3.4": "experimental-backend-bbolt-freelist-type",
