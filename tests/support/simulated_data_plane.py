@@ -83,12 +83,14 @@ class SimulatedDataPlane:
         self._links = {}
         self._serial_numbers = itertools.count()
 
-    def add_replicas(self, count):
-        """Call before add_worker()."""
+    def add_replicas(self, count, **rated_figures):
+        """Call before add_worker(). rated_figures replace the configured ones for these agents only."""
+        replace = msgspec.structs.replace
+        config = replace(self.config, replica=replace(self.config.replica, **rated_figures))
         for index in range(len(self.replicas), len(self.replicas) + count):
             identity = MachineIdentity(f"slot-{index}", f"machine-{index}", Offering("r", "a", "spot"), "1")
-            engine = SleepingEngine(self.config.replica, self._directory / identity.slot_id, 0, CACHE_TOKENS)
-            replica = Replica(self.config, identity, engine)
+            engine = SleepingEngine(config.replica, self._directory / identity.slot_id, 0, CACHE_TOKENS)
+            replica = Replica(config, identity, engine)
             self.loop.create_task(engine.wait_until_ready())
             replica.is_engine_ready = True
             self.replicas.append(replica)

@@ -56,7 +56,7 @@ class Replica:
         self.handover_at: float | None = None
         self.streams_lost_at = -math.inf
         """When a link that had streams last closed."""
-        self._tokens_per_s = config.replica.tokens_per_s
+        self.tokens_per_s = config.replica.tokens_per_s
 
     @property
     def state(self) -> AgentState:
@@ -95,7 +95,7 @@ class Replica:
         except Exception:
             # The engine's adapter meets the same error, and reports it to the client.
             return True
-        return not token_count or token_count / self._tokens_per_s < self.handover_at - time.monotonic()
+        return not token_count or token_count / self.tokens_per_s < self.handover_at - time.monotonic()
 
     def cut_streams(self, cause: Literal["handover", "engine_failure"]) -> None:
         for session in self.sessions:
@@ -316,4 +316,6 @@ class WorkerSession:
             can_resume=replica.engine.can_resume,
             resumable_typed_endpoints=monitored.resumable_typed_endpoints if monitored else [],
             max_model_len=replica.engine.max_model_len,
+            rated_streams=replica.bounds.rated_streams,
+            tokens_per_s=replica.tokens_per_s,
         )

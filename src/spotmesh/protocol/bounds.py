@@ -27,6 +27,7 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     target_streams: int
     credit_streams: int
     max_streams: int
+    tokens_per_s: float
     prefill_tokens_per_s: float
     idle_prefill_wait_s: float
     """A queue this short takes a prompt of any size, or the largest prompts could never run."""
@@ -47,8 +48,25 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     max_round_trip_s: float
 
 
+def _derive_stream_bounds(rated_streams: int) -> dict[str, int]:
+    target_streams, credit_streams = int(rated_streams * TARGET_UTILIZATION), int(rated_streams * 1.25)
+    return {
+        "rated_streams": rated_streams,
+        "flex_streams": max(1, round(rated_streams - 0.5 * rated_streams**0.5)),
+        "eviction_streams": (rated_streams + target_streams + 1) // 2,
+        "unevictable_streams": credit_streams - target_streams,
+        "target_streams": target_streams,
+        "credit_streams": credit_streams,
+        "max_streams": max(int(rated_streams * 1.5), rated_streams + 1),
+    }
+
+
+def resize_replica_bounds(bounds: ReplicaBounds, rated_streams: int, tokens_per_s: float) -> ReplicaBounds:
+    """Return the bounds of a replica with other rated figures. The deadlines are those of the service."""
+    return msgspec.structs.replace(bounds, tokens_per_s=tokens_per_s, **_derive_stream_bounds(rated_streams))
+
+
 def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
-    rated_streams = config.replica.rated_streams
     round_trips_ms = [value for row in config.round_trip_ms.values() for value in row.values()]
     round_trip_s = max(round_trips_ms, default=0.0) / 1000
     # The longest wait still meets the target from the farthest router. After a rejection, which costs
@@ -56,15 +74,9 @@ def derive_replica_bounds(config: FleetConfig) -> ReplicaBounds:
     overhead_s = round_trip_s + max(config.replica.first_token_s, round_trip_s) + DELIVERY_MARGIN_S
     max_wait_s = max(config.ttft_target_s - overhead_s, config.ttft_target_s / 2)
     credit_wait_s = max_wait_s * 0.85
-    target_streams, credit_streams = int(rated_streams * TARGET_UTILIZATION), int(rated_streams * 1.25)
     return ReplicaBounds(
-        rated_streams=rated_streams,
-        flex_streams=max(1, round(rated_streams - 0.5 * rated_streams**0.5)),
-        eviction_streams=(rated_streams + target_streams + 1) // 2,
-        unevictable_streams=credit_streams - target_streams,
-        target_streams=target_streams,
-        credit_streams=credit_streams,
-        max_streams=max(int(rated_streams * 1.5), rated_streams + 1),
+        **_derive_stream_bounds(config.replica.rated_streams),
+        tokens_per_s=config.replica.tokens_per_s,
         prefill_tokens_per_s=config.replica.prefill_tokens_per_s,
         idle_prefill_wait_s=max_wait_s * 0.1,
         # The rest of the TTFT target covers the request's own prefill and the overshoot.

@@ -118,6 +118,9 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     """By conversation key, whether the replica now holds it. A link's first Status has all held keys."""
     resumable_typed_endpoints: list[str] = []
     """Which of `messages` and `responses` the engine continues. can_resume describes the other two."""
+    rated_streams: int = 0
+    """Of this replica's machine type. 0, here and in tokens_per_s, stands for the configured figure."""
+    tokens_per_s: float = 0.0
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

@@ -4,7 +4,6 @@ import math
 import time
 import zlib
 from collections.abc import Iterator
-from operator import attrgetter
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
@@ -44,7 +43,9 @@ MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, beyond the prefill that its cache
 saves. It gets others only as a last resort."""
 
-_get_total_stream_count = attrgetter("load.total_stream_count")
+
+def _get_total_utilization(link: ReplicaLink) -> float:
+    return link.load.total_stream_count / link.load.bounds.rated_streams
 
 
 def _get_flex_rank(link: ReplicaLink) -> tuple[bool, bool, int]:
@@ -57,13 +58,12 @@ class Balancer:
         self.links: list[ReplicaLink] = []
         """The links that take new streams."""
         self.keys = ConversationKeys(bounds.rated_streams)
+        self.mean_rated_streams: float = bounds.rated_streams
         self._bounds = bounds
-        self._max_extra_count = bounds.credit_streams - bounds.target_streams
-        self._tokens_per_s = config.replica.tokens_per_s
         self._first_token_s = config.replica.first_token_s
         self._max_tokens = config.limits.max_tokens
         self.placements = PlacementTable()
-        self._cell = CellLinks(bounds.rated_streams)
+        self._cell = CellLinks()
         self._cache_warmer = CacheWarmer(config, bounds, self.placements, self._cell)
         self._link_set: set[ReplicaLink] = set()
         self._uncounted_links: list[ReplicaLink] = []
@@ -87,9 +87,10 @@ class Balancer:
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
             update_relative_speeds(loads)
+            self.mean_rated_streams = sum([load.bounds.rated_streams for load in loads]) / len(loads)
             wait_s = compute_quartile_wait_s(loads)
             self._has_spare_prefill = wait_s < NEGLIGIBLE_LOSS_S
-            self._stream_utilization = compute_stream_utilization(loads, self._bounds)
+            self._stream_utilization = compute_stream_utilization(loads)
             self._prefill_occupancy = compute_prefill_occupancy(
                 wait_s, self._bounds, has_reuse=self.keys.has_reuse
             )
@@ -97,13 +98,13 @@ class Balancer:
     def get_utilization(self) -> tuple[float, float]:
         """Return standard streams over usable streams, and the occupancy of the prefill queues."""
         loads = [link.load for link in self.links]
-        return compute_stream_utilization(loads, self._bounds), self._prefill_occupancy
+        return compute_stream_utilization(loads), self._prefill_occupancy
 
     def count_free_and_total_streams(self) -> tuple[int, int]:
         """Count up to the target, as a new request does."""
-        target_count = self._bounds.target_streams
-        free_count = sum([max(0, target_count - link.load.stream_count) for link in self.links])
-        return free_count, target_count * len(self.links)
+        loads = [link.load for link in self.links]
+        free_count = sum([max(0, load.bounds.target_streams - load.stream_count) for load in loads])
+        return free_count, sum([load.bounds.target_streams for load in loads])
 
     def list_client_shares(self) -> list[ClientShares]:
         return [link.load.client_shares for link in self.links]
@@ -129,13 +130,15 @@ class Balancer:
             and (not lacks_prefill or link.load.has_idle_queue())
         ]
         return (
-            self._search_links(links, request, self._estimate_duration_s(request, 0), 0.0) if links else None
+            self._search_links(links, request, self._estimate_output_tokens(request, 0), 0.0)
+            if links
+            else None
         )
 
     def choose_link_above_target(self, request: CompletionRequest) -> ReplicaLink | None:
         """For a light client on a full fleet. The dominant one is refused until the excess has ended."""
-        duration_s = self._estimate_duration_s(request, 0)
-        return self._search_links(self.links, request, duration_s, 0.0, self._max_extra_count)
+        output_count = self._estimate_output_tokens(request, 0)
+        return self._search_links(self.links, request, output_count, 0.0, uses_slack=True)
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
@@ -143,7 +146,9 @@ class Balancer:
         if any(link is stream.failed_link and link.load.remaining_s != NO_NOTICE for link in self.links):
             # Only agents know all that prevents a handover, so the others under notice would reject it too.
             links = [link for link in self.links if link.load.remaining_s == NO_NOTICE]
-            if link := self._search_links(links, request, self._estimate_duration_s(request, 0), elapsed_s):
+            if link := self._search_links(
+                links, request, self._estimate_output_tokens(request, 0), elapsed_s
+            ):
                 return link
         can_refuse = elapsed_s <= REFUSAL_DEADLINE_S
         if request.affinity_key and not request.is_flex and elapsed_s > FAR_DELAY_S:
@@ -204,21 +209,21 @@ class Balancer:
     def _choose_for_admission(
         self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
-        duration_s = self._estimate_duration_s(request, 0)
+        output_count = self._estimate_output_tokens(request, 0)
         holder = self._get_holder(request.affinity_key) if request.affinity_key else None
         if (
             not holder
             or holder is failed_link
-            or not self._can_keep_affinity(holder, request, duration_s, elapsed_s)
+            or not self._can_keep_affinity(holder, request, output_count, elapsed_s)
         ):
-            return self._choose_by_load(request, duration_s, elapsed_s, failed_link)
-        prefill_s = request.prompt_token_count / self._bounds.prefill_tokens_per_s
+            return self._choose_by_load(request, output_count, elapsed_s, failed_link)
+        prefill_s = holder.load.estimate_prefill_s(request.prompt_token_count)
         min_gain_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
         if self._has_spare_prefill and self._should_rebalance(holder):
             min_gain_s = -math.inf
         if holder.load.loss_s <= min_gain_s:
             return holder
-        link = self._choose_by_load(request, duration_s, elapsed_s, failed_link)
+        link = self._choose_by_load(request, output_count, elapsed_s, failed_link)
         return link if link and holder.load.loss_s - link.load.loss_s > min_gain_s else holder
 
     def _get_holder(self, key: int) -> ReplicaLink | None:
@@ -226,15 +231,15 @@ class Balancer:
         return link if link in self._link_set else None
 
     def _can_keep_affinity(
-        self, link: ReplicaLink, request: CompletionRequest, duration_s: float, elapsed_s: float
+        self, link: ReplicaLink, request: CompletionRequest, output_count: int, elapsed_s: float
     ) -> bool:
         """The target for streams applies to the fleet's mean, since chance alone takes a replica above it."""
         load, bounds = link.load, self._bounds
-        extra_count = self._max_extra_count if self._stream_utilization < TARGET_UTILIZATION else 0
+        uses_slack = self._stream_utilization < TARGET_UTILIZATION
         saved_s = load.estimate_prefill_s(request.prompt_token_count)
         return (
             load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s
-            and self._has_capacity(link, request, duration_s, saved_s, extra_count)
+            and self._has_capacity(link, request, output_count, saved_s, uses_slack)
         )
 
     def _should_rebalance(self, link: ReplicaLink) -> bool:
@@ -242,22 +247,22 @@ class Balancer:
 
         Within a standard deviation of that figure, a move only takes another replica above it.
         """
-        rated_streams = self._bounds.rated_streams
+        rated_streams = link.load.bounds.rated_streams
         has_spare_streams = self._stream_utilization < 1 - rated_streams**-0.5
         return (has_spare_streams and link.load.stream_count >= rated_streams) or self._cell.is_busy_overflow(
             link
         )
 
     def _choose_by_load(
-        self, request: CompletionRequest, duration_s: float, elapsed_s: float, failed_link: StreamLink | None
+        self, request: CompletionRequest, output_count: int, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
         links = self._list_flex_links(request) if request.is_flex else self.links
         is_cell_sampled = request.affinity_key and links is self.links
         sample = self._cell.sample_lasting_links() if is_cell_sampled else sample_links(links)
-        for link in sorted(sample, key=_get_total_stream_count if request.is_flex else get_cost):
+        for link in sorted(sample, key=_get_total_utilization if request.is_flex else get_cost):
             if (
                 link is not failed_link
-                and self._has_capacity(link, request, duration_s)
+                and self._has_capacity(link, request, output_count)
                 and self._passes_credit_check(link, request, elapsed_s)
             ):
                 return link
@@ -268,7 +273,7 @@ class Balancer:
             # No worker's credit may cover a long prompt.
             links = sample
         links = [link for link in links if link is not failed_link] if failed_link else links
-        return self._search_links(links, request, duration_s, elapsed_s)
+        return self._search_links(links, request, output_count, elapsed_s)
 
     def _list_flex_links(self, request: CompletionRequest) -> list[ReplicaLink]:
         """A long prompt closes a replica to standard requests, and is not evicted before its first token.
@@ -288,18 +293,18 @@ class Balancer:
         self,
         links: list[ReplicaLink],
         request: CompletionRequest,
-        duration_s: float,
+        output_count: int,
         elapsed_s: float,
-        extra_count: int = 0,
+        uses_slack: bool = False,
     ) -> ReplicaLink | None:
         bounds = self._bounds
         max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
         open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
         links = [
-            link for link in open_links if self._has_capacity(link, request, duration_s, 0.0, extra_count)
+            link for link in open_links if self._has_capacity(link, request, output_count, 0.0, uses_slack)
         ]
         if not links and not request.is_flex:
-            links = [link for link in open_links if self._has_slow_room(link, request, duration_s)]
+            links = [link for link in open_links if self._has_slow_room(link, request, output_count)]
         candidates = [link for link in links if self._passes_credit_check(link, request, elapsed_s)]
         if not candidates:
             candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
@@ -321,14 +326,14 @@ class Balancer:
 
     def _choose_from_reserve(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
         request, bounds = stream.request, self._bounds
-        duration_s = self._estimate_duration_s(request, stream.token_count)
+        output_count = self._estimate_output_tokens(request, stream.token_count)
         max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else math.inf
 
         def is_candidate(link: ReplicaLink) -> bool:
             return (
-                link.load.has_stream_room(request.choice_count, bounds.max_streams)
+                link.load.has_stream_room(request.choice_count, link.load.bounds.max_streams)
                 and link.load.prefill_wait_s <= max_wait_s
-                and self._can_finish(link, request, duration_s)
+                and self._can_finish(link, request, output_count)
                 and (link.revision == stream.revision or not stream.token_count)
             )
 
@@ -337,7 +342,7 @@ class Balancer:
             if (
                 link
                 and not stream.has_left(link)
-                and self._has_capacity(link, request, duration_s)
+                and self._has_capacity(link, request, output_count)
                 and is_candidate(link)
             ):
                 return link
@@ -370,36 +375,37 @@ class Balancer:
             return [link for link in links if link.load.can_send_start()]
         return [link for link in links if link.load.is_uncontended()]
 
-    def _can_finish(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+    def _can_finish(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
         if request.endpoint not in link.load.resumable_endpoints:
-            duration_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s + FINISH_MARGIN_S
-        return link.is_ready and link.load.remaining_s > duration_s
+            output_count = request.max_tokens or self._max_tokens
+        load = link.load
+        return link.is_ready and load.remaining_s > output_count / load.bounds.tokens_per_s + FINISH_MARGIN_S
 
     def _has_capacity(
         self,
         link: ReplicaLink,
         request: CompletionRequest,
-        duration_s: float,
+        output_count: int,
         saved_s: float = 0.0,
-        extra_count: int = 0,
+        uses_slack: bool = False,
     ) -> bool:
         load = link.load
-        if not self._can_finish(link, request, duration_s):
+        if not self._can_finish(link, request, output_count):
             return False
         if request.is_flex:
             return load.has_flex_room(request.choice_count)
+        max_count = load.bounds.credit_streams if uses_slack else load.bounds.target_streams
         if request.affinity_key:
-            extra_count = max(extra_count, load.queued_stream_count)
-        max_count = self._bounds.target_streams + extra_count
+            max_count = max(max_count, load.bounds.target_streams + load.queued_stream_count)
+        duration_s = output_count / load.bounds.tokens_per_s
         return load.has_stream_room(request.choice_count, max_count) and (
-            load.relative_speed == 1
-            or (duration_s - FINISH_MARGIN_S) * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S + saved_s
+            load.relative_speed == 1 or duration_s * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S + saved_s
         )
 
-    def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, duration_s: float) -> bool:
+    def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
         """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
-        max_count = math.ceil(link.load.relative_speed * self._bounds.target_streams)
-        return self._can_finish(link, request, duration_s) and link.load.has_stream_room(
+        max_count = math.ceil(link.load.relative_speed * link.load.bounds.target_streams)
+        return self._can_finish(link, request, output_count) and link.load.has_stream_room(
             request.choice_count, max_count
         )
 
@@ -422,11 +428,11 @@ class Balancer:
             and load.prompt_credit >= token_count
         )
 
-    def _estimate_duration_s(self, request: CompletionRequest, done_token_count: int) -> float:
-        """Return how long a replica under notice must still live to be given this request."""
+    def _estimate_output_tokens(self, request: CompletionRequest, done_token_count: int) -> int:
+        """Return how many tokens a replica under notice must have time for to be given this request."""
         # done_token_count is an estimate, which can exceed the limit.
         token_count = max(1, (request.max_tokens or self._max_tokens) - done_token_count)
         if request.can_resume:
             # Many clients set max_tokens far above the answer's length, and a handover costs only a prefill.
             token_count = min(token_count, ASSUMED_MAX_TOKENS)
-        return token_count / self._tokens_per_s + FINISH_MARGIN_S
+        return token_count

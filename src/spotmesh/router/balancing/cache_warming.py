@@ -33,7 +33,6 @@ class CacheWarmer:
         self._cell = cell
         self._placements = placements
         self._bounds = bounds
-        self._tokens_per_s = config.replica.tokens_per_s
         self._max_tokens = config.limits.max_tokens
         self._retained: OrderedDict[int, tuple[CompletionRequest, str, float]] = OrderedDict()
         """By key, oldest first: the request, the slot ID of its replica, and its time."""
@@ -73,7 +72,7 @@ class CacheWarmer:
         share = min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s))
         for stream in random.sample(streams, int(share * len(streams) + random.random())):
             request, age_s = stream.request, now - stream.admitted_at
-            longest_s = (request.max_tokens or self._max_tokens) / self._tokens_per_s - age_s
+            longest_s = (request.max_tokens or self._max_tokens) / link.load.bounds.tokens_per_s - age_s
             # max_tokens is only a bound, so the stream must also have shown that it is long.
             if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, 2 * age_s):
                 successor = self._find_free_successor(request, self._bounds.warm_prefill_wait_s)
@@ -94,7 +93,8 @@ class CacheWarmer:
         link = min(self._cell.sample_lasting_links(), key=get_cost, default=None)
         if link is None or link.load.prefill_wait_s >= max_wait_s:
             return None
-        return link if link.load.has_stream_room(request.choice_count, self._bounds.target_streams) else None
+        load = link.load
+        return link if load.has_stream_room(request.choice_count, load.bounds.target_streams) else None
 
     def _discard_request(self, key: int) -> None:
         if retained := self._retained.pop(key, None):

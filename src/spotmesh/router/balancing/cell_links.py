@@ -19,12 +19,11 @@ OVERFLOW_SAMPLE_SIZE = 2
 
 
 class CellLinks:
-    def __init__(self, rated_streams: int) -> None:
+    def __init__(self) -> None:
         self.plan = CellPlan(frozenset(), 1, frozenset())
-        self._rated_streams = rated_streams
         self._share_links: list[ReplicaLink] = []
         self._overflow_links: list[ReplicaLink] = []
-        self._max_overflow_stream_count = math.inf
+        self._share_utilization = math.inf
 
     def set_links(self, links: list[ReplicaLink], *, has_reuse: bool) -> None:
         self._share_links, self._overflow_links = [], []
@@ -42,12 +41,9 @@ class CellLinks:
         if has_reuse:
             # Idle replicas have equal costs, and the first would otherwise cache every conversation.
             random.shuffle(self._share_links)
-        counts = [link.load.stream_count for link in self._share_links]
-        mean_count = sum(counts) / len(counts) if counts else math.inf
-        # One standard deviation above the mean, so that chance alone moves few conversations.
-        self._max_overflow_stream_count = max(
-            mean_count + mean_count**0.5, MAX_LOCAL_UTILIZATION * self._rated_streams
-        )
+        stream_count = sum([link.load.stream_count for link in self._share_links])
+        rated_count = sum([link.load.bounds.rated_streams for link in self._share_links])
+        self._share_utilization = stream_count / rated_count if rated_count else math.inf
 
     def sample_lasting_links(self) -> list[ReplicaLink]:
         """A conversation belongs on a replica without a notice, which the cell's other workers reach too."""
@@ -58,8 +54,11 @@ class CellLinks:
 
     def is_busy_overflow(self, link: ReplicaLink) -> bool:
         """Return whether the link is in another cell's share, and busier than this cell's share."""
+        rated_streams = link.load.bounds.rated_streams
+        mean_count = self._share_utilization * rated_streams
+        # One standard deviation above the mean, so that chance alone moves few conversations.
         return (
-            link.load.stream_count > self._max_overflow_stream_count
+            link.load.stream_count > max(mean_count + mean_count**0.5, MAX_LOCAL_UTILIZATION * rated_streams)
             and link.entry.slot_id not in self.plan.share_slot_ids
             and link.load.remaining_s == NO_NOTICE
         )

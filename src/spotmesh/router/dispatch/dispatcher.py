@@ -44,7 +44,7 @@ class Dispatcher:
         self.admission = Admission(config, self.bounds, self.balancer, self.send_queue)
         self.links: set[ReplicaLink] = set()
         self._batches = BatchQueue(self.admission.poller)
-        self.resumer = Resumer(config, self.bounds, self.balancer, self.counters, self.links, self._batches)
+        self.resumer = Resumer(config, self.balancer, self.counters, self.links, self._batches)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
         self.flush_interval_s = 0.0

@@ -5,7 +5,6 @@ import time
 from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.frames import Cut
 from spotmesh.router import errors
 from spotmesh.router.balancing.balancer import Balancer
@@ -31,14 +30,12 @@ class Resumer:
     def __init__(
         self,
         config: ServiceConfig,
-        bounds: ReplicaBounds,
         balancer: Balancer,
         counters: Counters,
         links: set[ReplicaLink],
         batches: BatchQueue,
     ) -> None:
         self._config = config
-        self._bounds = bounds
         self._balancer = balancer
         self._counters = counters
         self._links = links
@@ -244,7 +241,7 @@ class Resumer:
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
         """In a shortage, a slow replica keeps its streams: the slack is for those that have none."""
-        return link.load.relative_speed == 1 and link.load.has_stream_room(1, self._bounds.rated_streams)
+        return link.load.relative_speed == 1 and link.load.has_stream_room(1, link.load.bounds.rated_streams)
 
     def _handle_rejection(self, stream: Stream, *, may_retry: bool, is_refusal_late: bool) -> None:
         if stream.is_resume:
@@ -300,7 +297,7 @@ class Resumer:
             if link.is_draining
             and link.revision == stream.revision
             and not link.is_ejected
-            and link.load.has_stream_room(stream.request.choice_count, self._bounds.max_streams)
+            and link.load.has_stream_room(stream.request.choice_count, link.load.bounds.max_streams)
         ]
         return min(links, key=lambda link: (stream.has_left(link), link.load.cost), default=None)
 
@@ -331,8 +328,8 @@ class Resumer:
             if stream not in self._queue:
                 continue
             if has_room:
-                max_count = self._bounds.max_streams
-                has_room = any(link.load.has_stream_room(1, max_count) for link in self._balancer.links)
+                loads = (link.load for link in self._balancer.links)
+                has_room = any(load.has_stream_room(1, load.bounds.max_streams) for load in loads)
             is_late = (
                 stream.request.is_streaming
                 and not stream.has_first_token

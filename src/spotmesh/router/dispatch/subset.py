@@ -215,7 +215,7 @@ class LinkSubset:
         stream_utilization, prefill_utilization = dispatcher.balancer.get_utilization()
         shortage = normalize_to_range(stream_utilization, SHORTAGE_UTILIZATION_RANGE)
         links_per_replica = MIN_LINKS_PER_REPLICA + shortage * (MAX_LINKS_PER_REPLICA - MIN_LINKS_PER_REPLICA)
-        load_in_replicas = len(dispatcher.streams) / dispatcher.bounds.rated_streams
+        load_in_replicas = len(dispatcher.streams) / dispatcher.balancer.mean_rated_streams
         size = links_per_replica * max(load_in_replicas, MIN_LINK_COUNT / MIN_LINKS_PER_REPLICA)
         if prefill_utilization > 0.25:
             # Short answers to long prompts fill replicas without holding many streams.

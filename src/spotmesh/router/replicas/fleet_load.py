@@ -35,12 +35,12 @@ def has_uncounted_streams(load: ReplicaLoad) -> bool:
     return load.remaining_s <= MIN_REMAINING_LIFETIME_S or not load.stream_count
 
 
-def compute_stream_utilization(loads: list[ReplicaLoad], bounds: ReplicaBounds) -> float:
+def compute_stream_utilization(loads: list[ReplicaLoad]) -> float:
     """Return standard streams over rated streams. A slow replica counts in proportion to its speed."""
     stream_count = usable_count = 0.0
     for load in [load for load in loads if load.remaining_s > MIN_REMAINING_LIFETIME_S] or loads:
         # What a slow replica or a request with many choices adds beyond this takes no room from the others.
-        is_slow = load.relative_speed < 1
+        bounds, is_slow = load.bounds, load.relative_speed < 1
         stream_count += min(
             load.stream_count,
             bounds.target_streams * load.relative_speed if is_slow else bounds.credit_streams,

@@ -5,7 +5,7 @@ import random
 import time
 from typing import TYPE_CHECKING
 
-from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.bounds import ReplicaBounds, resize_replica_bounds
 from spotmesh.protocol.load import ClientShares, Status, Workload, WorkloadKind, compute_tenant_id
 from spotmesh.protocol.openai import CompletionRequest
 
@@ -41,7 +41,8 @@ class ReplicaLoad:
         self.congestion_s = 0.0
         self.cost = 0.0
         self.client_shares = ClientShares()
-        self._bounds = bounds
+        self.bounds = bounds
+        """This replica's own, once it has reported its rated figures."""
         self._round_trip_s = self._distance_cost_s = round_trip_s
         self._prefill_tokens_per_s = bounds.prefill_tokens_per_s
         self._sent_stream_count = 0
@@ -65,7 +66,7 @@ class ReplicaLoad:
         kind: WorkloadKind = "conversation" if request.affinity_key else "balanced"
         if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
             kind = "committed"
-        max_delay_s, is_far = self._bounds.max_delay_s - delay_s, delay_s > FAR_DELAY_S
+        max_delay_s, is_far = self.bounds.max_delay_s - delay_s, delay_s > FAR_DELAY_S
         workload = Workload(
             token_count,
             kind,
@@ -75,7 +76,7 @@ class ReplicaLoad:
             is_far,
             request.affinity_key,
             is_cached,
-            math.inf if stream.is_resume else self._bounds.max_total_wait_s - delay_s,
+            math.inf if stream.is_resume else self.bounds.max_total_wait_s - delay_s,
             request.api_key_id,
             compute_tenant_id(request.api_key_id, request.user),
         )
@@ -97,6 +98,9 @@ class ReplicaLoad:
 
     def apply_status(self, status: Status) -> None:
         load = status.load
+        rated_figures = status.rated_streams, status.tokens_per_s
+        if status.rated_streams and rated_figures != (self.bounds.rated_streams, self.bounds.tokens_per_s):
+            self.bounds = resize_replica_bounds(self.bounds, *rated_figures)
         self.speed = status.speed
         self.remaining_s = NO_NOTICE if status.remaining_s is None else status.remaining_s
         self.resumable_endpoints = _UNTYPED_ENDPOINTS * status.can_resume + status.resumable_typed_endpoints
@@ -131,21 +135,19 @@ class ReplicaLoad:
     def has_spare_streams(self, stream_count: int) -> bool:
         """Return whether stream_count flex streams would slow no other stream."""
         total_count = self.total_stream_count
-        return total_count + stream_count <= self._bounds.flex_streams or not total_count
+        return total_count + stream_count <= self.bounds.flex_streams or not total_count
 
     def has_flex_room(self, stream_count: int) -> bool:
         unevictable_count = self._unevictable_count + self._unreported_count * (self._link_count + 1) / 2
         return (
             self.has_spare_streams(stream_count)
-            and (
-                unevictable_count + stream_count <= self._bounds.unevictable_streams or not unevictable_count
-            )
+            and (unevictable_count + stream_count <= self.bounds.unevictable_streams or not unevictable_count)
             and self.has_idle_queue()
         )
 
     def has_idle_queue(self) -> bool:
         # Half of the agent's limit, so that the queue may grow while the Start is in flight.
-        return self.prefill_wait_s <= self._bounds.idle_prefill_wait_s / 2
+        return self.prefill_wait_s <= self.bounds.idle_prefill_wait_s / 2
 
     def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
         return (
@@ -178,14 +180,14 @@ class ReplicaLoad:
         so they are assumed to match each unreported Start.
         """
         stream_count = self.stream_count + self._unreported_count * (self._link_count - 1) / 2
-        if not self.has_idle_queue() or self.stream_count >= self._bounds.target_streams:
+        if not self.has_idle_queue() or self.stream_count >= self.bounds.target_streams:
             self._busy_at, self._backoff_s = time.monotonic(), None
             self._contender_count = self._link_count if self.client_shares.streams.by_key else 1
-        rated_streams = self._bounds.rated_streams
+        rated_streams = self.bounds.rated_streams
         utilization = (stream_count + self._unevictable_count) / rated_streams
         self.total_stream_count = stream_count + self.flex_stream_count
         self.congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
         if self.flex_stream_count and self.total_stream_count >= rated_streams:
-            would_evict = self.total_stream_count >= self._bounds.eviction_streams
+            would_evict = self.total_stream_count >= self.bounds.eviction_streams
             self.congestion_s += EVICTION_COST_S if would_evict else EVICTION_COST_S / 2
         self.cost = self._distance_cost_s + self.prefill_wait_s + self.congestion_s
