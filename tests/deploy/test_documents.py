@@ -17,6 +17,8 @@ HEADING_BY_SECTION = {
     "ReplicaConfig": "replica",
     "EngineConfig": "engine",
     "RegionConfig": "regions.NAME",
+    "MachineTypeConfig": "machine_types.NAME",
+    "RegionalTypeConfig": "regions.NAME.machine_types.NAME",
     "PolicyConfig": "policy",
     "RouterConfig": "routers.NAME",
     "CertificateConfig": "routers.NAME.tls",

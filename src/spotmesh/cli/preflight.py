@@ -75,7 +75,7 @@ def find_warnings(config: FleetConfig, target_replicas: int) -> list[str]:
     if target_replicas >= config.max_replicas:
         warnings.append(f"max_replicas ({config.max_replicas}) leaves no room for replacements or rollouts")
     for name, region in config.regions.items():
-        if region.spot_price >= region.on_demand_price:
+        if any(item.spot_price >= item.on_demand_price for item in region.get_machine_types().values()):
             warnings.append(f"regions.{name}.spot_price is not below its on_demand_price")
     return warnings
 
@@ -95,11 +95,11 @@ def print_priced_plan(config: FleetConfig, stream_count: int | None) -> None:
     total_cost = 0.0
     for name, region in config.regions.items():
         spot_count, on_demand_count = counts[name, "spot"], counts[name, "on-demand"]
-        cost = spot_count * region.spot_price + on_demand_count * region.on_demand_price
+        cost = spot_count * region.get_price("", "spot") + on_demand_count * region.get_price("", "on-demand")
         total_cost += cost
         table.add_row(name, region.cloud, str(spot_count), str(on_demand_count), f"{cost:,.2f}")
 
-    prices = [region.on_demand_price for region in config.regions.values()]
+    prices = [region.get_price("", "on-demand") for region in config.regions.values()]
     baseline_count = max(plan.needed_replicas, config.min_ready_replicas)
     planned_stream_count = plan.needed_replicas * config.replica.rated_streams
     console = Console(markup=False, highlight=False, soft_wrap=True)

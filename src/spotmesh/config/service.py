@@ -1,39 +1,30 @@
 """The root of the service configuration."""
 
-from typing import Any
+from typing import Self
 
-from spotmesh.config.base import Name, NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt, Section
+from msgspec.structs import replace
+
+from spotmesh.config.base import (
+    ConfigError,
+    Name,
+    NonNegativeFloat,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+    Section,
+)
 from spotmesh.config.controller import ControllerConfig
 from spotmesh.config.engine import EngineConfig
 from spotmesh.config.ledger import LedgerConfig
+from spotmesh.config.machines import MachineTypeConfig, RegionConfig, ReplicaConfig
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.router import LimitsConfig, RouterConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import StoreConfig
 
+__all__ = ["SAME_GEOGRAPHY_ROUND_TRIP_S", "FleetConfig", "RegionConfig", "ReplicaConfig", "ServiceConfig"]
+
 SAME_GEOGRAPHY_ROUND_TRIP_S = 0.002
-
-
-class ReplicaConfig(Section, frozen=True):
-    """The rated figures of one replica."""
-
-    load_time_s: PositiveFloat
-    rated_streams: PositiveInt
-    tokens_per_s: PositiveFloat
-    first_token_s: NonNegativeFloat
-    prefill_tokens_per_s: PositiveFloat
-
-
-class RegionConfig(Section, frozen=True):
-    cloud: Name
-    geography: Name
-    zones: list[Name]
-    spot_price: PositiveFloat
-    on_demand_price: PositiveFloat
-    notice_s: NonNegativeFloat
-    provider: str
-    """The name of an entry point in the group `spotmesh.providers`."""
-    provider_options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies empty defaults)
 
 
 class FleetConfig(Section, frozen=True, kw_only=True):
@@ -48,10 +39,26 @@ class FleetConfig(Section, frozen=True, kw_only=True):
     silent_replica_timeout_s: PositiveFloat = 300.0
     """A machine whose agent stays silent for this long is terminated. Its successor starts at once."""
     replica: ReplicaConfig
+    """The default machine type. One such replica at rated load is the unit of capacity and of demand."""
+    machine_types: dict[Name, MachineTypeConfig] = {}  # noqa: RUF012 (msgspec copies empty defaults)
     regions: dict[Name, RegionConfig]
     round_trip_ms: dict[Name, dict[Name, NonNegativeFloat]] = {}  # noqa: RUF012
     """Between geographies; each pair is given once, in either order."""
     policy: PolicyConfig = PolicyConfig()
+
+    def get_replica_config(self, machine_type: str) -> ReplicaConfig:
+        """Return the rated figures of a type. One that is no longer configured has those of the default."""
+        return (
+            self.machine_types[machine_type].replica if machine_type in self.machine_types else self.replica
+        )
+
+    def get_capacity_units(self, machine_type: str) -> float:
+        """Return how many replicas of the default type one machine replaces, whatever the workload."""
+        replica, unit = self.get_replica_config(machine_type), self.replica
+        return min(
+            replica.rated_streams * replica.tokens_per_s / (unit.rated_streams * unit.tokens_per_s),
+            replica.prefill_tokens_per_s / unit.prefill_tokens_per_s,
+        )
 
     def get_round_trip_s(self, first_geography: str, second_geography: str) -> float:
         for source, destination in ((first_geography, second_geography), (second_geography, first_geography)):
@@ -75,3 +82,15 @@ class ServiceConfig(FleetConfig, frozen=True, kw_only=True):
     engine: EngineConfig = EngineConfig()
     agent_admin_port: PositiveInt | None = None
     """If set, every agent serves metrics and probes on this port of its machine."""
+
+    def select_machine_type(self, machine_type: str) -> Self:
+        """Return the configuration for an agent on that type: with its `replica` and engine arguments."""
+        if not machine_type:
+            return self
+        if machine_type not in self.machine_types:
+            raise ConfigError(
+                f"this machine has type {machine_type!r}; machine_types has {sorted(self.machine_types)}"
+            )
+        selected = self.machine_types[machine_type]
+        engine = replace(self.engine, command=self.engine.command + selected.engine_arguments)
+        return replace(self, replica=selected.replica, engine=engine)

@@ -7,6 +7,7 @@ from itertools import combinations
 import msgspec
 
 from spotmesh.config.base import ConfigError, is_loopback, split_address
+from spotmesh.config.machines import DEFAULT_MACHINE_TYPE
 from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.config.store import EtcdConfig, StoreConfig
 
@@ -25,12 +26,30 @@ def validate_fleet(fleet: FleetConfig) -> None:
     for name, minimum in ("min_ready_replicas", fleet.min_ready_replicas), ("min_regions", fleet.min_regions):
         if minimum > fleet.max_replicas:
             raise ConfigError(f"{name} ({minimum}) exceeds max_replicas ({fleet.max_replicas})")
-    if fleet.replica.first_token_s >= fleet.ttft_target_s:
-        raise ConfigError(
-            f"replica.first_token_s ({fleet.replica.first_token_s}) must be below "
-            f"ttft_target_s ({fleet.ttft_target_s})"
-        )
+    _validate_machine_types(fleet)
     _validate_round_trips(fleet)
+
+
+def _validate_machine_types(fleet: FleetConfig) -> None:
+    for machine_type in (DEFAULT_MACHINE_TYPE, *fleet.machine_types):
+        first_token_s = fleet.get_replica_config(machine_type).first_token_s
+        if first_token_s >= fleet.ttft_target_s:
+            prefix = f"machine_types.{machine_type}." if machine_type else ""
+            raise ConfigError(
+                f"{prefix}replica.first_token_s ({first_token_s}) must be below "
+                f"ttft_target_s ({fleet.ttft_target_s})"
+            )
+    for name, region in fleet.regions.items():
+        if not region.get_machine_types():
+            raise ConfigError(f"regions.{name} has neither prices nor machine_types")
+        for machine_type, regional_type in region.machine_types.items():
+            path = f"regions.{name}.machine_types.{machine_type}"
+            if machine_type not in fleet.machine_types:
+                raise ConfigError(f"{path} is not in machine_types, which has {sorted(fleet.machine_types)}")
+            zones = regional_type.zones
+            if zones is not None and not (zones and set(zones) <= set(region.zones)):
+                raise ConfigError(f"{path}.zones is {zones}; expected one or more of {region.zones}")
+            _require_unique(f"{path}.zones: zone", zones or [])
 
 
 def _validate_round_trips(fleet: FleetConfig) -> None:
@@ -57,6 +76,9 @@ def validate_service(config: ServiceConfig) -> None:
     for path, section in required_sections.items():
         if not section:
             raise ConfigError(f"{path} is empty")
+    for name, machine_type in config.machine_types.items():
+        if machine_type.engine_arguments and not config.engine.command:
+            raise ConfigError(f"machine_types.{name}.engine_arguments requires engine.command")
     for name, router in config.routers.items():
         if router.region not in config.regions:
             raise ConfigError(

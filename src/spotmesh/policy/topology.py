@@ -29,8 +29,8 @@ class Topology:
         self.clouds = sorted({region.cloud for region in self.regions})
         self.cloud_by_region = [self.clouds.index(region.cloud) for region in self.regions]
         self.prices = [
-            self.regions[region].spot_price if self.is_spot(pool) else self.regions[region].on_demand_price
-            for pool, region in enumerate(self.region_by_pool)
+            config.regions[offering.region].get_price(offering.machine_type, offering.capacity_type)
+            for offering in self.offerings
         ]
 
     def is_spot(self, pool: int) -> bool:

@@ -106,8 +106,7 @@ def _build_region_status(
             agent.is_ready(now) and agent.report.notice_remaining_s is not None for agent in loaded_agents
         ),
         stream_count=sum(agent.report.stream_count for _, agent in reporting),
-        hourly_cost=billed_counts["spot"] * region.spot_price
-        + billed_counts["on-demand"] * region.on_demand_price,
+        hourly_cost=sum(count * region.get_price("", name) for name, count in billed_counts.items()),
         is_cordoned=name in observer.mirror.settings.cordoned_regions,
         is_api_reachable=market.is_reachable,
         unavailable_offerings=[
@@ -128,7 +127,7 @@ def _build_cost_status(observer: Observer, hourly_cost: float, summary: LeaderSu
     config = observer.config
     needed_replicas = max(summary.needed_replicas or 0.0, config.min_ready_replicas)
     on_demand_cost = needed_replicas * statistics.fmean(
-        region.on_demand_price for region in config.regions.values()
+        region.on_demand_price or 0.0 for region in config.regions.values()
     )
     return CostStatus(
         hourly_cost=hourly_cost,

@@ -11,14 +11,29 @@ import msgspec
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.loader import write_config
-from spotmesh.config.service import ServiceConfig
+from spotmesh.config.service import RegionConfig, ServiceConfig
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.providers.market import MACHINE_ID_VARIABLE, read_options
 from spotmesh.sim.cluster.processes import ProcessTable
 from spotmesh.sim.market.service import serve_market
-from spotmesh.sim.scenario.schema import RegionSpec, ReplicaSpec, Scenario, ServiceSpec, TrafficSpec, ZoneSpec
+from spotmesh.sim.scenario.schema import (
+    MachineTypeSpec,
+    PoolSpec,
+    PriceSpec,
+    RegionSpec,
+    ReplicaSpec,
+    Scenario,
+    ServiceSpec,
+    TrafficSpec,
+    ZoneSpec,
+)
 
 logger = logging.getLogger(__name__)
+
+
+def _create_zone(region: RegionConfig, capacity: int) -> ZoneSpec:
+    pools = dict.fromkeys(region.machine_types, PoolSpec(spot_capacity=capacity))
+    return ZoneSpec(spot_capacity=capacity, machine_types=pools)
 
 
 def create_default_scenario(config: ServiceConfig) -> Scenario:
@@ -27,11 +42,16 @@ def create_default_scenario(config: ServiceConfig) -> Scenario:
         name: RegionSpec(
             cloud=region.cloud,
             geography=region.geography,
-            zones={zone: ZoneSpec(spot_capacity=config.max_replicas) for zone in region.zones},
+            zones=dict.fromkeys(region.zones, _create_zone(region, config.max_replicas)),
             notice_s=region.notice_s,
             reclaim_spread_s=0,
-            spot_price=region.spot_price,
-            on_demand_price=region.on_demand_price,
+            # A region that does not sell the default type is never asked for it.
+            spot_price=region.spot_price or 1.0,
+            on_demand_price=region.on_demand_price or 1.0,
+            machine_types={
+                name: PriceSpec(spot_price=item.spot_price, on_demand_price=item.on_demand_price)
+                for name, item in region.machine_types.items()
+            },
             on_demand_capacity=config.max_replicas,
             api_calls_per_s=5,
             api_burst=20,
@@ -42,7 +62,15 @@ def create_default_scenario(config: ServiceConfig) -> Scenario:
     return Scenario(
         name=config.name,
         duration_s=1,
-        service=ServiceSpec(**{name: getattr(config, name) for name in ServiceSpec.__struct_fields__}),
+        service=ServiceSpec(
+            ttft_target_s=config.ttft_target_s,
+            min_ready_replicas=config.min_ready_replicas,
+            min_regions=config.min_regions,
+            max_replicas=config.max_replicas,
+        ),
+        machine_types={
+            name: MachineTypeSpec(capacity=config.get_capacity_units(name)) for name in config.machine_types
+        },
         replica=ReplicaSpec(**msgspec.structs.asdict(config.replica)),
         clouds={},
         regions=regions,

@@ -2,10 +2,12 @@
 
 from collections.abc import Mapping
 
-from spotmesh.config.service import FleetConfig, RegionConfig, ReplicaConfig
+from spotmesh.config.machines import MachineTypeConfig, RegionalTypeConfig, RegionConfig, ReplicaConfig
+from spotmesh.config.service import FleetConfig
 from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.lengths import Lengths, load_lengths
-from spotmesh.sim.scenario.schema import Scenario
+from spotmesh.sim.scenario.machine_types import get_price_steps, get_replica_spec
+from spotmesh.sim.scenario.schema import ReplicaSpec, Scenario
 
 
 def compute_mean_stream_s(scenario: Scenario, lengths: Lengths) -> float:
@@ -30,13 +32,11 @@ def derive_fleet_config(scenario: Scenario, market_addresses: Mapping[str, str] 
         min_regions=service.min_regions,
         max_replicas=service.max_replicas,
         initial_replicas=scenario.traffic.get_request_rate(0) * replicas_per_request_rate,
-        replica=ReplicaConfig(
-            load_time_s=replica.load_time_s,
-            rated_streams=replica.rated_streams,
-            tokens_per_s=replica.tokens_per_s,
-            first_token_s=replica.first_token_s,
-            prefill_tokens_per_s=replica.prefill_tokens_per_s,
-        ),
+        replica=_derive_replica_config(replica),
+        machine_types={
+            name: MachineTypeConfig(_derive_replica_config(get_replica_spec(scenario, name)))
+            for name in scenario.machine_types
+        },
         regions={
             name: RegionConfig(
                 cloud=region.cloud,
@@ -47,8 +47,33 @@ def derive_fleet_config(scenario: Scenario, market_addresses: Mapping[str, str] 
                 notice_s=region.notice_s,
                 provider="market",
                 provider_options={"address": market_addresses[name]} if market_addresses else {},
+                machine_types={
+                    machine_type: _derive_regional_type(scenario, name, machine_type)
+                    for machine_type in region.list_machine_types()[1:]
+                },
             )
             for name, region in scenario.regions.items()
         },
         round_trip_ms=scenario.round_trip_ms,
+    )
+
+
+def _derive_replica_config(replica: ReplicaSpec) -> ReplicaConfig:
+    return ReplicaConfig(
+        load_time_s=replica.load_time_s,
+        rated_streams=replica.rated_streams,
+        tokens_per_s=replica.tokens_per_s,
+        first_token_s=replica.first_token_s,
+        prefill_tokens_per_s=replica.prefill_tokens_per_s,
+    )
+
+
+def _derive_regional_type(scenario: Scenario, region: str, machine_type: str) -> RegionalTypeConfig:
+    zones = [
+        name for name, zone in scenario.regions[region].zones.items() if machine_type in zone.machine_types
+    ]
+    return RegionalTypeConfig(
+        spot_price=get_price_steps(scenario, region, machine_type, "spot")[0][1],
+        on_demand_price=get_price_steps(scenario, region, machine_type, "on-demand")[0][1],
+        zones=zones or None,
     )

@@ -12,14 +12,14 @@ from spotmesh.config.validation import validate_fleet
 from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.fleet import derive_fleet_config
 from spotmesh.sim.scenario.scaling import scale_scenario
-from spotmesh.sim.scenario.schema import RegionSpec, Scenario, Spec
+from spotmesh.sim.scenario.schema import RegionSpec, Scenario, Spec, ZoneSpec
 from spotmesh.sim.scenario.targets import resolve_targets
 from spotmesh.sim.scenario.traces import load_trace
 
 MAX_EXTENDS_DEPTH = 32
 MAX_USER_COUNT = 20_000_000
 """Each traffic generator holds 8 bytes per user of traffic.conversations."""
-_SPEC_TYPES: list[type[Spec]] = [*Spec.__subclasses__(), RegionSpec]
+_SPEC_TYPES: list[type[Spec]] = [*Spec.__subclasses__(), RegionSpec, ZoneSpec]
 _FIELD_NAMES = {name for spec_type in _SPEC_TYPES for name in spec_type.__struct_fields__}
 
 
@@ -90,8 +90,9 @@ def _get_mapping(parent: Any, key: str) -> dict[str, Any]:
 def _resolve_paths(document: dict[str, Any], base_directory: Path) -> None:
     path_fields = [(_get_mapping(document, "traffic"), key) for key in ("lengths", "conversations")]
     for region in _get_mapping(document, "regions").values():
-        zones = _get_mapping(region, "zones")
-        path_fields += [(_get_mapping(zones, name), "trace") for name in zones]
+        for zone in _get_mapping(region, "zones").values():
+            pools = [zone, *_get_mapping(zone, "machine_types").values()]
+            path_fields += [(pool, "trace") for pool in pools if isinstance(pool, dict)]
     for mapping, key in path_fields:
         if isinstance(mapping.get(key), str):
             mapping[key] = os.path.join(base_directory, mapping[key])
@@ -107,6 +108,13 @@ def _apply_cloud_defaults(document: dict[str, Any], path: Path) -> None:
 
 
 def _validate_scenario(scenario: Scenario) -> None:
+    for name, region in scenario.regions.items():
+        if unknown_types := set(region.list_machine_types()[1:]) - set(scenario.machine_types):
+            raise ConfigError(f"regions.{name} names {sorted(unknown_types)}, which machine_types lacks")
+    if scenario.overflow and scenario.overflow.geography not in (None, *scenario.geographies):
+        raise ConfigError(
+            f"overflow.geography is {scenario.overflow.geography!r}; expected one of {scenario.geographies}"
+        )
     validate_fleet(derive_fleet_config(scenario))
     for name, region in scenario.regions.items():
         if "all" in (name, region.cloud):
@@ -116,8 +124,9 @@ def _validate_scenario(scenario: Scenario) -> None:
         }:
             raise ConfigError(f"{name!r} names both a region and the cloud of another region")
         for zone in region.zones.values():
-            if zone.trace is not None:
-                load_trace(zone.trace)
+            for pool in zone.get_pools().values():
+                if pool.trace is not None:
+                    load_trace(pool.trace)
     for geography in scenario.traffic.origins:
         if geography not in scenario.geographies:
             raise ConfigError(

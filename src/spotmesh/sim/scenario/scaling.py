@@ -39,6 +39,13 @@ def scale_scenario(scenario: Scenario, fleet_scale: float, stream_scale: float) 
             service,
             min_ready_replicas=min_ready_replicas,
             max_replicas=max(scale_count(service.max_replicas, fleet_scale), service.min_regions),
+            max_hourly_cost=service.max_hourly_cost and service.max_hourly_cost * fleet_scale,
+            schedule=[replace(item, replicas=item.replicas * fleet_scale) for item in service.schedule],
+        ),
+        overflow=scenario.overflow
+        and replace(
+            scenario.overflow,
+            max_streams=scale_count(scenario.overflow.max_streams, fleet_scale * stream_scale),
         ),
         replica=replace(
             replica,
@@ -62,8 +69,16 @@ def _scale_region(region: RegionSpec, fleet_scale: float) -> RegionSpec:
         on_demand_capacity=scale_count(region.on_demand_capacity, fleet_scale),
         api_calls_per_s=region.api_calls_per_s * api_scale,
         api_burst=scale_count(region.api_burst, api_scale),
+        reserved_capacity=scale_count(region.reserved_capacity, fleet_scale),
         zones={
-            name: replace(zone, spot_capacity=scale_count(zone.spot_capacity, fleet_scale))
+            name: replace(
+                zone,
+                spot_capacity=scale_count(zone.spot_capacity, fleet_scale),
+                machine_types={
+                    machine_type: replace(pool, spot_capacity=scale_count(pool.spot_capacity, fleet_scale))
+                    for machine_type, pool in zone.machine_types.items()
+                },
+            )
             for name, zone in region.zones.items()
         },
     )

@@ -10,6 +10,7 @@ import msgspec
 
 from spotmesh.config.base import Name, NonNegativeFloat, PositiveFloat
 from spotmesh.config.document import convert_document, read_document
+from spotmesh.config.machines import DEFAULT_MACHINE_TYPE
 from spotmesh.sim.scenario.events import Event, Share
 
 MAX_DURATION_S = 366 * 86400
@@ -20,6 +21,8 @@ PositiveCount = Annotated[int, msgspec.Meta(gt=0, le=10**12)]
 TokenRate = Annotated[float, msgspec.Meta(ge=1e-9, le=1e15)]
 Curve = Annotated[list[tuple[NonNegativeFloat, NonNegativeFloat]], msgspec.Meta(min_length=1)]
 """[time_s, value] points joined by straight lines, and constant before the first and after the last."""
+PriceSteps = list[tuple[NonNegativeFloat, PositiveFloat]]
+"""[time_s, price] pairs. Each price applies from its time."""
 RequestKind = Literal["text", "stop", "tools", "reasoning"]
 
 
@@ -27,11 +30,21 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     pass
 
 
+class ScheduleSpec(Spec, frozen=True, kw_only=True):
+    """Demand that the operator has announced."""
+
+    at_s: NonNegativeFloat
+    for_s: PositiveFloat
+    replicas: NonNegativeFloat
+
+
 class ServiceSpec(Spec, frozen=True, kw_only=True):
     ttft_target_s: PositiveFloat
     min_ready_replicas: NonNegativeCount
     min_regions: PositiveCount
     max_replicas: PositiveCount
+    max_hourly_cost: PositiveFloat | None = None
+    schedule: list[ScheduleSpec] = []
 
 
 class ReplicaSpec(Spec, frozen=True, kw_only=True):
@@ -47,6 +60,22 @@ class ReplicaSpec(Spec, frozen=True, kw_only=True):
     """The size of the engine's prefix cache."""
 
 
+class MachineTypeSpec(Spec, frozen=True, kw_only=True):
+    capacity: Annotated[float, msgspec.Meta(ge=1e-3, le=1e3)]
+    """Multiplies the replica's streams, prefill rate and memory, and the prices that a region omits."""
+    tokens_per_s: TokenRate | None = None
+
+
+class OverflowSpec(Spec, frozen=True, kw_only=True):
+    """A hosted endpoint of the same model."""
+
+    max_streams: PositiveCount
+    price_ratio: PositiveFloat
+    """A stream's price over its share of an on-demand replica."""
+    geography: Name | None = None
+    """None: that of the first region."""
+
+
 class CloudSpec(Spec, frozen=True, kw_only=True):
     notice_s: NonNegativeFloat
     reclaim_spread_s: NonNegativeFloat
@@ -59,10 +88,27 @@ class CloudSpec(Spec, frozen=True, kw_only=True):
     lost_reply_rate: Share = 0.0
 
 
-class ZoneSpec(Spec, frozen=True, kw_only=True):
+class PoolSpec(Spec, frozen=True, kw_only=True):
     spot_capacity: NonNegativeCount
     trace: str | None = None
     trace_offset_s: NonNegativeFloat = 0.0
+
+
+class ZoneSpec(PoolSpec, frozen=True, kw_only=True):
+    """Its own keys describe the default type."""
+
+    machine_types: dict[Name, PoolSpec] = {}
+
+    def get_pools(self) -> dict[str, PoolSpec]:
+        return {DEFAULT_MACHINE_TYPE: self, **self.machine_types}
+
+
+class PriceSpec(Spec, frozen=True, kw_only=True):
+    """Of one type in one region. None: the default type's price at time 0, times the type's capacity."""
+
+    spot_price: PositiveFloat | None = None
+    on_demand_price: PositiveFloat | None = None
+    spot_price_changes: PriceSteps = []
 
 
 class RegionSpec(CloudSpec, frozen=True, kw_only=True):
@@ -71,6 +117,15 @@ class RegionSpec(CloudSpec, frozen=True, kw_only=True):
     cloud: Name
     geography: Name
     zones: dict[Name, ZoneSpec]
+    spot_price_changes: PriceSteps = []
+    machine_types: dict[Name, PriceSpec] = {}
+    reserved_capacity: NonNegativeCount = 0
+    """Machines of the default type, billed at spot_price for the whole run."""
+
+    def list_machine_types(self) -> list[str]:
+        """Return the types that the region or one of its zones names, the default type first."""
+        names = [name for zone in self.zones.values() for name in zone.get_pools()]
+        return list(dict.fromkeys([*names, *self.machine_types]))
 
 
 class TrafficSpec(Spec, frozen=True, kw_only=True):
@@ -143,6 +198,8 @@ class Scenario(Spec, frozen=True, kw_only=True):
     duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]
     service: ServiceSpec
     replica: ReplicaSpec
+    machine_types: dict[Name, MachineTypeSpec] = {}
+    overflow: OverflowSpec | None = None
     clouds: dict[Name, CloudSpec]
     regions: dict[Name, RegionSpec]
     round_trip_ms: dict[Name, dict[Name, NonNegativeFloat]] = {}

@@ -10,7 +10,7 @@ import msgspec
 
 from spotmesh.config.base import NonNegativeFloat
 from spotmesh.config.document import convert_document, read_document
-from spotmesh.sim.scenario.schema import ZoneSpec
+from spotmesh.sim.scenario.schema import PoolSpec
 
 
 class TraceMetadata(msgspec.Struct, frozen=True):
@@ -26,7 +26,7 @@ def load_trace(path: str) -> Trace:
     return convert_document(read_document(Path(path), is_json=True), Trace, path)
 
 
-def iterate_capacity_changes(zone: ZoneSpec) -> Iterator[tuple[float, int]]:
+def iterate_capacity_changes(zone: PoolSpec) -> Iterator[tuple[float, int]]:
     """Yield (time_s, spot capacity) at time 0 and at each change. A trace wraps, so this may not end."""
     if zone.trace is None:
         yield 0.0, zone.spot_capacity
