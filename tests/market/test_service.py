@@ -12,7 +12,7 @@ import pytest
 from spotmesh.config.base import ConfigError
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
-from spotmesh.providers.base import UnknownOutcomeError
+from spotmesh.providers.base import LaunchRequest, UnknownOutcomeError
 from spotmesh.providers.market import MarketMachine, create_cloud_provider, discover_local_machine
 from spotmesh.providers.market.client import MarketProvider
 from spotmesh.runtime.credentials import Credentials
@@ -25,7 +25,7 @@ RECLAIM = {"at_s": 0, "type": "reclaim", "targets": ["all"], "fraction": 1, "ove
 
 
 async def launch_local_machine(market, power_off=lambda: None):
-    identity = (await market.create_provider().launch_machine("slot-1", SPOT, "1")).identity
+    identity = (await market.create_provider().launch_machine(LaunchRequest("slot-1", SPOT, "1"))).identity
     return MarketMachine(market.address, identity, "127.0.0.1:0", market.credentials, power_off)
 
 
@@ -69,9 +69,9 @@ async def test_audit_log_records_launch_notice_and_kill_of_a_reclaimed_machine(t
 async def test_only_machines_launched_before_time_zero_skip_the_load(tmp_path):
     async with run_market(tmp_path) as market:
         provider = market.create_provider()
-        await provider.launch_machine("early", SPOT, "1")
+        await provider.launch_machine(LaunchRequest("early", SPOT, "1"))
         market.start_events()
-        await provider.launch_machine("late", SPOT, "1")
+        await provider.launch_machine(LaunchRequest("late", SPOT, "1"))
         assert list(market.load_times_s.values()) == [0, 100]
 
 
@@ -109,7 +109,7 @@ async def test_stopping_the_market_stops_its_machines(tmp_path):
 async def test_lost_reply_keeps_the_caller_waiting_while_the_machine_runs(tmp_path):
     async with run_market(tmp_path, {"clouds.aws.lost_reply_rate": 1}) as market:
         with pytest.raises(UnknownOutcomeError, match="timeout"):
-            await market.create_provider(timeout_s=1).launch_machine("slot-1", SPOT, "1")
+            await market.create_provider(timeout_s=1).launch_machine(LaunchRequest("slot-1", SPOT, "1"))
         await wait_until(lambda: market.load_times_s)
         assert market.read_audit_events("call")[0]["is_reply_lost"]
 
@@ -134,7 +134,7 @@ async def test_wrong_cluster_token_launches_nothing(tmp_path):
     async with run_market(tmp_path) as market:
         market.providers.append(MarketProvider(market.address, "chat", Credentials(b"wrong")))
         with pytest.raises(UnknownOutcomeError, match="unauthorized"):
-            await market.providers[0].launch_machine("slot-1", SPOT, "1")
+            await market.providers[0].launch_machine(LaunchRequest("slot-1", SPOT, "1"))
         assert not market.load_times_s
 
 
@@ -165,7 +165,7 @@ async def test_market_command_runs_real_replicas_that_end_with_it(tmp_path, sign
         try:
             await wait_until(lambda: audit_file.exists() and audit_file.read_text())
             for slot_id in ("kept", "terminated"):
-                machine = await provider.launch_machine(slot_id, SPOT, "1")
+                machine = await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
             events = map(json.loads, audit_file.read_text().splitlines())
             kept, terminated = (psutil.Process(item["pid"]) for item in events if item["event"] == "launch")
             await wait_until(lambda: len(list(tmp_path.glob("engines/*"))) == 2)

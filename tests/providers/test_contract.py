@@ -11,6 +11,7 @@ from spotmesh.protocol.slots import Offering
 from spotmesh.providers.base import (
     InsufficientCapacityError,
     LaunchRefusedError,
+    LaunchRequest,
     ProviderError,
     ThrottledError,
     UnknownOutcomeError,
@@ -82,15 +83,15 @@ async def list_identities(provider):
 
 @pytest.mark.parametrize("offering", [SPOT, ON_DEMAND], ids=["spot", "on-demand"])
 async def test_another_controller_lists_a_machine_with_its_whole_identity(cloud, slot_id, offering):
-    machine = await cloud.create_provider().launch_machine(slot_id, offering, "r7")
+    machine = await cloud.create_provider().launch_machine(LaunchRequest(slot_id, offering, "r7"))
     assert machine.identity == MachineIdentity(slot_id, machine.identity.machine_id, offering, "r7")
     assert await list_identities(cloud.create_provider()) == [machine.identity]
 
 
 async def test_launch_repeated_after_a_controller_crash_returns_the_first_machine(cloud, slot_id):
-    first = await cloud.create_provider().launch_machine(slot_id, SPOT, "1")
+    first = await cloud.create_provider().launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     provider = cloud.create_provider()
-    assert (await provider.launch_machine(slot_id, SPOT, "1")).identity == first.identity
+    assert (await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))).identity == first.identity
     assert await list_identities(provider) == [first.identity]
 
 
@@ -98,37 +99,48 @@ async def test_lost_reply_is_an_unknown_outcome_that_a_replay_resolves(cloud, sl
     provider = cloud.create_provider()
     with pytest.MonkeyPatch.context() as patch, pytest.raises(UnknownOutcomeError):
         cloud.inject_fault(patch, "lost_reply")
-        await provider.launch_machine(slot_id, SPOT, "1")
+        await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     identities = await list_identities(provider)
-    assert identities == [(await provider.launch_machine(slot_id, SPOT, "1")).identity]
+    assert identities == [(await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))).identity]
     assert await list_identities(provider) == identities
 
 
 async def test_token_with_other_parameters_never_launches_and_is_not_called_a_refusal(cloud, slot_id):
     provider = cloud.create_provider()
-    first = await provider.launch_machine(slot_id, SPOT, "1")
-    [outcome] = await asyncio.gather(provider.launch_machine(slot_id, ON_DEMAND, "1"), return_exceptions=True)
+    first = await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
+    [outcome] = await asyncio.gather(
+        provider.launch_machine(LaunchRequest(slot_id, ON_DEMAND, "1")), return_exceptions=True
+    )
     assert isinstance(outcome, UnknownOutcomeError) or outcome.identity == first.identity
     assert await list_identities(provider) == [first.identity]
 
 
 async def test_terminated_machine_is_listed_as_terminated_and_is_never_launched_again(cloud, slot_id):
     provider = cloud.create_provider()
-    identity = (await provider.launch_machine(slot_id, SPOT, "1")).identity
+    identity = (await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))).identity
     await provider.terminate_machine(identity.machine_id)
     assert await provider.terminate_machine(identity.machine_id)
-    await provider.launch_machine(slot_id, SPOT, "1")
+    await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     assert [(item.identity, item.is_terminated) for item in await provider.list_machines()] == [
         (identity, True)
     ]
 
 
+async def test_lookup_shows_a_machine_until_it_is_terminated(cloud, slot_id):
+    provider = cloud.create_provider()
+    identity = (await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))).identity
+    machine = await provider.get_machine(identity)
+    assert (machine.identity, machine.is_terminated) == (identity, False)
+    await provider.terminate_machine(identity.machine_id)
+    assert (await provider.get_machine(identity)).is_terminated
+
+
 async def test_listing_has_every_page_and_no_machine_of_another_service(cloud, slot_id):
     provider = cloud.create_provider()
-    await cloud.create_provider("other").launch_machine(slot_id, SPOT, "1")
+    await cloud.create_provider("other").launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     slot_ids = [f"{slot_id}-{index}" for index in range(2 * PAGE_SIZE + 1)]
     for item in slot_ids:
-        await provider.launch_machine(item, SPOT, "1")
+        await provider.launch_machine(LaunchRequest(item, SPOT, "1"))
     assert sorted(identity.slot_id for identity in await list_identities(provider)) == sorted(slot_ids)
 
 
@@ -140,15 +152,15 @@ async def test_failed_launch_has_its_own_error_type_and_may_succeed_later(cloud,
     provider = cloud.create_provider()
     with pytest.MonkeyPatch.context() as patch, pytest.raises(error_type):
         cloud.inject_fault(patch, fault)
-        await provider.launch_machine(slot_id, SPOT, "1")
+        await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     assert await list_identities(provider) == []
-    assert (await provider.launch_machine(slot_id, SPOT, "1")).identity.slot_id == slot_id
+    assert (await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))).identity.slot_id == slot_id
 
 
 @pytest.mark.parametrize("fault", ["throttling", "error", "lost_reply"])
 async def test_failed_calls_never_look_like_an_empty_listing_or_a_termination(cloud, slot_id, fault):
     provider = cloud.create_provider()
-    machine = await provider.launch_machine(slot_id, SPOT, "1")
+    machine = await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     with pytest.MonkeyPatch.context() as patch:
         cloud.inject_fault(patch, fault)
         with pytest.raises(ProviderError):
@@ -159,7 +171,9 @@ async def test_failed_calls_never_look_like_an_empty_listing_or_a_termination(cl
 
 async def test_unknown_zone_is_refused(cloud, slot_id):
     with pytest.raises(LaunchRefusedError, match="nowhere"):
-        await cloud.create_provider().launch_machine(slot_id, Offering("east", "nowhere", "spot"), "1")
+        await cloud.create_provider().launch_machine(
+            LaunchRequest(slot_id, Offering("east", "nowhere", "spot"), "1")
+        )
 
 
 @pytest.mark.parametrize("name", ["market", "ec2"])

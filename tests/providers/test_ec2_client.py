@@ -10,6 +10,7 @@ from spotmesh.providers.base import (
     IncompleteListingError,
     InsufficientCapacityError,
     LaunchRefusedError,
+    LaunchRequest,
     QuotaExceededError,
     RequestDeniedError,
     ThrottledError,
@@ -24,7 +25,7 @@ SPOT = Offering("east", ZONE, "spot")
 
 
 async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_settings(ec2):
-    await ec2.create_provider().launch_machine("slot-1", SPOT, "r2")
+    await ec2.create_provider().launch_machine(LaunchRequest("slot-1", SPOT, "r2"))
     [request] = ec2.requests
     expected = {
         "ClientToken": "slot-1",
@@ -65,7 +66,7 @@ async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_sett
 async def test_error_is_typed_and_the_sdk_sends_exactly_one_request(ec2, status, code, error_type):
     ec2.errors["RunInstances"] = status, code
     with pytest.raises(error_type) as caught:
-        await ec2.create_provider().launch_machine("slot-1", SPOT, "1")
+        await ec2.create_provider().launch_machine(LaunchRequest("slot-1", SPOT, "1"))
     assert caught.type is error_type
     assert len(ec2.requests) == 1
 
@@ -79,16 +80,16 @@ async def test_regions_that_share_an_aws_region_list_only_their_own_instances(ec
     ec2.providers += [create_cloud_provider(shared_config, region) for region in ("east", "other")]
     ec2.providers.append(create_cloud_provider(config, "east"))
     east, other, east_without_sibling = ec2.providers
-    await other.launch_machine(uuid.uuid4().hex, replace(SPOT, region="other"), "1")
+    await other.launch_machine(LaunchRequest(uuid.uuid4().hex, replace(SPOT, region="other"), "1"))
     assert [len(await item.list_machines()) for item in (east, other, east_without_sibling)] == [0, 1, 1]
 
 
 async def test_replay_for_a_terminated_instance_returns_that_instance(ec2):
     provider, slot_id = ec2.create_provider(), uuid.uuid4().hex
-    identity = (await provider.launch_machine(slot_id, SPOT, "1")).identity
+    identity = (await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))).identity
     await provider.terminate_machine(identity.machine_id)
     ec2.errors["RunInstances"] = 400, "IdempotentInstanceTerminated"
-    machine = await provider.launch_machine(slot_id, SPOT, "1")
+    machine = await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     assert (machine.identity, machine.is_terminated) == (identity, True)
 
 
@@ -96,10 +97,10 @@ async def test_bound_token_without_an_instance_is_refused_only_after_the_consist
     provider, slot_id = ec2.create_provider(), uuid.uuid4().hex
     ec2.errors["RunInstances"] = 400, "IdempotentParameterMismatch"
     with pytest.raises(UnknownOutcomeError):
-        await provider.launch_machine(slot_id, SPOT, "1")
+        await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
     ec2.now += CONSISTENCY_TIMEOUT_S
     with pytest.raises(LaunchRefusedError):
-        await provider.launch_machine(slot_id, SPOT, "1")
+        await provider.launch_machine(LaunchRequest(slot_id, SPOT, "1"))
 
 
 async def test_instance_that_is_not_found_counts_as_gone_only_after_the_consistency_timeout(ec2):
@@ -111,7 +112,9 @@ async def test_instance_that_is_not_found_counts_as_gone_only_after_the_consiste
 
 async def test_denied_termination_counts_as_gone_only_if_the_instance_is(ec2):
     provider = ec2.create_provider()
-    machine_id = (await provider.launch_machine(uuid.uuid4().hex, SPOT, "1")).identity.machine_id
+    machine_id = (
+        await provider.launch_machine(LaunchRequest(uuid.uuid4().hex, SPOT, "1"))
+    ).identity.machine_id
     ec2.errors["TerminateInstances"] = 403, "UnauthorizedOperation"
     with pytest.raises(RequestDeniedError):
         await provider.terminate_machine(machine_id)
@@ -123,7 +126,9 @@ async def test_denied_termination_counts_as_gone_only_if_the_instance_is(ec2):
 @pytest.mark.parametrize("code", ["Client.InvalidKMSKey.InvalidState", "Server.SpotInstanceTermination"])
 async def test_instance_that_is_shutting_down_is_gone_with_ec2s_reason(ec2, code):
     provider = ec2.create_provider()
-    machine_id = (await provider.launch_machine(uuid.uuid4().hex, SPOT, "1")).identity.machine_id
+    machine_id = (
+        await provider.launch_machine(LaunchRequest(uuid.uuid4().hex, SPOT, "1"))
+    ).identity.machine_id
     assert await provider.terminate_machine(machine_id)
     ec2.body_replacements = {
         b">terminated<": b">shutting-down<",
@@ -137,7 +142,7 @@ async def test_instance_that_is_shutting_down_is_gone_with_ec2s_reason(ec2, code
 async def test_outage_of_one_zone_leaves_the_others_listed(ec2):
     ec2.options = replace(ec2.options, subnet_ids=ec2.options.subnet_ids | {"us-east-1b": "subnet-2"})
     provider = ec2.create_provider()
-    identity = (await provider.launch_machine(uuid.uuid4().hex, SPOT, "1")).identity
+    identity = (await provider.launch_machine(LaunchRequest(uuid.uuid4().hex, SPOT, "1"))).identity
     ec2.failing_zone = "us-east-1b"
     with pytest.raises(IncompleteListingError, match="cannot list us-east-1b") as caught:
         await provider.list_machines()
@@ -147,7 +152,7 @@ async def test_outage_of_one_zone_leaves_the_others_listed(ec2):
 async def test_unreachable_endpoint_is_an_unknown_outcome(tmp_path):
     provider = create_cloud_provider(load_ec2_config(tmp_path), "east")
     with pytest.raises(UnknownOutcomeError, match=r"127\.0\.0\.1:1"):
-        await provider.launch_machine("slot-1", SPOT, "1")
+        await provider.launch_machine(LaunchRequest("slot-1", SPOT, "1"))
     await provider.close()
 
 

@@ -41,13 +41,38 @@ class UnknownOutcomeError(ProviderError):
     """The call may have taken effect. Repeat it unchanged."""
 
 
+class LaunchNotFoundError(UnknownOutcomeError):
+    """A replay created nothing, and a consistent read found no machine. A call in flight may yet arrive."""
+
+
+class LaunchRequest(msgspec.Struct, frozen=True):
+    slot_id: str
+    offering: Offering
+    revision: str
+    created_at: float = 0.0
+    """When the slot was created, in Unix time. It may differ between replays by the controllers' skew."""
+    is_replay: bool = False
+    """An earlier call for this slot, by any controller, may have created a machine or may still create one.
+
+    Of all calls for a slot without this flag, only the last can have an effect. So a provider that only looks
+    the machine up on a replay never launches a slot twice, even if its cloud has no idempotency token.
+    """
+
+
 class Machine(msgspec.Struct, frozen=True):
     identity: MachineIdentity
+    """machine_id is never reused, so it must include more than a name."""
     launched_at: float
     is_terminated: bool = False
     """The machine can never serve again, and its billing has ended."""
     failure: str | None = None
     """The cloud's reason, if it ended the machine because of an error and not to reclaim it."""
+    is_provisioning: bool = False
+    """The cloud has accepted the launch and may still refuse it. The provider bounds this phase."""
+    is_stopped: bool = False
+    """The machine will not serve, but exists and may be billed. The leader terminates it."""
+    refusal: LaunchRefusedError | RequestDeniedError | None = None
+    """With is_stopped or is_terminated: why the cloud refused a launch that it had accepted."""
 
 
 class IncompleteListingError(ProviderError):
@@ -61,14 +86,17 @@ class IncompleteListingError(ProviderError):
 class CloudProvider(Protocol):
     """One region's API, for one service. Only a listing's pages are retried. Each call has a timeout."""
 
-    async def launch_machine(self, slot_id: str, offering: Offering, revision: str) -> Machine:
-        """Launch one machine. slot_id is its idempotency token and, with service and revision, a tag."""
+    async def launch_machine(self, request: LaunchRequest) -> Machine:
+        """Launch the slot's only machine, tagged with service, slot and revision. Does not await its boot."""
 
     async def list_machines(self) -> list[Machine]:
-        """Return all pages of this service's machines, recently terminated ones included. May be stale."""
+        """Return all pages of this service's machines. May be stale, and may omit terminated ones."""
+
+    async def get_machine(self, identity: MachineIdentity) -> Machine:
+        """Look up a launched machine that a listing omits. is_terminated needs the cloud's confirmation."""
 
     async def terminate_machine(self, machine_id: str) -> bool:
-        """Request termination, and return True if the cloud confirms that the machine is gone."""
+        """Request termination. Return True if the cloud confirms that the machine and its disks are gone."""
 
     async def close(self) -> None: ...
 

@@ -3,8 +3,8 @@
 import contextlib
 from collections.abc import Iterator
 
-from spotmesh.protocol.slots import Offering
-from spotmesh.providers.base import CloudProvider, Machine, ProviderError, UnknownOutcomeError
+from spotmesh.protocol.control import MachineIdentity
+from spotmesh.providers.base import CloudProvider, LaunchRequest, Machine, ProviderError, UnknownOutcomeError
 
 
 class GuardedProvider:
@@ -13,13 +13,17 @@ class GuardedProvider:
     def __init__(self, provider: CloudProvider) -> None:
         self._provider = provider
 
-    async def launch_machine(self, slot_id: str, offering: Offering, revision: str) -> Machine:
+    async def launch_machine(self, request: LaunchRequest) -> Machine:
         with _convert_errors():
-            return await self._provider.launch_machine(slot_id, offering, revision)
+            return await self._provider.launch_machine(request)
 
     async def list_machines(self) -> list[Machine]:
         with _convert_errors():
             return await self._provider.list_machines()
+
+    async def get_machine(self, identity: MachineIdentity) -> Machine:
+        with _convert_errors():
+            return await self._provider.get_machine(identity)
 
     async def terminate_machine(self, machine_id: str) -> bool:
         with _convert_errors():

@@ -31,11 +31,11 @@ def set_zones(config, region, zones):
 def fail_zone(monkeypatch, zone, error, success_delay_s=0.0):
     launch_machine = MarketClient.launch_machine
 
-    async def launch_outside_zone(client, slot_id, offering, revision):
-        await asyncio.sleep(0.01 if offering.zone == zone else success_delay_s)
-        if offering.zone == zone:
+    async def launch_outside_zone(client, request):
+        await asyncio.sleep(0.01 if request.offering.zone == zone else success_delay_s)
+        if request.offering.zone == zone:
             raise error
-        return await launch_machine(client, slot_id, offering, revision)
+        return await launch_machine(client, request)
 
     monkeypatch.setattr(MarketClient, "launch_machine", launch_outside_zone)
 

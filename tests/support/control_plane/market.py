@@ -96,8 +96,13 @@ class FakeMarket:
         self._token_parameters = {}
         self._machines_by_token = {}
 
-    def launch_machine(self, slot_id, offering, revision):
-        now = self._world.now
+    def launch_machine(self, request):
+        now, slot_id, offering, revision = (
+            self._world.now,
+            request.slot_id,
+            request.offering,
+            request.revision,
+        )
         self._call_tokens = min(
             self._call_tokens + (now - self._refilled_at) * self.calls_per_s, self.call_burst
         )
@@ -147,6 +152,12 @@ class FakeMarket:
                 if machine.launched_at <= visible_at < machine.terminated_at + LISTING_RETENTION_S
             ]
         )
+
+    def get_machine(self, identity):
+        machine = next((item for item in self.machines if item.identity == identity), None)
+        if machine is None:
+            return Machine(identity, 0.0, is_terminated=True)
+        return Machine(identity, machine.launched_at, not machine.is_running, machine.failure)
 
     def terminate_machine(self, machine_id):
         self._world.checker.check_termination(machine_id)
@@ -219,8 +230,11 @@ class MarketClient:
         self._region = region
         self._controller = controller
 
-    async def launch_machine(self, slot_id, offering, revision):
-        return await self._call("launch", self._market.launch_machine, slot_id, offering, revision)
+    async def launch_machine(self, request):
+        return await self._call("launch", self._market.launch_machine, request)
+
+    async def get_machine(self, identity):
+        return await self._call("list", self._market.get_machine, identity)
 
     async def list_machines(self):
         return await self._call("list", self._market.list_machines)

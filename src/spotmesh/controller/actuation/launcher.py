@@ -25,6 +25,7 @@ from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 from spotmesh.providers.base import (
     InsufficientCapacityError,
     LaunchRefusedError,
+    LaunchRequest,
     ProviderError,
     QuotaExceededError,
     RequestDeniedError,
@@ -209,9 +210,7 @@ class Launcher:
         while await pacer.wait_for_turn(lambda: self._is_call_needed(pending)):
             sent_at = self._observer.get_time()
             try:
-                machine = await market.provider.launch_machine(
-                    record.slot_id, record.offering, record.revision
-                )
+                machine = await market.provider.launch_machine(self._create_request(pending))
             except ThrottledError as error:
                 pacer.record_throttled(sent_at)
                 if sent_at - pacer.throttled_since >= UNRESOLVED_TIMEOUT_S or (
@@ -240,6 +239,16 @@ class Launcher:
                     self._close_slot(record.slot_id)
             return
         self._close_if_excluded(pending)
+
+    def _create_request(self, pending: _PendingLaunch) -> LaunchRequest:
+        record = pending.record
+        return LaunchRequest(
+            record.slot_id,
+            record.offering,
+            record.revision,
+            record.created_at,
+            is_replay=pending.uncertain_at is not None,
+        )
 
     def _close_if_excluded(self, pending: _PendingLaunch) -> None:
         now, record = self._observer.get_time(), pending.record

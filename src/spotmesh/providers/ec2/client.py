@@ -18,6 +18,7 @@ from spotmesh.protocol.slots import CapacityType, Offering
 from spotmesh.providers.base import (
     IncompleteListingError,
     LaunchRefusedError,
+    LaunchRequest,
     Machine,
     ProviderError,
     RequestDeniedError,
@@ -76,10 +77,11 @@ class Ec2Provider:
         self._client_lock = threading.Lock()
         self._absent_since: dict[str, float] = {}
 
-    async def launch_machine(self, slot_id: str, offering: Offering, revision: str) -> Machine:
+    async def launch_machine(self, request: LaunchRequest) -> Machine:
+        slot_id, offering = request.slot_id, request.offering
         if offering.zone not in self._options.subnet_ids:
             raise LaunchRefusedError(f"subnet_ids has no subnet for zone {offering.zone}")
-        tags = create_tags(self._service_name, slot_id, revision) | {REGION_TAG: self._region}
+        tags = create_tags(self._service_name, slot_id, request.revision) | {REGION_TAG: self._region}
         try:
             response = await self._call("run_instances", self._create_launch_request(slot_id, offering, tags))
         except UnknownOutcomeError as error:
@@ -97,6 +99,15 @@ class Ec2Provider:
             if len(self._options.subnet_ids) == 1:
                 raise
             raise await self._list_by_zone(filters, error) from None
+
+    async def get_machine(self, identity: MachineIdentity) -> Machine:
+        machine_id = identity.machine_id
+        if machines := await self._describe_machines({"instance-id": machine_id}):
+            self._absent_since.pop(machine_id, None)
+            return machines[0]
+        if self._confirm_absence(machine_id):
+            return Machine(identity, 0.0, is_terminated=True)
+        raise UnknownOutcomeError(f"EC2 does not show the instance {machine_id}")
 
     async def terminate_machine(self, machine_id: str) -> bool:
         try:

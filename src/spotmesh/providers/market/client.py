@@ -7,10 +7,11 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from spotmesh.protocol.slots import Offering
+from spotmesh.protocol.control import MachineIdentity
 from spotmesh.providers.base import (
     InsufficientCapacityError,
     LaunchRefusedError,
+    LaunchRequest,
     Machine,
     ProviderError,
     ThrottledError,
@@ -19,10 +20,10 @@ from spotmesh.providers.base import (
 from spotmesh.providers.market.api import (
     MACHINES_PATH,
     ErrorReply,
-    LaunchRequest,
     MachineDescription,
     MachinePage,
 )
+from spotmesh.providers.market.api import LaunchRequest as LaunchBody
 from spotmesh.providers.paging import Page, fetch_all_pages
 from spotmesh.providers.tags import SERVICE_TAG, create_tags
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, Credentials
@@ -50,9 +51,10 @@ class MarketProvider:
         self._timeout_s = timeout_s
         self._session: aiohttp.ClientSession | None = None
 
-    async def launch_machine(self, slot_id: str, offering: Offering, revision: str) -> Machine:
-        request = LaunchRequest(slot_id, offering, create_tags(self._service_name, slot_id, revision))
-        description = await self._call("POST", "", MachineDescription, body=msgspec.json.encode(request))
+    async def launch_machine(self, request: LaunchRequest) -> Machine:
+        tags = create_tags(self._service_name, request.slot_id, request.revision)
+        body = msgspec.json.encode(LaunchBody(request.slot_id, request.offering, tags))
+        description = await self._call("POST", "", MachineDescription, body=body)
         return description.to_machine()
 
     async def list_machines(self) -> list[Machine]:
@@ -62,6 +64,10 @@ class MarketProvider:
             return [description.to_machine() for description in page.machines], page.next_page_token
 
         return await fetch_all_pages(fetch_page)
+
+    async def get_machine(self, identity: MachineIdentity) -> Machine:
+        page = await self._call("GET", f"/{quote(identity.machine_id, safe='')}", MachinePage)
+        return page.machines[0].to_machine() if page.machines else Machine(identity, 0.0, is_terminated=True)
 
     async def terminate_machine(self, machine_id: str) -> bool:
         return await self._call("POST", f"/{quote(machine_id, safe='')}/terminate", bool)

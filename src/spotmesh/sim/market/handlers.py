@@ -67,6 +67,7 @@ class MarketApi:
             [
                 web.post(MACHINES_PATH, self._launch_machine),
                 web.get(MACHINES_PATH, self._list_machines),
+                web.get(MACHINES_PATH + "/{machine_id}", self._get_machine),
                 web.post(MACHINES_PATH + "/{machine_id}/terminate", self._terminate_machine),
                 web.get(METADATA_PATH + "/{machine_id}", self._get_identity),
                 web.get(METADATA_PATH + "/{machine_id}/notice", self._get_notice),
@@ -117,6 +118,17 @@ class MarketApi:
             return MachinePage(page, page[-1].machine_id if len(matches) > PAGE_SIZE else None)
 
         return await self._serve_call(request, "list", list_page, None, {})
+
+    async def _get_machine(self, request: web.Request) -> web.Response:
+        """Reply with a page that has the machine, or is empty for an ID that never existed."""
+        machine_id = request.match_info["machine_id"]
+
+        def describe_machine(now: float) -> MachinePage:
+            machine = self._model.get_machine(now, machine_id)
+            machines = [_describe_machine(machine, machine.terminated_at is not None)] if machine else []
+            return MachinePage(machines, None)
+
+        return await self._serve_call(request, "get", describe_machine, None, {"machine_id": machine_id})
 
     async def _terminate_machine(self, request: web.Request) -> web.Response:
         """Reply with whether the machine is gone, which also holds for an ID that never existed."""

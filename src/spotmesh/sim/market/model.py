@@ -144,10 +144,15 @@ class RegionMarket:
             self._call_at(machine.ready_at, partial(self._finish_load, machine))
         return machine
 
-    def terminate_machine(self, now: float, machine_id: str) -> None:
-        """The API call: metered, and subject to outages. An unknown or terminated ID is not an error."""
+    def get_machine(self, now: float, machine_id: str) -> MarketMachine | None:
+        """The API call: metered, and subject to outages, but not to list_delay_s."""
         machine = self.machines.get(machine_id)
         self._admit_call(now, self._other_bucket, machine.offering.zone if machine else None)
+        return machine
+
+    def terminate_machine(self, now: float, machine_id: str) -> None:
+        """The API call: metered, and subject to outages. An unknown or terminated ID is not an error."""
+        self.get_machine(now, machine_id)
         self.end_machine(now, machine_id, "api")
 
     def end_machine(self, now: float, machine_id: str, cause: TerminationCause) -> None:
