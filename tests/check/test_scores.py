@@ -2,6 +2,7 @@ import json
 
 import pytest
 import typer
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from spotmesh.cli.check import register_commands
@@ -219,3 +220,26 @@ def test_check_command_writes_the_report_and_the_timeline(run, end_s, exit_code,
     assert all(report[key] is not None for key in fixed_keys.split())
     assert report["promises"]["fast_refusal"] is (exit_code == 0)
     assert run.directory.timeline_file.read_bytes().startswith(b"\x89PNG")
+
+
+def test_score_from_s_leaves_earlier_requests_and_cost_out_of_the_scores_but_not_the_promises(run):
+    run.scenario = replace(run.scenario, score_from_s=300)
+    run.add_refusal(due_s=299.0, end_s=0.5)
+    run.add_refusal(due_s=300.0)
+    run.add_attempt(due_s=301.0, cached_tokens=80)
+    report = run.check()
+    assert (report.requests, report.bad_requests, report.refused_with_room_per_million) == (2, 1, 500_000)
+    assert [item.cumulative_bad_per_million for item in report.windows[29:31]] == [None, 500_000]
+    assert report.windows[29].bad_requests == 1
+    assert report.reported_cached_token_share == 0.8
+    assert report.bill == pytest.approx(6 * 10 * 100 / 3600)
+    assert report.relative_cost == pytest.approx(6 * 10 / (4 * 30))
+    assert not report.promises["fast_refusal"]
+
+
+def test_refusal_has_no_room_when_kv_memory_is_short(run):
+    run.scenario = create_scenario(replica={"kv_tokens": 20})
+    run.add_refusal(due_s=200.0, prompt_tokens=110)
+    report = run.check()
+    assert report.refused_with_room_per_million == 0
+    assert report.windows[20].offered_replicas == pytest.approx(1.2 * 125 / 20 / 10)

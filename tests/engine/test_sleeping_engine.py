@@ -280,3 +280,50 @@ def test_failed_load_never_ends(tmp_path):
 def test_engine_does_not_import_numpy():
     code = "import sys, spotmesh.sim.engine; sys.exit('numpy' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+@pytest.mark.parametrize(("token_count", "limit"), [(1, 50), (9, 50), (9, 9), (9, 4)])
+@pytest.mark.parametrize("kind", KINDS)
+def test_hidden_length_ends_the_answer_also_after_a_resume(replica, kind, token_count, limit):
+    expected_count = min(token_count, limit)
+    revealed = replica.start(KINDS[kind] | {"max_tokens": expected_count})
+    length = {"token_count": token_count, "prompt_bytes": 4}
+    body = KINDS[kind] | {"max_tokens": limit, "simulated_answer": length}
+    uncut = replica.start(body)
+    replica.advance(2)
+    finish_reason = "tool_calls" if kind == "tools" else "stop" if token_count < limit else "length"
+    for count in range(len(uncut.outputs) + 1):
+        resumed = replica.start(body, uncut, count)
+        replica.advance(2)
+        assert resumed.message == uncut.message == revealed.message
+        assert resumed.ending == uncut.ending == (finish_reason, 1, expected_count)
+
+
+def test_requests_wait_in_order_for_kv_memory_and_running_streams_grow_past_it(replica):
+    engine = replica.engine
+    engine.kv_capacity_tokens = 120
+    first, cancelled, large, small = (
+        replica.start({"prompt": f"{prompt_tokens:4}" * prompt_tokens, "max_tokens": 31})
+        for prompt_tokens in (100, 110, 50, 1)
+    )
+    assert (engine.kv_used_tokens, engine.waiting_count) == (100, 3)
+    replica.call(engine.cancel, cancelled)
+    replica.advance(1.28)
+    assert (engine.kv_used_tokens, engine.waiting_count) == (130, 2)
+    replica.advance(3)
+    assert first.token_times[-1] == pytest.approx(1.3, abs=0.003)
+    assert [large.token_times[0], small.token_times[0]] == pytest.approx([1.55, 1.551], abs=0.003)
+    assert (engine.kv_used_tokens, engine.waiting_count, cancelled.token_times) == (0, 0, [])
+    waits_s = [wait_s for kind, _, _, wait_s in replica.read_log()[1] if kind == EngineEvent.KV_WAIT]
+    assert waits_s == pytest.approx([1.3, 1.35], abs=0.003)
+
+
+def test_cancelled_stream_frees_its_kv_memory_at_once(replica):
+    replica.engine.kv_capacity_tokens = 20
+    running = replica.start(KINDS["reasoning"] | {"max_tokens": 100})
+    replica.advance(1)
+    waiting = replica.start({"prompt": "abcd" * 20, "max_tokens": 1})
+    replica.call(replica.engine.cancel, running)
+    assert replica.engine.kv_used_tokens == 20
+    replica.advance(1)
+    assert waiting.ending == ("length", 20, 1)

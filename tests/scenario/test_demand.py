@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from spotmesh.config.base import ConfigError
+from spotmesh.sim.scenario import derive_fleet_config
 from spotmesh.sim.scenario.demand import compute_offered_load, compute_reference_bill, compute_request_rates
 from spotmesh.sim.scenario.lengths import Lengths, load_lengths
 from spotmesh.sim.scenario.schema import TrafficSpec, ZoneSpec
@@ -121,3 +122,40 @@ def test_invalid_trace_is_named(tmp_path, gap_s, data, message):
     (tmp_path / "trace.json").write_text(json.dumps({"metadata": {"gap_seconds": gap_s}, "data": data}))
     with pytest.raises(ConfigError, match=rf"trace\.json: .*{message}"):
         load_trace(str(tmp_path / "trace.json"))
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"traffic.max_output_tokens": 100}, [20, 40, 100, 100]),
+        ({"traffic.max_output_tokens": 65}, [65, 65, 65, 65]),
+        ({"traffic.max_output_tokens": 1000}, [10, 20, 60, 170]),
+        ({"traffic.answer_limit": 100}, [10, 20, 60, 100]),
+    ],
+)
+def test_max_output_tokens_keeps_the_mean_and_answer_limit_only_cuts(tmp_path, changes, expected):
+    scenario = load_with_lengths(tmp_path, HEADER + b"1,10\n1,20\n1,60\n1,170\n", changes)
+    assert load_lengths(scenario).output_tokens == expected
+
+
+def test_max_output_tokens_below_the_mean_is_refused(tmp_path):
+    with pytest.raises(ConfigError, match="max_output_tokens is 19; expected at least the mean length, 20"):
+        load_with_lengths(tmp_path, HEADER + b"1,10\n1,30\n", {"traffic.max_output_tokens": 19})
+
+
+def test_kv_memory_counts_in_the_need_and_in_the_initial_fleet(tmp_path):
+    scenario = load_with_lengths(tmp_path, HEADER + b"100,234", {"replica.kv_tokens": 1000})
+    expected = 100 * (100 * 8 + 234 / 2 * 7.8) / 1000
+    assert np.allclose(compute_offered_load(scenario).needed_replicas, expected)
+    assert derive_fleet_config(scenario).initial_replicas == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("flags", "expected"), [({"fleet_scale": 0.1}, 2), ({"stream_scale": 0.1}, 15)])
+def test_initial_replicas_replaces_the_load_at_time_0(tmp_path, flags, expected):
+    scenario = load_test_scenario(tmp_path, {"service.initial_replicas": 15}, **flags)
+    assert derive_fleet_config(scenario).initial_replicas == expected
+
+
+def test_score_from_s_must_precede_the_end(tmp_path):
+    with pytest.raises(ConfigError, match="score_from_s is 60; expected less than duration_s"):
+        load_test_scenario(tmp_path, {"score_from_s": 60, "duration_s": 60})

@@ -66,7 +66,7 @@ def create_deltas(tokens, kind, tokens_per_event=1):
     return deltas + [{"content": text} for text in second_half]
 
 
-def create_events(prompt, max_tokens, is_chat=True, kind="text", tokens_per_event=1):
+def create_events(prompt, max_tokens, is_chat=True, kind="text", tokens_per_event=1, finish_reason="length"):
     """Return the token events, and the three events of the marker."""
 
     def encode_choice(delta, finish_reason):
@@ -76,7 +76,7 @@ def create_events(prompt, max_tokens, is_chat=True, kind="text", tokens_per_even
     deltas = create_deltas(list(generate_reference_tokens(prompt, max_tokens)), kind, tokens_per_event)
     deltas[0] = {"role": "assistant", **deltas[0]}
     return [encode_choice(delta, None) for delta in deltas], [
-        encode_choice({}, "tool_calls" if kind == "tools" else "length"),
+        encode_choice({}, "tool_calls" if kind == "tools" else finish_reason),
         encode_event({"choices": [], "usage": create_usage(prompt, max_tokens)}),
         DONE_EVENT,
     ]
@@ -96,8 +96,11 @@ class Call:
 
     def create_events(self, tokens_per_event=1):
         is_chat = "messages" in self.body
+        answer = self.body.get("simulated_answer")
+        token_count = answer["token_count"] if answer else self.body["max_tokens"]
+        finish_reason = "stop" if token_count < self.body["max_tokens"] else "length"
         return create_events(
-            self.prompt, self.body["max_tokens"], is_chat, get_kind(self.body), tokens_per_event
+            self.prompt, token_count, is_chat, get_kind(self.body), tokens_per_event, finish_reason
         )
 
     def send_events(self, events):

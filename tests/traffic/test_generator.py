@@ -333,3 +333,13 @@ async def test_cancelled_generator_records_that_it_did_not_finish(directory):
     progress = read_progress(directory)
     assert not progress.is_finished
     assert progress.attempt_count == progress.request_count >= 3
+
+
+@pytest.mark.parametrize(("answer_limit", "token_count"), [(100, 6), (4, 4)])
+async def test_answer_limit_is_the_max_tokens_of_every_request(directory, answer_limit, token_count):
+    async with ScriptedRouter() as router:
+        attempts = await play_traffic(directory, {"east": router.url}, answer_limit=answer_limit)
+    assert get_endings(attempts) == {(Outcome.COMPLETE, Flag.MARKED_COMPLETE, token_count)}
+    for call in router.calls:
+        assert call.body["max_tokens"] == answer_limit
+        assert call.body["simulated_answer"] == {"token_count": token_count, "prompt_bytes": len(call.prompt)}

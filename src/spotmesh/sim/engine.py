@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 from zlib import crc32
 
 from spotmesh.agent.answer.answer import Answer, Ending
@@ -58,6 +58,12 @@ class EngineSpec(Protocol):
     def prefill_tokens_per_s(self) -> float: ...
 
 
+class _WaitingRequest(NamedTuple):
+    stream: EngineStream
+    prompt: bytes
+    arrival_time: float
+
+
 class SleepingEngine:
     """Implements spotmesh.agent.engine.Engine. load_time_s is for the first load; infinity fails it."""
 
@@ -73,7 +79,9 @@ class SleepingEngine:
         load_time_s: float,
         cache_tokens: int = 0,
         withheld: Collection[WithheldOutput] = WITHHELD_OUTPUTS,
+        kv_tokens: int | None = None,
     ) -> None:
+        self.kv_capacity_tokens = kv_tokens
         self._withheld = withheld
         self._spec = spec
         self._cache_tokens = cache_tokens
@@ -84,6 +92,11 @@ class SleepingEngine:
         self._is_closed = False
         self._crashed = asyncio.Event()
         self._streams: dict[Generation, EngineStream] = {}
+        """Running, or in the prefill queue. They hold KV memory."""
+        self._waiting: dict[Generation, _WaitingRequest] = {}
+        """For KV memory, in order of arrival."""
+        self._kv_offset = 0
+        """Added to the count of all generated tokens, this gives kv_used_tokens."""
         self._ending: set[Generation] = set()
         self._prefill = PrefillQueue[EngineStream](spec.prefill_tokens_per_s, cache_tokens)
         self._step = 0
@@ -100,6 +113,16 @@ class SleepingEngine:
     def is_healthy(self) -> bool:
         """Whether the health check answers. A slow or hung engine looks healthy."""
         return self._is_ready and not self._is_overloaded
+
+    @property
+    def kv_used_tokens(self) -> int:
+        """The prompts and the outputs so far of the running streams. It may exceed kv_capacity_tokens."""
+        return self._kv_offset + self._log.token_count
+
+    @property
+    def waiting_count(self) -> int:
+        """Requests that wait for KV memory."""
+        return len(self._waiting)
 
     def set_speed(self, speed: float) -> None:
         """Run at speed times the normal rate. 0 hangs the engine."""
@@ -136,34 +159,64 @@ class SleepingEngine:
                 self._end_soon(generation, partial(answer.finish, Ending("length", 0)))
                 return
             engine_request = parse_engine_request(answer.plan_from_text(), answer.request.is_chat)
+            if count_prompt_tokens(len(engine_request.prompt)) > (self.kv_capacity_tokens or math.inf):
+                raise RequestRejectedError(400, f"The prompt exceeds {self.kv_capacity_tokens} tokens.")
         except (EngineUnavailableError, NotResumableError, RequestRejectedError) as error:
             self._end_soon(generation, partial(end_with_error, generation, error))
             return
+        if not engine_request.phases:
+            self._end_soon(generation, partial(answer.finish, Ending(engine_request.finish_reason, 0)))
+            return
         stream = EngineStream(generation, answer, engine_request, self._log)
-        now = self._get_engine_time()
-        prefill = self._prefill.add_prompt(stream, engine_request.prompt, now)
+        now, wait_s = self._get_engine_time(), 0.0
+        if self._waiting or not self._has_memory(stream):
+            self._waiting[generation] = _WaitingRequest(stream, engine_request.prompt, now)
+        else:
+            wait_s = self._start_prefill(stream, engine_request.prompt, now)
         kind = EngineEvent.RESUME if request.is_resume else EngineEvent.START
-        self._log.write(kind, compute_request_key(request.request_id), prefill.starts_at - now)
-        self._streams[generation] = stream
+        self._log.write(kind, compute_request_key(request.request_id), wait_s)
         self._update_load()
         if len(self._prefill.entries) == 1:
             self._schedule_timer()
 
     def cancel(self, generation: Generation) -> None:
         self._ending.discard(generation)
-        stream = self._streams.pop(generation, None)
-        if stream is not None:
-            stream.remaining_count = 0
-            self._log.write(EngineEvent.CANCEL, compute_request_key(generation.request.request_id))
+        if stream := self._streams.get(generation):
+            self._remove_stream(stream)
             self._prefill.cancel_prompt(stream, self._get_engine_time())
-            self._update_load()
-            self._schedule_timer()
+        elif self._waiting.pop(generation, None) is None:
+            return
+        self._log.write(EngineEvent.CANCEL, compute_request_key(generation.request.request_id))
+        self._start_waiting_requests()
+        self._update_load()
+        self._schedule_timer()
 
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
             self._stop(EngineEvent.STOP)
             self._log.close()
+
+    def _has_memory(self, stream: EngineStream) -> bool:
+        return self.kv_used_tokens + stream.prompt_tokens <= (self.kv_capacity_tokens or math.inf)
+
+    def _start_prefill(self, stream: EngineStream, prompt: bytes, now: float) -> float:
+        """Return the time that the prompt will wait in the prefill queue."""
+        self._streams[stream.generation] = stream
+        self._kv_offset += stream.prompt_tokens
+        return self._prefill.add_prompt(stream, prompt, now).starts_at - now
+
+    def _start_waiting_requests(self) -> None:
+        while self._waiting and self._has_memory((first := next(iter(self._waiting.values()))).stream):
+            generation, now = first.stream.generation, self._get_engine_time()
+            del self._waiting[generation]
+            wait_s = now - first.arrival_time + self._start_prefill(first.stream, first.prompt, now)
+            self._log.write(EngineEvent.KV_WAIT, compute_request_key(generation.request.request_id), wait_s)
+
+    def _remove_stream(self, stream: EngineStream) -> None:
+        del self._streams[stream.generation]
+        self._kv_offset -= stream.prompt_tokens + stream.count_generated_tokens()
+        stream.remaining_count = 0
 
     def _end_soon(self, generation: Generation, end: Callable[[], None]) -> None:
         """Call end() after start() has returned, unless the generation is cancelled first."""
@@ -206,9 +259,8 @@ class SleepingEngine:
             stream = prefill.owner
             if not stream.remaining_count:
                 continue
-            prompt_tokens = count_prompt_tokens(len(prefill.prompt))
-            self._log.add_prompt_tokens(prompt_tokens, prefill.cached_tokens)
-            stream.answer.record_prompt(prompt_tokens, prefill.cached_tokens)
+            self._log.add_prompt_tokens(stream.prompt_tokens, prefill.cached_tokens)
+            stream.answer.record_prompt(stream.prompt_tokens, prefill.cached_tokens)
             self._emit_tokens(stream, 1)
             if not stream.remaining_count:
                 continue
@@ -218,6 +270,7 @@ class SleepingEngine:
             self._due_streams[stream.emitted_step + 1].append(stream)
             if self._next_step == math.inf:
                 self._next_step = first_token_time + self._get_step_interval()
+        self._start_waiting_requests()
         self._update_load()
         self._schedule_timer()
 
@@ -273,11 +326,11 @@ class SleepingEngine:
     def _emit_tokens(self, stream: EngineStream, token_count: int) -> None:
         stream.emit_tokens(token_count)
         if not stream.remaining_count and stream.generation in self._streams:
-            del self._streams[stream.generation]
+            self._remove_stream(stream)
             stream.finish()
 
     def _update_load(self) -> None:
-        load = len(self._streams) / self._spec.rated_streams
+        load = (len(self._streams) + len(self._waiting)) / self._spec.rated_streams
         if (load > UNHEALTHY_LOAD) != self._is_overloaded:
             self._is_overloaded = not self._is_overloaded
             self._log.write(EngineEvent.UNHEALTHY if self._is_overloaded else EngineEvent.HEALTHY)
@@ -296,6 +349,8 @@ class SleepingEngine:
         for stream in self._streams.values():
             stream.remaining_count = 0
         self._streams.clear()
+        self._waiting.clear()
+        self._kv_offset = -self._log.token_count
         self._ending.clear()
         self._prefill = PrefillQueue(self._spec.prefill_tokens_per_s, self._cache_tokens)
         self._due_streams.clear()

@@ -15,13 +15,28 @@ ARGUMENTS = "arguments"
 _TokenLimit = Annotated[int, msgspec.Meta(ge=1)] | None
 
 
+class _SimulatedAnswer(msgspec.Struct):
+    """Where the model ends its answer by itself. Routers and agents pass this field on unread."""
+
+    token_count: Annotated[int, msgspec.Meta(ge=1)]
+    prompt_bytes: Annotated[int, msgspec.Meta(ge=0)]
+    """Of the client's prompt. Any further text is a partial answer, which token_count includes."""
+
+
 class _Body(msgspec.Struct, kw_only=True):
+    simulated_answer: _SimulatedAnswer | None = None
     max_tokens: _TokenLimit = None
     max_completion_tokens: _TokenLimit = None
     n: Annotated[int, msgspec.Meta(ge=1, le=1)] | None = None
 
-    def get_token_limit(self) -> int:
-        return self.max_completion_tokens or self.max_tokens or DEFAULT_MAX_TOKENS
+    def plan_ending(self, prompt: bytes) -> tuple[int, str]:
+        """Return the number of tokens to generate after prompt, and the finish_reason of a text."""
+        limit = self.max_completion_tokens or self.max_tokens or DEFAULT_MAX_TOKENS
+        if (answer := self.simulated_answer) is None:
+            return limit, "length"
+        given_count = max(0, len(prompt) - answer.prompt_bytes) // TOKEN_BYTES
+        remaining_count = max(0, answer.token_count - given_count)
+        return (remaining_count, "stop") if remaining_count < limit else (limit, "length")
 
 
 class _ContentPart(msgspec.Struct):
@@ -66,7 +81,8 @@ class Phase(NamedTuple):
 class EngineRequest(NamedTuple):
     prompt: bytes
     phases: list[Phase]
-    """The tokens to generate, in order. None is empty."""
+    """The tokens to generate, in order. None is empty. There are none if the prompt has the whole answer."""
+    finish_reason: str
     tool_name: str = ""
 
 
@@ -77,7 +93,9 @@ def parse_engine_request(fields: JsonObject, is_chat: bool) -> EngineRequest:
         body = msgspec.convert(fields, _CompletionsBody)
     except msgspec.ValidationError as error:
         raise RequestRejectedError(400, str(error)) from None
-    return EngineRequest(body.prompt.encode(), [Phase(CONTENT, body.get_token_limit())])
+    prompt = body.prompt.encode()
+    token_count, finish_reason = body.plan_ending(prompt)
+    return EngineRequest(prompt, [Phase(CONTENT, token_count)] if token_count else [], finish_reason)
 
 
 def _plan_chat(body: _ChatBody) -> EngineRequest:
@@ -92,9 +110,11 @@ def _plan_chat(body: _ChatBody) -> EngineRequest:
         labels, tool_name = (CONTENT, ARGUMENTS), body.tools[0].function.name
     elif body.reasoning_effort not in (None, "none"):
         labels = (REASONING, CONTENT)
-    token_count = body.get_token_limit()
+    prompt = "".join(texts).encode()
+    token_count, finish_reason = body.plan_ending(prompt)
     first_count = max(0, (given_count + token_count) // 2 - given_count) if labels[0] != labels[1] else 0
     phases = [Phase(labels[0], first_count), Phase(labels[1], token_count - first_count)]
-    return EngineRequest(
-        "".join(texts).encode(), [phase for phase in phases if phase.token_count > 0], tool_name
-    )
+    phases = [phase for phase in phases if phase.token_count > 0]
+    if phases and phases[-1].label == ARGUMENTS:
+        finish_reason = "tool_calls"
+    return EngineRequest(prompt, phases, finish_reason, tool_name)

@@ -6,7 +6,7 @@ from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.engine import Generation
 from spotmesh.sim.engine_request import ARGUMENTS, EngineRequest
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.tokens import generate_tokens
+from spotmesh.sim.tokens import count_prompt_tokens, generate_tokens
 
 ARGUMENTS_START = '{"text":"'
 ARGUMENTS_END = '"}'
@@ -38,6 +38,7 @@ class _CallWriter:
 
 class EngineStream:
     __slots__ = (
+        "_finish_reason",
         "_log",
         "_phases",
         "_token_count",
@@ -47,6 +48,7 @@ class EngineStream:
         "emitted_step",
         "generation",
         "label",
+        "prompt_tokens",
         "remaining_count",
         "sink",
         "state",
@@ -59,6 +61,7 @@ class EngineStream:
         self.generation = generation
         self.answer = answer
         self.state = crc32(request.prompt)
+        self.prompt_tokens = count_prompt_tokens(len(request.prompt))
         self.emitted_step = 0
         self.batch_size = self.steady_batch_size = 1
         self.label = ""
@@ -67,9 +70,14 @@ class EngineStream:
         self.sink: Answer | _CallWriter = answer
         self._log = log
         self._tool_name = request.tool_name
+        self._finish_reason = request.finish_reason
         self._token_count = sum(phase.token_count for phase in request.phases)
         self._phases = request.phases[::-1]
         self._begin_phase()
+
+    def count_generated_tokens(self) -> int:
+        """Valid until the stream is cancelled."""
+        return self._token_count - self.remaining_count - sum(phase.token_count for phase in self._phases)
 
     def emit_tokens(self, max_count: int) -> None:
         while token_count := min(max_count, self.remaining_count):
@@ -86,7 +94,7 @@ class EngineStream:
             sink.add_text(label, b"".join(tokens).decode(), token_count)
 
     def finish(self) -> None:
-        self.answer.finish(Ending("tool_calls" if self.label == ARGUMENTS else "length", self._token_count))
+        self.answer.finish(Ending(self._finish_reason, self._token_count))
 
     def _begin_phase(self) -> None:
         self.label, self.remaining_count = self._phases.pop()

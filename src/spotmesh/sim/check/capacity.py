@@ -29,6 +29,7 @@ class CapacityScores:
         self._first_attempts, self._refusals, self._streams, self._prompt_tokens = np.zeros(
             (4, self._second_count)
         )
+        self._kv_tokens = np.zeros(self._second_count)
         speeds = _sum_speeds(machines, self._second_count)
         self.usable_replicas: Series = np.minimum(speeds[:-1], speeds[1:])
 
@@ -36,7 +37,12 @@ class CapacityScores:
     def offered_replicas(self) -> Series:
         replica = self._run.scenario.replica
         missed_tokens = self._prompt_tokens * compute_miss_shares(self._run.scenario)
-        return np.maximum(self._streams / replica.rated_streams, missed_tokens / replica.prefill_tokens_per_s)
+        needs = (
+            self._streams / replica.rated_streams,
+            missed_tokens / replica.prefill_tokens_per_s,
+            self._kv_tokens / (replica.kv_tokens or math.inf),
+        )
+        return np.asarray(np.max(needs, axis=0))
 
     @property
     def refusals_with_room(self) -> Series:
@@ -48,16 +54,20 @@ class CapacityScores:
         token_counts = np.where(first.hang_up_tokens > 0, first.hang_up_tokens, first.output_tokens)
         ends_s = first.due_s + replica.first_token_s + token_counts / replica.tokens_per_s
         self._streams += compute_occupancy(first.due_s, ends_s, self._second_count)
+        if replica.kv_tokens:
+            mean_tokens = first.prompt_tokens + token_counts / 2
+            self._kv_tokens += compute_occupancy(first.due_s, ends_s, self._second_count, mean_tokens)
         self._first_attempts += self._sum_by_second(first, np.ones(len(first), bool))
         self._refusals += self._sum_by_second(first, history.is_refusal[indexes])
         self._prompt_tokens += self._sum_by_second(first, first.prompt_tokens)
 
     def finish(self) -> ReportFields:
-        offered = self.offered_replicas
-        shortfall = np.maximum(offered - self.usable_replicas, 0.0)
+        seconds = slice(math.floor(self._run.scenario.score_from_s), None)
+        offered = self.offered_replicas[seconds]
+        shortfall = np.maximum(offered - self.usable_replicas[seconds], 0.0)
         return {
             "refused_with_room_per_million": compute_ratio(
-                self.refusals_with_room.sum(), self._first_attempts.sum(), MILLION
+                self.refusals_with_room[seconds].sum(), self._first_attempts[seconds].sum(), MILLION
             ),
             "capacity_shortfall_per_million": compute_ratio(shortfall.sum(), offered.sum(), MILLION),
         }
@@ -68,19 +78,23 @@ class CapacityScores:
 
 
 def compute_occupancy(
-    starts_s: NDArray[np.float64], ends_s: NDArray[np.float64], second_count: int
+    starts_s: NDArray[np.float64],
+    ends_s: NDArray[np.float64],
+    second_count: int,
+    weights: Series | float = 1.0,
 ) -> Series:
-    """Return the mean number of open intervals in each second."""
-    boundaries_s = np.arange(second_count + 1.0)
-    return np.diff(
-        _sum_elapsed(np.sort(starts_s), boundaries_s) - _sum_elapsed(np.sort(ends_s), boundaries_s)
-    )
+    """Return the mean total weight of the open intervals in each second."""
+    return _integrate_steps(starts_s, weights, second_count) - _integrate_steps(ends_s, weights, second_count)
 
 
-def _sum_elapsed(sorted_times_s: NDArray[np.float64], boundaries_s: NDArray[np.float64]) -> Series:
-    """Return, for each boundary, the total time since each of the earlier sorted_times_s."""
-    counts = np.searchsorted(sorted_times_s, boundaries_s)
-    return np.asarray(counts * boundaries_s - np.concatenate(([0.0], np.cumsum(sorted_times_s)))[counts])
+def _integrate_steps(times_s: NDArray[np.float64], weights: Series | float, second_count: int) -> Series:
+    """Return the mean in each second of a function that rises by one weight at each of times_s."""
+    times_s = np.nan_to_num(times_s, nan=second_count).clip(0, second_count)
+    seconds = times_s.astype(np.intp)
+    totals = np.cumsum(np.bincount(seconds, np.broadcast_to(weights, len(seconds)), second_count))
+    return np.asarray(totals - np.bincount(seconds, weights * (times_s - seconds), second_count))[
+        :second_count
+    ]
 
 
 def _sum_speeds(machines: list[Machine], end_s: int) -> NDArray[np.float64]:

@@ -75,13 +75,14 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
         policy=run.metadata.policy,
         store=run.metadata.store,
         duration_s=run.end_s,
+        score_from_s=run.scenario.score_from_s,
         work_amplification=compute_ratio(fields["generated_tokens"], fields["received_tokens"]),
         **fields,
     )
 
 
 def _scan_engine_logs(run: Run, machines: list[Machine], fault_index: FaultIndex) -> ReportFields:
-    token_count = prompt_tokens = cached_tokens = crash_count = health_failure_count = 0
+    token_count = prompt_tokens = cached_tokens = crash_count = health_failure_count = kv_wait_count = 0
     max_wait_s = 0.0
     for log in read_engine_logs(run, machines):
         fault_index.add_engine_log(log)
@@ -91,7 +92,9 @@ def _scan_engine_logs(run: Run, machines: list[Machine], fault_index: FaultIndex
         max_wait_s = float(log.records.queue_wait_s.max(initial=max_wait_s))
         crash_count += int(np.count_nonzero(log.records.kind == EngineEvent.CRASH))
         health_failure_count += int(np.count_nonzero(log.records.kind == EngineEvent.UNHEALTHY))
+        kv_wait_count += int(np.count_nonzero(log.records.kind == EngineEvent.KV_WAIT))
     return {
+        "kv_waits": kv_wait_count,
         "generated_tokens": token_count,
         "cached_token_share": compute_ratio(cached_tokens, prompt_tokens),
         "engine_crashes": crash_count,

@@ -24,9 +24,11 @@ def score_cost(run: Run, machines: list[Machine], load: OfferedLoad, served_stre
     for machine in machines:
         region = run.scenario.regions[machine.region]
         price = region.spot_price if machine.capacity_type == "spot" else region.on_demand_price
-        billed_s = min(machine.end_s, run.end_s) - max(machine.launch_s, 0.0)
+        billed_s = min(machine.end_s, run.end_s) - max(machine.launch_s, run.scenario.score_from_s)
         bills[machine.capacity_type] += max(0.0, billed_s) / 3600 * price
-    reference_bill = compute_reference_bill(run.scenario, load.needed_replicas[: math.ceil(run.end_s)])
+    reference_bill = compute_reference_bill(
+        run.scenario, load.needed_replicas[: math.ceil(run.end_s)], run.scenario.score_from_s
+    )
     served_replica_hours = served_stream_s / run.scenario.replica.rated_streams / 3600
     return {
         "bill": sum(bills.values()),

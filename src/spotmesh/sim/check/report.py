@@ -81,7 +81,7 @@ class Window(GroupFigures):
     start_s: float
     end_s: float
     cumulative_bad_per_million: float | None
-    """From time 0 to end_s."""
+    """From score_from_s to end_s."""
     refused_with_room: int
     offered_replicas: float
     usable_replicas: float
@@ -116,9 +116,10 @@ class Report(msgspec.Struct, kw_only=True):
     policy: str
     store: str
     duration_s: float
+    score_from_s: float = 0.0
 
     requests: int
-    """Scored requests: all but flex requests and those whose client was to hang up."""
+    """Scored requests: those due from score_from_s, but for flex and those whose client was to hang up."""
     bad_requests: int
     bad_per_million: float | None
     bad_by_cause: dict[str, int]
@@ -174,6 +175,9 @@ class Report(msgspec.Struct, kw_only=True):
     engine_crashes: int
     engine_health_failures: int
     max_prefill_wait_s: float
+    """The longest wait in an engine, for the prefill queue or for KV memory."""
+    kv_waits: int = 0
+    """Requests that waited in an engine for KV memory."""
     survivor_terminations: int
     """Ready replicas that were terminated though no reclaim or fault had affected them: scale-in included."""
     min_ready_replicas: int

@@ -64,6 +64,7 @@ class RequestScores:
         self._window_count = math.ceil(duration_s / self._window_s)
         self._prompt_tokens, self._cached_tokens = np.zeros((2, self._window_count))
         """By window, from the usage of complete responses."""
+        self._scored_prompt_tokens = self._scored_cached_tokens = 0
         self.good_streams = np.zeros(math.floor(run.end_s) + 1)
         """The mean number of engine streams that good requests held, in each second."""
         self.hang_up_streams = np.zeros_like(self.good_streams)
@@ -109,6 +110,8 @@ class RequestScores:
             )
         scores, flex_scores = np.concatenate(self._scores), np.concatenate(self._flex_scores)
         self._scores.clear()
+        windows = self._build_windows(scores, capacity)
+        scores, flex_scores = self._select_scored(scores), self._select_scored(flex_scores)
         is_bad = scores["cause"] != _GOOD
         is_busiest = scores["tenant"] == np.argmax(np.bincount(scores["tenant"], minlength=1))
         ttft_s = summarize_values(_drop_nan(scores["ttft_s"]))
@@ -134,15 +137,18 @@ class RequestScores:
             "flex": _summarize_group(flex_scores) if len(flex_scores) else None,
             "attempts_by_outcome": dict(self._outcomes.most_common()),
             "reported_cached_token_share": compute_ratio(
-                self._cached_tokens.sum(), self._prompt_tokens.sum()
+                self._scored_cached_tokens, self._scored_prompt_tokens
             ),
             "ttft_s": ttft_s,
             "ttft_p99_s": ttft_s.p99,
             "schedule_lag_s": lag_s,
             "generator_cpu_s": round(sum(self._cpu_times_s), 3),
             "busiest_generator_cpu_share": max(self._cpu_times_s) / self._run.scenario.duration_s,
-            "windows": self._build_windows(scores, capacity),
+            "windows": windows,
         }
+
+    def _select_scored(self, rows: RecordArray) -> RecordArray:
+        return rows.compress(rows["due_s"] >= self._run.scenario.score_from_s)
 
     def _find_causes(
         self, history: History, exposure: Exposure, last_indexes: NDArray[np.int64]
@@ -173,8 +179,11 @@ class RequestScores:
 
     def _add_served(self, responses: RecordArray) -> None:
         replica = self._run.scenario.replica
-        token_count = responses.output_tokens.sum(dtype=np.int64)
-        self.served_stream_s += len(responses) * replica.first_token_s + token_count / replica.tokens_per_s
+        scored = self._select_scored(responses)
+        self._scored_prompt_tokens += int(scored.prompt_tokens.sum(dtype=np.int64))
+        self._scored_cached_tokens += int(scored.cached_tokens.sum(dtype=np.int64))
+        token_count = scored.output_tokens.sum(dtype=np.int64)
+        self.served_stream_s += len(scored) * replica.first_token_s + token_count / replica.tokens_per_s
         indexes = self._get_window_indexes(responses.due_s)
         self._prompt_tokens += np.bincount(indexes, responses.prompt_tokens, self._window_count)
         self._cached_tokens += np.bincount(indexes, responses.cached_tokens, self._window_count)
@@ -193,10 +202,12 @@ class RequestScores:
         indexes = self._get_window_indexes(scores["due_s"])
         bounds = np.cumsum(np.bincount(indexes, minlength=self._window_count))
         offered_replicas, refusals_with_room = capacity.offered_replicas, capacity.refusals_with_room
-        windows, bad_count = [], 0
+        windows, scored_count, bad_count = [], 0, 0
         for index, rows in enumerate(np.split(np.argsort(indexes, kind="stable"), bounds[:-1])):
             figures = _summarize_group(scores[rows])
-            bad_count += figures.bad_requests
+            scored_causes = self._select_scored(scores[rows])["cause"]
+            scored_count += len(scored_causes)
+            bad_count += int(np.count_nonzero(scored_causes != _GOOD))
             seconds = slice(index * self._window_s, (index + 1) * self._window_s)
             windows.append(
                 Window(
@@ -206,7 +217,7 @@ class RequestScores:
                     bad_requests=figures.bad_requests,
                     bad_by_cause=figures.bad_by_cause,
                     ttft_p99_s=figures.ttft_p99_s,
-                    cumulative_bad_per_million=compute_ratio(bad_count, bounds[index], MILLION),
+                    cumulative_bad_per_million=compute_ratio(bad_count, scored_count, MILLION),
                     refused_with_room=int(refusals_with_room[seconds].sum()),
                     offered_replicas=round(float(offered_replicas[seconds].mean()), 2),
                     usable_replicas=round(float(capacity.usable_replicas[seconds].mean()), 2),

@@ -18,6 +18,8 @@ def print_report(report: Report, console: Console | None = None) -> None:
         f"{report.scenario}: {report.duration_s:g} s, seed {report.seed}, "
         f"fleet scale {report.fleet_scale:g}, stream scale {report.stream_scale:g}"
     )
+    if report.score_from_s:
+        title += f", scored from {report.score_from_s:g} s"
     console.print(Text(title, style="bold"))
     table = Table.grid(padding=(0, 2))
     for name, value in _list_figures(report):
@@ -98,7 +100,12 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         others = _format(report.bad_without_regenerated_calls_per_million, ",.1f")
         figures.append(("regenerated calls", f"{report.regenerated_calls:,}; other bad per million {others}"))
     if report.cached_token_share:
-        figures.append(("cached tokens", f"{report.cached_token_share:.1%} of prompt tokens"))
+        scored_share = _format(report.reported_cached_token_share, ".1%")
+        figures.append(
+            ("cached tokens", f"{report.cached_token_share:.1%} of prompt tokens ({scored_share} if scored)")
+        )
+    if report.kv_waits:
+        figures.append(("KV memory", f"{report.kv_waits:,} requests waited in an engine"))
     if report.wrong_usage_responses:
         figures.append(("wrong usage", f"{report.wrong_usage_responses:,} responses"))
     return figures

@@ -30,7 +30,12 @@ def create_engine(spec: ReplicaProcessSpec) -> SleepingEngine:
     machine_id = spec.identity.machine_id
     log_file = spec.run_directory.get_engine_file(machine_id, os.getpid())
     engine = SleepingEngine(
-        spec.replica, log_file, spec.load_time_s, spec.replica.cache_tokens, spec.config.engine.withhold
+        spec.replica,
+        log_file,
+        spec.load_time_s,
+        spec.replica.cache_tokens,
+        spec.config.engine.withhold,
+        spec.replica.kv_tokens,
     )
     subscribe_to_state(
         spec.state_directory, lambda state: engine.set_speed(state.machine_speeds.get(machine_id, 1.0))

@@ -33,6 +33,8 @@ class EngineEvent(enum.IntEnum):
     CANCEL = 9
     CALL = 10
     """The request's first token inside a tool call."""
+    KV_WAIT = 11
+    """The request starts after queue_wait_s of waiting for KV memory."""
 
 
 def compute_request_key(request_id: str) -> int:
@@ -46,7 +48,7 @@ class EngineLogWriter:
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o644)
         os.write(self._descriptor, bytes(HEADER.size))
         self._header = mmap.mmap(self._descriptor, HEADER.size)
-        self._token_count = 0
+        self.token_count = 0
         self._record_count = 0
         self._prompt_tokens = 0
         self._cached_tokens = 0
@@ -61,8 +63,8 @@ class EngineLogWriter:
         _COUNTER.pack_into(self._header, _COUNTER.size, self._record_count)
 
     def add_tokens(self, token_count: int) -> None:
-        self._token_count += token_count
-        _COUNTER.pack_into(self._header, 0, self._token_count)
+        self.token_count += token_count
+        _COUNTER.pack_into(self._header, 0, self.token_count)
 
     def add_prompt_tokens(self, prompt_tokens: int, cached_tokens: int) -> None:
         """Call once per prefill. prompt_tokens includes cached_tokens."""

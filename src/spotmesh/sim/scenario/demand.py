@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotmesh.sim.scenario.conversations import load_conversations
-from spotmesh.sim.scenario.fleet import compute_mean_stream_s
+from spotmesh.sim.scenario.fleet import compute_kv_share, compute_mean_stream_s
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.scenario.schema import Scenario
 
@@ -25,7 +25,7 @@ class OfferedLoad:
     prompt_tokens_per_s: NDArray[np.float64]
     """With conversations, only those that an infinite cache, empty at time 0, would miss."""
     needed_replicas: NDArray[np.float64]
-    """The largest of the need by streams, the need by prompt tokens, and min_ready_replicas."""
+    """The largest of the needs by streams, by prompt tokens and by KV memory, and min_ready_replicas."""
 
 
 def compute_request_rates(scenario: Scenario) -> NDArray[np.float64]:
@@ -66,13 +66,18 @@ def compute_offered_load(scenario: Scenario) -> OfferedLoad:
     stream_counts = arrival_counts[1:] - earlier_counts
     prompt_tokens_per_s = rates * lengths.mean_prompt_tokens * compute_miss_shares(scenario)
     needed_replicas = np.maximum(
-        stream_counts / scenario.replica.rated_streams,
+        np.maximum(
+            stream_counts / scenario.replica.rated_streams,
+            stream_counts * compute_kv_share(scenario, lengths),
+        ),
         prompt_tokens_per_s / scenario.replica.prefill_tokens_per_s,
     ).clip(min=scenario.service.min_ready_replicas)
     return OfferedLoad(rates, stream_counts, prompt_tokens_per_s, needed_replicas)
 
 
-def compute_reference_bill(scenario: Scenario, needed_replicas: NDArray[np.float64]) -> float:
+def compute_reference_bill(
+    scenario: Scenario, needed_replicas: NDArray[np.float64], start_s: float = 0.0
+) -> float:
     """Return the denominator of relative cost: needed_replicas per second at the mean on-demand price."""
-    durations_s = np.clip(scenario.duration_s - np.arange(len(needed_replicas)), 0.0, 1.0)
+    durations_s = np.diff(np.arange(len(needed_replicas) + 1.0).clip(start_s, scenario.duration_s))
     return float(np.sum(needed_replicas * durations_s)) / 3600 * scenario.mean_on_demand_price

@@ -16,14 +16,31 @@ def compute_mean_stream_s(scenario: Scenario, lengths: Lengths) -> float:
     return scenario.replica.first_token_s + answer_s * (1 - scenario.traffic.disconnect_share / 2)
 
 
+def compute_kv_share(scenario: Scenario, lengths: Lengths) -> float:
+    """Return the share of replica.kv_tokens that an open stream holds, on average over streams and time."""
+    replica, disconnect_share = scenario.replica, scenario.traffic.disconnect_share
+    if replica.kv_tokens is None:
+        return 0.0
+    token_seconds = 0.0
+    for prompt_tokens, output_tokens in zip(lengths.prompt_tokens, lengths.output_tokens, strict=True):
+        # A hang-up at a uniform position leaves half of the answer's time, and a third of its output's area.
+        answer_s = output_tokens / replica.tokens_per_s
+        token_seconds += prompt_tokens * (replica.first_token_s + answer_s * (1 - disconnect_share / 2))
+        token_seconds += output_tokens / 2 * answer_s * (1 - disconnect_share * 2 / 3)
+    stream_seconds = len(lengths.prompt_tokens) * compute_mean_stream_s(scenario, lengths)
+    return token_seconds / stream_seconds / replica.kv_tokens
+
+
 def derive_fleet_config(scenario: Scenario, market_addresses: Mapping[str, str] | None = None) -> FleetConfig:
     """market_addresses maps each region to its market's HOST:PORT; the offline simulator has none."""
     service, replica = scenario.service, scenario.replica
     lengths = load_lengths(scenario)
     conversations = scenario.traffic.conversations
     miss_share = load_conversations(conversations).miss_shares[0] if conversations else 1.0
-    replicas_per_request_rate = max(
-        compute_mean_stream_s(scenario, lengths) / replica.rated_streams,
+    stream_s = compute_mean_stream_s(scenario, lengths)
+    initial_load = scenario.traffic.get_request_rate(0) * max(
+        stream_s / replica.rated_streams,
+        stream_s * compute_kv_share(scenario, lengths),
         lengths.mean_prompt_tokens * miss_share / replica.prefill_tokens_per_s,
     )
     return FleetConfig(
@@ -31,7 +48,7 @@ def derive_fleet_config(scenario: Scenario, market_addresses: Mapping[str, str] 
         min_ready_replicas=service.min_ready_replicas,
         min_regions=service.min_regions,
         max_replicas=service.max_replicas,
-        initial_replicas=scenario.traffic.get_request_rate(0) * replicas_per_request_rate,
+        initial_replicas=initial_load if service.initial_replicas is None else service.initial_replicas,
         replica=_derive_replica_config(replica),
         machine_types={
             name: MachineTypeConfig(_derive_replica_config(get_replica_spec(scenario, name)))

@@ -2,9 +2,11 @@
 
 import math
 import random
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+from spotmesh.config.base import ConfigError
 from spotmesh.config.document import read_text
 from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.scaling import scale_count
@@ -41,11 +43,30 @@ def load_lengths(scenario: Scenario) -> Lengths:
     traffic = scenario.traffic
     lengths = _read_lengths(traffic)
     prompt_scale = traffic.prompt_scale * scenario.stream_scale
-    output_scale = (traffic.mean_output_tokens or lengths.mean_output_tokens) / lengths.mean_output_tokens
+    mean_tokens = traffic.mean_output_tokens or lengths.mean_output_tokens
+    output_scale = mean_tokens / lengths.mean_output_tokens
+    if traffic.max_output_tokens is not None:
+        output_scale = _compute_clipped_scale(lengths.output_tokens, mean_tokens, traffic.max_output_tokens)
+    max_tokens = min(traffic.max_output_tokens or sys.maxsize, traffic.answer_limit or sys.maxsize)
     return Lengths(
         [max(1, scale_count(count, prompt_scale)) for count in lengths.prompt_tokens],
-        [max(1, round(count * output_scale)) for count in lengths.output_tokens],
+        [min(max(1, round(count * output_scale)), max_tokens) for count in lengths.output_tokens],
     )
+
+
+def _compute_clipped_scale(token_counts: list[int], mean_tokens: float, max_tokens: int) -> float:
+    """Return the factor after which token_counts, clipped at max_tokens, have a mean of mean_tokens."""
+    if max_tokens < mean_tokens:
+        raise ConfigError(
+            f"traffic.max_output_tokens is {max_tokens}; expected at least the mean length, {mean_tokens:g}"
+        )
+    unclipped_total, expected_total = sum(token_counts), mean_tokens * len(token_counts)
+    for count in sorted(token_counts, reverse=True):
+        scale = expected_total / unclipped_total
+        if count * scale <= max_tokens:
+            break
+        unclipped_total, expected_total = unclipped_total - count, expected_total - max_tokens
+    return scale
 
 
 def _generate_fitted_lengths() -> Lengths:

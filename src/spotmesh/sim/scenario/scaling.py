@@ -39,6 +39,7 @@ def scale_scenario(scenario: Scenario, fleet_scale: float, stream_scale: float) 
             service,
             min_ready_replicas=min_ready_replicas,
             max_replicas=max(scale_count(service.max_replicas, fleet_scale), service.min_regions),
+            initial_replicas=service.initial_replicas and scale_count(service.initial_replicas, fleet_scale),
             max_hourly_cost=service.max_hourly_cost and service.max_hourly_cost * fleet_scale,
             schedule=[replace(item, replicas=item.replicas * fleet_scale) for item in service.schedule],
         ),

@@ -43,6 +43,8 @@ class ServiceSpec(Spec, frozen=True, kw_only=True):
     min_ready_replicas: NonNegativeCount
     min_regions: PositiveCount
     max_replicas: PositiveCount
+    initial_replicas: Annotated[float, msgspec.Meta(ge=0, le=1e12)] | None = None
+    """The operator's estimate of demand. None: the load at time 0."""
     max_hourly_cost: PositiveFloat | None = None
     schedule: list[ScheduleSpec] = []
 
@@ -58,6 +60,8 @@ class ReplicaSpec(Spec, frozen=True, kw_only=True):
     prefill_tokens_per_s: TokenRate
     cache_tokens: NonNegativeCount = 0
     """The size of the engine's prefix cache."""
+    kv_tokens: PositiveCount | None = None
+    """The memory for the prompts and outputs of running streams. None: unlimited."""
 
 
 class MachineTypeSpec(Spec, frozen=True, kw_only=True):
@@ -140,6 +144,10 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
     prompt_scale: Annotated[float, msgspec.Meta(ge=1e-6, le=1e3)] = 1.0
     mean_output_tokens: Annotated[float, msgspec.Meta(ge=1, le=1e6)] | None = None
     """None keeps the answers' own lengths."""
+    max_output_tokens: PositiveCount | None = None
+    """Clips the answers' lengths. The shorter answers grow, so that the mean stays."""
+    answer_limit: PositiveCount | None = None
+    """Every request's max_tokens. None: max_tokens is the answer's length, which reveals it to routers."""
     tenant_count: Annotated[int, msgspec.Meta(gt=0, le=10_000_000)] = 1
     tenant_zipf_exponent: NonNegativeFloat = 0.0
     max_retries: NonNegativeCount = 0
@@ -196,6 +204,8 @@ class Scenario(Spec, frozen=True, kw_only=True):
     name: Annotated[str, msgspec.Meta(min_length=1)]
     seed: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
     duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]
+    score_from_s: NonNegativeFloat = 0.0
+    """Earlier requests and the bill until then count in the promises, but not in the scores."""
     service: ServiceSpec
     replica: ReplicaSpec
     machine_types: dict[Name, MachineTypeSpec] = {}
@@ -210,6 +220,12 @@ class Scenario(Spec, frozen=True, kw_only=True):
     """The flag that was applied. Not a key of scenario files."""
     stream_scale: PositiveFloat = 1.0
     """The flag that was applied. Not a key of scenario files."""
+
+    def __post_init__(self) -> None:
+        if self.score_from_s >= self.duration_s:
+            raise ValueError(
+                f"score_from_s is {self.score_from_s:g}; expected less than duration_s, {self.duration_s:g}"
+            )
 
     @property
     def geographies(self) -> list[str]:

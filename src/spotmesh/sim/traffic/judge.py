@@ -70,6 +70,12 @@ class ExpectedAnswer(NamedTuple):
     is_chat: bool
     is_streaming: bool
     kind: int = Kind.TEXT
+    is_below_limit: bool = False
+    """The engine ends the answer before max_tokens."""
+
+    @property
+    def finish_reason(self) -> str:
+        return "tool_calls" if self.kind == Kind.TOOLS else "stop" if self.is_below_limit else "length"
 
     @property
     def visible_token_count(self) -> int:
@@ -133,7 +139,7 @@ def _judge_events(
     is_call_expected = expected.kind == Kind.TOOLS
     if (
         role != ("assistant" if expected.is_chat else "")
-        or finish_reasons != ["tool_calls" if is_call_expected else "length"]
+        or finish_reasons != [expected.finish_reason]
         or not (_is_expected_call(calls, expected.is_streaming) if is_call_expected else not calls)
     ):
         flags |= Flag.WRONG_LABELS

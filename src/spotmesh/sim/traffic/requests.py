@@ -12,6 +12,7 @@ from spotmesh.sim.traffic.judge import TOOL_NAME, ExpectedAnswer
 from spotmesh.sim.traffic.prompts import PromptWriter
 
 _TOOL_PARAMETERS = {"type": "object", "properties": {"text": {"type": "string"}}, "required": ["text"]}
+_LENGTH_FIELD = b'"simulated_answer":{"token_count":%d,"prompt_bytes":%d},'
 _KIND_FIELDS: dict[int, dict[str, object]] = {
     Kind.TEXT: {},
     Kind.STOP: {"stop": ["\n\n###"]},
@@ -32,6 +33,7 @@ def create_request_id(unix_time: float, seed: int) -> str:
 class RequestEncoder:
     def __init__(self, scenario: Scenario, metadata: RunMetadata) -> None:
         self._is_streaming = metadata.is_streaming
+        self._answer_limit = scenario.traffic.answer_limit
         self._prompts = PromptWriter(scenario)
         common_fields: dict[str, object] = {"model": metadata.model}
         if metadata.is_streaming:
@@ -49,8 +51,9 @@ class RequestEncoder:
 
     def create_expected_answer(self, arrival: Arrival) -> ExpectedAnswer:
         prompt = self._prompts.create_prompt(arrival)
+        is_below_limit = arrival.output_tokens < (self._answer_limit or 0)
         return ExpectedAnswer(
-            prompt, arrival.output_tokens, arrival.is_chat, self._is_streaming, arrival.kind
+            prompt, arrival.output_tokens, arrival.is_chat, self._is_streaming, arrival.kind, is_below_limit
         )
 
     def encode_request(self, authority: bytes, request_id: str, arrival: Arrival, prompt: bytes) -> bytes:
@@ -60,10 +63,14 @@ class RequestEncoder:
             path, prompt_field = b"chat/completions", b'"messages":[%b]' % b",".join(items)
         else:
             path, prompt_field = b"completions", b'"prompt":"%b"' % prompt
-        body = b'%b,"user":"tenant-%d","max_tokens":%d,%b}' % (
+        length_field = b""
+        if self._answer_limit is not None:
+            length_field = _LENGTH_FIELD % (arrival.output_tokens, len(prompt))
+        body = b'%b,"user":"tenant-%d","max_tokens":%d,%b%b}' % (
             self._body_starts[arrival.kind, arrival.is_flex],
             arrival.tenant,
-            arrival.output_tokens,
+            self._answer_limit or arrival.output_tokens,
+            length_field,
             prompt_field,
         )
         return (
