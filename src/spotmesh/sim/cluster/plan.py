@@ -27,11 +27,11 @@ from spotmesh.sim.cluster.state import StateDirectory
 from spotmesh.sim.network.topology import Role
 from spotmesh.sim.records import RunDirectory, write_json
 from spotmesh.sim.scenario import Scenario, derive_fleet_config, write_scenario
-from spotmesh.sim.scenario.schema import ServiceSpec
 from spotmesh.sim.traffic import count_generators
 
 StoreKind = Literal["sqlite", "etcd"]
 STORE_ROLES = ("store", "ledger_store")
+PROMISED_FIELDS = ("ttft_target_s", "min_ready_replicas", "min_regions", "max_replicas")
 OUTPUT_DIRECTORIES = ("clients", "data", "engines", "logs", "markets", "secrets")
 OUTPUT_FILES = (
     *("cluster.json", "end.json", "report.json", "run.json", "scenario.json", "service.yaml", "timeline.png"),
@@ -163,7 +163,7 @@ def prepare_run(scenario: Scenario, options: RunOptions) -> Iterator[RunPlan]:
             cpus=cpus,
         )
         # The checker judges the promises by this file, so it must have the values that --set changed.
-        service = ServiceSpec(**{name: getattr(config, name) for name in ServiceSpec.__struct_fields__})
+        service = replace(scenario.service, **{name: getattr(config, name) for name in PROMISED_FIELDS})
         write_scenario(replace(scenario, service=service), directory.scenario_file)
         if scenario.traffic.requests_file:
             directory.clients_directory.mkdir(exist_ok=True)

@@ -18,6 +18,7 @@ def get_replica_spec(scenario: Scenario, machine_type: str) -> ReplicaSpec:
         tokens_per_s=spec.tokens_per_s or replica.tokens_per_s,
         prefill_tokens_per_s=replica.prefill_tokens_per_s * spec.capacity,
         cache_tokens=scale_count(replica.cache_tokens, spec.capacity),
+        kv_tokens=replica.kv_tokens and scale_count(replica.kv_tokens, spec.capacity),
     )
 
 
