@@ -5,7 +5,8 @@ estimate of its tokens, and identify the prefix that an engine may have cached.
 """
 
 import array
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
+from operator import attrgetter
 from typing import TYPE_CHECKING, Annotated, Any, ClassVar
 
 import msgspec
@@ -26,8 +27,19 @@ _NULL_SIZE = len(b"null")
 _BILLING_PREFIX = "x-anthropic-billing-header:"
 """Claude Code starts its system prompt with such a block, which differs between turns."""
 
+_SCHEMA_FIELDS = ("response_format", "text", "output_format", "output_config")
+"""Some templates, such as gpt-oss's, show the schema of a structured answer to the model."""
+
 _TokenId = Annotated[int, msgspec.Meta(ge=0, lt=256**BYTES_PER_TOKEN)]
 _Bounded = msgspec.Meta(max_length=MAX_ITEMS)
+
+
+class _Source(msgspec.Struct, gc=False):
+    """Of a document or an image in the Messages API."""
+
+    type: str | None = None
+    data: Raw = Raw()
+    content: "str | Annotated[list[_Part], _Bounded] | None" = None
 
 
 class _Part(msgspec.Struct, gc=False):
@@ -42,9 +54,31 @@ class _Part(msgspec.Struct, gc=False):
     tool_calls: Raw = Raw()
     arguments: Raw = Raw()
     input: Raw = Raw()
+    source: _Source | str | None = None
+    reasoning_content: Raw = Raw()
+    reasoning: Raw = Raw()
+    name: Raw = Raw()
+    title: Raw = Raw()
+    context: Raw = Raw()
+    refusal: Raw = Raw()
+    function_call: Raw = Raw()
+    tools: Raw = Raw()
+    code: Raw = Raw()
+    action: Raw = Raw()
 
 
 _Parts = Annotated[list[_Part], _Bounded]
+_NO_SOURCE = _Source()
+_NO_CONTENTS = (None,) * 5
+_get_calls = attrgetter("tool_calls", "arguments", "input", "function_call", "code", "action")
+_get_annotations = attrgetter("name", "title", "context", "refusal", "tools")
+_get_rendered_fields = attrgetter(
+    *(name for name in _Part.__struct_fields__ if name not in ("role", "content"))
+)
+
+
+def _list_present_values(values: Iterable[Raw]) -> list[bytes | Raw]:
+    return [value for value in values if len(value) > _NULL_SIZE]
 
 
 class _ContentEncoder:
@@ -75,16 +109,19 @@ class _ContentEncoder:
             self._add_part(part)
 
     def _add_part(self, part: _Part) -> None:
-        if part.text is not None:
-            if not part.text.startswith(_BILLING_PREFIX):
-                self._pieces.append(part.text.encode())
-            return
-        if content := part.content or part.thinking or part.output or part.summary:
-            self._add_content(content)
-        call = part.tool_calls or part.arguments or part.input
-        if len(call) > _NULL_SIZE:
-            self._pieces.append(call)
-        if content or call or (part.role, part.content, part.output, part.summary) != (None,) * 4:
+        # The two names of the reasoning are alternatives, and some clients send both.
+        reasoning = max(part.reasoning_content, part.reasoning, key=len)
+        self._pieces += _list_present_values((*_get_annotations(part), reasoning))
+        if part.text and not part.text.startswith(_BILLING_PREFIX):
+            self._pieces.append(part.text.encode())
+        source = part.source if isinstance(part.source, _Source) else _NO_SOURCE
+        contents = part.thinking, part.summary, part.content, part.output, source.content
+        for content in contents:
+            if content:
+                self._add_content(content)
+        texts = (*_get_calls(part), source.data) if source.type == "text" else _get_calls(part)
+        self._pieces += _list_present_values(texts)
+        if part.text is not None or part.role is not None or contents != _NO_CONTENTS or any(texts):
             return
         self._media_count += 1
         if self._media_count > MAX_MEDIA_PARTS:
@@ -116,6 +153,10 @@ class Body(_ResumabilityFields, gc=False):
     prompt_cache_key: str | None = None
     cache_salt: str | None = None
     tools: Raw = Raw()
+    functions: Raw = Raw()
+    documents: Raw = Raw()
+    chat_template: Raw = Raw()
+    chat_template_kwargs: Raw = Raw()
 
     def get_user(self) -> str:
         return self.safety_identifier or self.user or ""
@@ -148,21 +189,30 @@ class Body(_ResumabilityFields, gc=False):
         self, system: str | list[_Part] | None, messages: list[_Part]
     ) -> tuple[list[bytes], int]:
         segments = [self.cache_salt.encode()] if self.cache_salt else []
-        if len(self.tools) > _NULL_SIZE:
-            segments.append(bytes(self.tools))
+        if definitions := _list_present_values((self.tools, self.functions, self.documents)):
+            segments.append(b"".join(definitions))
         encoder = _ContentEncoder()
         if system:
             segments.append(encoder.encode_message(_Part(content=system)))
         opening_count = 0
         for message in messages:
             content = message.content
-            if isinstance(content, str) and not message.tool_calls:
+            if isinstance(content, str) and not any(_get_rendered_fields(message)):
                 segments.append(content.encode())
             else:
                 segments.append(encoder.encode_message(message))
             if not opening_count and message.role == "user":
                 opening_count = len(segments)
-        return segments, opening_count or len(segments)
+        opening_count = opening_count or len(segments)
+        if options := self._encode_template_options():
+            segments.append(options)
+        return segments, opening_count
+
+    def _encode_template_options(self) -> bytes:
+        """They may change between the turns of one conversation, so they follow its opening."""
+        options = _list_present_values((self.chat_template, self.chat_template_kwargs))
+        options += [msgspec.json.encode(value) for name in _SCHEMA_FIELDS if (value := getattr(self, name))]
+        return b"".join(options)
 
 
 class _CompletionBody(Body, gc=False):
@@ -201,6 +251,7 @@ class TextBody(_CompletionBody, gc=False):
     prompt_field = "prompt"
 
     prompt: str | list[str | _TokenId | list[_TokenId]] | None = None
+    suffix: str | None = None
 
     def count_choices(self) -> int:
         prompt = self.prompt
@@ -213,6 +264,8 @@ class TextBody(_CompletionBody, gc=False):
         text = b"".join(
             [each.encode() if isinstance(each, str) else array.array("I", each).tobytes() for each in prompts]
         )
+        if self.suffix:
+            text += self.suffix.encode()
         return [self.cache_salt.encode(), text] if self.cache_salt else [text], 0
 
 

@@ -89,3 +89,40 @@ def test_stream_that_an_agent_may_seal_is_not_placed_as_resumable(name):
     body = json.dumps({"model": "m", "messages": [QUESTION], "stream": True, name: value}).encode()
     assert parse_request("chat", body, "m", 100).can_resume == (name not in OPAQUE_FIELDS)
     assert not parse_request("chat", body, "m", 100, withhold=()).can_resume
+
+
+LONG_TEXT = "word" * 5000
+
+
+def create_reply(**fields):
+    return {"messages": [QUESTION, {"role": "assistant", "content": "ok", **fields}, QUESTION]}
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "fields"),
+    [
+        ("completions", {"prompt": "a", "suffix": LONG_TEXT}),
+        *[("chat", create_reply(**{name: LONG_TEXT})) for name in ("reasoning_content", "reasoning", "name")],
+        ("chat", create_reply(reasoning_content=LONG_TEXT, reasoning=LONG_TEXT)),
+        ("chat", create_reply(reasoning_content=None, reasoning=LONG_TEXT)),
+        ("chat", create_reply(refusal=LONG_TEXT)),
+        ("chat", create_reply(function_call={"arguments": LONG_TEXT})),
+        ("chat", create_reply(text="", content=LONG_TEXT)),
+        ("chat", {"messages": [QUESTION], "documents": [{"text": LONG_TEXT}]}),
+        ("chat", {"messages": [QUESTION], "functions": [{"description": LONG_TEXT}]}),
+        ("chat", {"messages": [QUESTION], "chat_template_kwargs": {"model_identity": LONG_TEXT}}),
+        ("chat", {"messages": [QUESTION], "response_format": {"json_schema": {"description": LONG_TEXT}}}),
+        ("messages", create_reply(content=[{"source": {"type": "text", "data": LONG_TEXT}}])),
+        ("messages", create_reply(content=[{"source": {"content": [{"text": LONG_TEXT}]}}])),
+        ("messages", create_reply(content=[{"source": "a URL", "content": [{"text": LONG_TEXT}]}])),
+        ("responses", {"input": [{"summary": [{"text": LONG_TEXT}], "content": [{"text": "a"}]}]}),
+        ("responses", {"input": [{"type": "code_interpreter_call", "code": LONG_TEXT}]}),
+    ],
+)
+def test_every_field_that_an_engine_renders_counts_once_as_prompt(endpoint, fields):
+    assert 5000 <= parse_fields(endpoint, **fields).prompt_token_count < 5050
+
+
+def test_template_options_do_not_change_a_conversations_opening():
+    request = parse_fields("chat", messages=[QUESTION], chat_template_kwargs={"enable_thinking": False})
+    assert request.segments[: request.opening_count] == [b"question"]
