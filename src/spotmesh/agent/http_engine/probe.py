@@ -40,7 +40,8 @@ NO_THINKING = {"chat_template_kwargs": {"enable_thinking": False}}
 """Qwen3's template puts an empty reasoning block before a continued message. With this, it always does."""
 CUT_ANSWER_TOKEN_COUNT = 12
 COLD_PROMPT_WORDS = ("the", "and", "for", "one", "two", "not", "new", "get", "set", "map")
-COLD_PROMPT_WORD_COUNTS = (32, 128, 512)
+COLD_PROMPT_WORD_COUNTS = (1, 32, 128, 512)
+TIMING_COUNT = 2
 SUFFICIENT_PREFILL_S = 0.25
 """A longer prompt would only delay a slow server's readiness."""
 RANDOM_SEED = 2**32 - 1
@@ -290,13 +291,21 @@ async def fetch_max_model_len(client: ServerClient) -> int | None:
 
 
 async def measure_prefill_rate(client: ServerClient) -> float:
-    """Return prompt tokens, as routers estimate them, per second. Random prompts are never cached."""
-    shortest_s = await _time_prompt(client, "a")
+    """Return prompt tokens, as routers estimate them, per second. Random prompts are never cached.
+
+    A delay only ever adds time. So each length counts with its fastest attempt, and the longest prompt is
+    compared with the shorter one that gives the lowest rate.
+    """
+    durations_s: dict[int, float] = {}
     for word_count in COLD_PROMPT_WORD_COUNTS:
-        text = " ".join(random.choices(COLD_PROMPT_WORDS, k=word_count))
-        if (prefill_s := await _time_prompt(client, text) - shortest_s) >= SUFFICIENT_PREFILL_S:
+        texts = [" ".join(random.choices(COLD_PROMPT_WORDS, k=word_count)) for _ in range(TIMING_COUNT)]
+        size, duration_s = len(texts[0]), min([await _time_prompt(client, text) for text in texts])
+        durations_s[size] = duration_s
+        if duration_s - min(durations_s.values()) >= SUFFICIENT_PREFILL_S:
             break
-    return len(text) / BYTES_PER_TOKEN / prefill_s if prefill_s > 0 else math.inf
+    del durations_s[size]
+    byte_s = max((duration_s - other_s) / (size - other_size) for other_size, other_s in durations_s.items())
+    return 1 / (byte_s * BYTES_PER_TOKEN) if byte_s > 0 else math.inf
 
 
 async def _time_prompt(client: ServerClient, text: str) -> float:
