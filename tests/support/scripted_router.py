@@ -129,6 +129,7 @@ class ScriptedRouter:
     def __init__(self, respond=Call.stream_answer):
         self.calls = []
         self.connection_count = 0
+        self.is_ready = True
         self._respond = respond
 
     async def __aenter__(self):
@@ -144,6 +145,9 @@ class ScriptedRouter:
         with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
             while True:
                 lines = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
+                if lines[0].startswith("GET /readyz "):
+                    writer.write(b"HTTP/1.1 %d X\r\n\r\n" % (200 if self.is_ready else 503))
+                    return
                 headers = dict(line.split(": ") for line in lines[1:-2])
                 body = json.loads(await reader.readexactly(int(headers["Content-Length"])))
                 request_id = headers["Idempotency-Key"]

@@ -20,8 +20,8 @@ REQUESTS_PER_S_PER_WORKER = 400
 SPARE_REPLICA_PORTS = 16
 """For machines that outlive their zone's capacity while under notice."""
 
-PortName = Literal["main", "admin", "peer", "peer_proxy", "supervisor"]
-PORT_NAMES: tuple[PortName, ...] = ("main", "admin", "peer", "peer_proxy", "supervisor")
+PortName = Literal["main", "admin", "peer", "peer_proxy", "supervisor", "weight"]
+PORT_NAMES: tuple[PortName, ...] = ("main", "admin", "peer", "peer_proxy", "supervisor", "weight")
 STORE_CLIENT_ROLES: dict[Role, tuple[Role, ...]] = {
     "store": ("store", "controller", "router"),
     "ledger_store": ("ledger_store", "ledger"),
@@ -39,8 +39,11 @@ class Instance:
     def name(self) -> str:
         return self.endpoint.name
 
+    def get_port(self, port_name: PortName) -> int:
+        return self.first_port + PORT_NAMES.index(port_name)
+
     def get_address(self, port_name: PortName = "main") -> str:
-        return f"{self.host_address}:{self.first_port + PORT_NAMES.index(port_name)}"
+        return f"{self.host_address}:{self.get_port(port_name)}"
 
 
 @dataclass(frozen=True)

@@ -59,6 +59,7 @@ def write_run_metadata(plan: RunPlan, time_zero: float) -> None:
                 region=router.endpoint.region,
                 host=router.host_name,
                 worker_count=plan.config.routers[router.name].worker_count,
+                weight_port=plan.config.routers[router.name].weight_port,
             )
             for router in plan.layout.list_instances("router")
         ],

@@ -53,6 +53,7 @@ def derive_service_config(
                 region=router.endpoint.region,
                 address=router.get_address(),
                 admin_address=router.get_address("admin"),
+                weight_port=router.get_port("weight") if scenario.traffic.balancing == "weighted" else None,
                 worker_count=worker_counts[router.name],
                 tls=secrets.client_certificate if has_client_tls else None,
                 allow_plaintext=not has_client_tls and not is_loopback(router.get_address()),

@@ -19,6 +19,7 @@ class RouterEndpoint(Record, frozen=True, kw_only=True):
     host: str = "local"
     worker_count: int = 1
     """Clients of a geography choose among its routers in proportion to this."""
+    weight_port: int | None = None
 
 
 class RunMetadata(Record, frozen=True, kw_only=True):

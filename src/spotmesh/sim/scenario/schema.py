@@ -150,6 +150,7 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
     """Every request's max_tokens. None: max_tokens is the answer's length, which reveals it to routers."""
     tenant_count: Annotated[int, msgspec.Meta(gt=0, le=10_000_000)] = 1
     tenant_zipf_exponent: NonNegativeFloat = 0.0
+    balancing: Literal["static", "weighted"] = "static"
     max_retries: NonNegativeCount = 0
     blind_retry_share: Share = 0.0
     duplicate_share: Share = 0.0

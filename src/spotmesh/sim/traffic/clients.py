@@ -22,6 +22,7 @@ from spotmesh.sim.traffic.pacer import Pacer
 from spotmesh.sim.traffic.pool import ConnectionPool
 from spotmesh.sim.traffic.requests import RequestEncoder, create_request_id
 from spotmesh.sim.traffic.retries import compute_retry_delay, parse_retry_after
+from spotmesh.sim.traffic.routing import RouterSelector
 
 READ_TIMEOUT_S = 10.0
 FIRST_SOURCE_ADDRESS = IPv4Address("127.255.0.1")
@@ -64,6 +65,7 @@ class Clients:
         self,
         scenario: Scenario,
         metadata: RunMetadata,
+        routers: RouterSelector,
         arrivals: Iterator[Arrival],
         history: HistoryWriter,
         zero_time: float,
@@ -84,13 +86,7 @@ class Clients:
             )
             for router in metadata.routers
         ]
-        self._geographies = [scenario.regions[router.region].geography for router in metadata.routers]
-        self._round_trips_s = {
-            pair: round_trip_ms / 1000
-            for first, row in scenario.round_trip_ms.items()
-            for second, round_trip_ms in row.items()
-            for pair in ((first, second), (second, first))
-        }
+        self._routers = routers
         self._exchanges: set[Exchange] = set()
         self._unverified_answers = DeferredQueue()
         self._is_closed = False
@@ -151,8 +147,10 @@ class Clients:
     def _start_attempt(self, request: _Request, router_index: int, is_duplicate: bool) -> None:
         if self._is_closed:
             return
+        if not is_duplicate:
+            router_index = self._routers.choose_router(request.arrival, router_index, request.failed_routers)
         arrival, pool, now = request.arrival, self._pools[router_index], monotonic()
-        round_trip_s = self._round_trips_s.get((arrival.geography, self._geographies[router_index]), 0.0)
+        round_trip_s = self._routers.get_round_trip_s(arrival.geography, router_index)
         attempt = _Attempt(request, router_index, is_duplicate, now, round_trip_s)
         # A router may withhold a tool call, so a position inside one is reached by time.
         visible_count = max(1, request.answer.visible_token_count)
@@ -251,18 +249,8 @@ class Clients:
         max_retries = 0 if request.arrival.is_flex else self._scenario.traffic.max_retries
         if delay_s is None or request.retry_count > max_retries:
             return False
-        self._schedule_attempt(request, self._choose_router(attempt), exchange.end_time + delay_s, False)
+        self._schedule_attempt(request, attempt.router_index, exchange.end_time + delay_s, False)
         return True
-
-    def _choose_router(self, attempt: _Attempt) -> int:
-        """Keep a router that answered. Otherwise prefer the client's own geography."""
-        request = attempt.request
-        if attempt.router_index not in request.failed_routers:
-            return attempt.router_index
-        indexes = [index for index in range(len(self._pools)) if index not in request.failed_routers]
-        local_indexes = [index for index in indexes if self._geographies[index] == request.arrival.geography]
-        candidates = local_indexes or indexes or [request.arrival.router_index]
-        return random.Random(request.arrival.seed + len(request.failed_routers)).choice(candidates)
 
     def _close_request(self, request: _Request) -> None:
         request.open_count -= 1

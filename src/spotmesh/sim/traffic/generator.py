@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import math
+import random
 import time
 from time import monotonic
 
@@ -14,7 +15,9 @@ from spotmesh.sim.scenario import Scenario, read_scenario
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.traffic.arrivals import ArrivalSchedule, GeneratorShare
 from spotmesh.sim.traffic.clients import Clients
+from spotmesh.sim.traffic.load_balancer import LoadBalancer
 from spotmesh.sim.traffic.polling import LoopPoller
+from spotmesh.sim.traffic.routing import RouterSelector
 
 TOKENS_PER_GENERATOR_S = 75_000
 """About 2,300 streams, or two thirds of a core at three tokens per read
@@ -55,8 +58,11 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     share = GeneratorShare(scenario, metadata, generator_index)
     zero_time = monotonic() + metadata.start_time - time.time()
     history = HistoryWriter(directory.get_history_file(generator_index))
+    is_weighted = scenario.traffic.balancing == "weighted"
+    load_balancer = LoadBalancer(metadata.routers, metadata.ca_file) if is_weighted else None
+    routers = RouterSelector(scenario, metadata, load_balancer)
     clients = Clients(
-        scenario, metadata, schedule.iterate_arrivals(share), history, zero_time, generator_index
+        scenario, metadata, routers, schedule.iterate_arrivals(share), history, zero_time, generator_index
     )
     poller = LoopPoller(lambda: clients.open_stream_count)
     gc.freeze()
@@ -78,7 +84,9 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
         write_json(directory.get_progress_file(generator_index), progress)
 
     sender = asyncio.create_task(clients.pacer.run())
-    polling = asyncio.create_task(poller.run())
+    polling = [asyncio.create_task(poller.run())]
+    if load_balancer:
+        polling.append(asyncio.create_task(load_balancer.poll_routers(random.Random(generator_index))))
     is_finished = False
     try:
         while not sender.done() or (sender.exception() is None and clients.open_request_count):
@@ -88,8 +96,8 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
         await sender
         is_finished = True
     finally:
-        sender.cancel()
-        polling.cancel()
+        for task in sender, *polling:
+            task.cancel()
         clients.close()
         write_progress(is_finished=is_finished)
         history.close()

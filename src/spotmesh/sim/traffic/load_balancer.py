@@ -1,0 +1,102 @@
+"""The load balancer of weighted clients. It follows deploy/haproxy.cfg."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+from spotmesh.sim.records import RouterEndpoint
+
+CHECK_INTERVAL_S = 1.0
+DOWN_CHECK_INTERVAL_S = 0.02
+WEIGHT_INTERVAL_S = 0.5
+CONNECT_TIMEOUT_S = 1.0
+REPLY_TIMEOUT_S = 1.0
+FAILED_CHECK_LIMIT = 2
+_UNAVAILABLE_WORDS = frozenset({b"drain", b"maint", b"down", b"fail", b"stopped"})
+
+
+@dataclass(slots=True)
+class _Backend:
+    router: RouterEndpoint
+    failed_check_count: int = 0
+    weight_share: float = 1.0
+    """As the router last reported it. 0 while it drains."""
+    credit: float = 0.0
+    """Of the smooth weighted round robin."""
+
+    @property
+    def weight(self) -> float:
+        is_up = self.failed_check_count < FAILED_CHECK_LIMIT
+        return self.router.worker_count * self.weight_share * is_up
+
+
+class LoadBalancer:
+    """Like HAProxy, it takes every router for ready until a check says otherwise."""
+
+    def __init__(self, routers: Sequence[RouterEndpoint], ca_file: str | None) -> None:
+        self._backends = [_Backend(router) for router in routers]
+        self._tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+
+    def choose_router(self, indexes: Sequence[int]) -> int | None:
+        """Return the next of indexes in weighted round robin, or None if none of them is ready."""
+        chosen_index, max_credit, total_weight = None, 0.0, 0.0
+        for index in indexes:
+            backend = self._backends[index]
+            if weight := backend.weight:
+                backend.credit += weight
+                total_weight += weight
+                if chosen_index is None or backend.credit > max_credit:
+                    chosen_index, max_credit = index, backend.credit
+        if chosen_index is not None:
+            self._backends[chosen_index].credit -= total_weight
+        return chosen_index
+
+    async def poll_routers(self, rng: random.Random) -> None:
+        """Run until cancelled. rng spreads the checks of all generators over their intervals."""
+        async with asyncio.TaskGroup() as tasks:
+            for backend in self._backends:
+                tasks.create_task(self._poll_readiness(backend, rng.random() * CHECK_INTERVAL_S))
+                if port := backend.router.weight_port:
+                    tasks.create_task(_poll_weight(backend, port, rng.random() * WEIGHT_INTERVAL_S))
+
+    async def _poll_readiness(self, backend: _Backend, delay_s: float) -> None:
+        url = urlsplit(backend.router.url)
+        request = b"GET /readyz HTTP/1.1\r\nHost: %b\r\nConnection: close\r\n\r\n" % url.netloc.encode()
+        while True:
+            await asyncio.sleep(delay_s)
+            status_line = await _fetch_line(url.hostname, url.port, request, self._tls_context)
+            is_ready = status_line.partition(b" ")[2].startswith(b"2")
+            backend.failed_check_count = 0 if is_ready else backend.failed_check_count + 1
+            is_down = backend.failed_check_count >= FAILED_CHECK_LIMIT
+            delay_s = DOWN_CHECK_INTERVAL_S if is_down else CHECK_INTERVAL_S
+
+
+async def _poll_weight(backend: _Backend, port: int, delay_s: float) -> None:
+    """Speak HAProxy's agent-check protocol. A missing reply leaves the weight as it is."""
+    while True:
+        await asyncio.sleep(delay_s)
+        for word in (await _fetch_line(urlsplit(backend.router.url).hostname, port, b"", None)).split():
+            if word in _UNAVAILABLE_WORDS:
+                backend.weight_share = 0.0
+                break
+            if word.endswith(b"%") and word[:-1].isdigit():
+                backend.weight_share = int(word[:-1]) / 100
+        delay_s = WEIGHT_INTERVAL_S
+
+
+async def _fetch_line(
+    host: str | None, port: int | None, request: bytes, tls_context: ssl.SSLContext | None
+) -> bytes:
+    """Return the first line of the reply on a new connection, or no bytes after a failure or a timeout."""
+    with contextlib.suppress(OSError, ValueError):
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(host, port, ssl=tls_context)
+        with contextlib.closing(writer):
+            writer.write(request)
+            async with asyncio.timeout(REPLY_TIMEOUT_S):
+                return await reader.readline()
+    return b""
