@@ -93,7 +93,8 @@ async def controller(tmp_path):
     controller = SimpleNamespace(address=reserve_address(), status=STATUS)
     history = StatusHistory()
     for age_s in (4000, 3000, 2000, 0):
-        history.add_status(msgspec.structs.replace(STATUS, time=time.time() - age_s))
+        health = "degraded" if age_s == 2000 else "healthy"
+        history.add_status(msgspec.structs.replace(STATUS, time=time.time() - age_s, health=health))
 
     async def get_status(_):
         if controller.status is None:
@@ -152,6 +153,7 @@ async def test_page_shows_the_status(controller):
         await expect(page.locator("#ttft-detail")).to_have_text("misses the target 1.5 s")
         await expect(page.locator("#routers .missed")).to_have_text(["25.0%", "8.00 s"])
         await expect(page.locator("#routers td.causes").first).to_have_text("router_overloaded 2.5/s")
+        await expect(page.locator("#refusals-detail")).to_contain_text("without 1 silent router")
         await expect(page.locator("#routers .badge")).to_have_text(["silent"])
 
 
@@ -186,6 +188,7 @@ async def test_new_page_draws_the_last_hour(controller):
     async with open_dashboard(controller) as page:
         points = await page.locator("#streams-chart polyline.demand").get_attribute("points")
         assert len(points.split()) == 3
+        await expect(page.locator("#errors-chart rect.degraded")).to_have_count(1)
 
 
 @pytest.mark.external
@@ -220,3 +223,11 @@ async def test_markup_stays_text_and_fits_a_phone(controller):
             "[...document.querySelectorAll('td.number')].map((cell) => cell.getBoundingClientRect().right)"
         )
         assert len(right_edges) == 10 and all(0 < edge <= 375 for edge in right_edges)
+
+
+@pytest.mark.external
+async def test_page_links_to_the_controllers_that_its_own_does_not_reach(controller):
+    controller.status = msgspec.structs.replace(STATUS, silent_controllers=["other"])
+    async with open_dashboard(controller) as page:
+        await expect(page.locator("#alerts")).to_contain_text("The figures may be incomplete")
+        await expect(page.locator("#alerts a")).to_have_attribute("href", "http://127.0.0.1:2")

@@ -26,6 +26,8 @@ def print_status(status: ServiceStatus) -> None:
         console.print(f"  reason: {reason}", style="red")
     for warning in status.warnings:
         console.print(f"  warning: {warning}", style="yellow")
+    if status.silent_controllers:
+        console.print(f"  warning: no answer from {', '.join(status.silent_controllers)}", style="yellow")
     if status.source != "none":
         console.print(_build_overview(status))
     if status.regions:
@@ -126,7 +128,7 @@ def _build_router_table(status: ServiceStatus) -> Table:
     table.add_column("causes")
     for name, router in status.routers.items():
         if router.state == "silent":
-            table.add_row(name, router.region, router.state)
+            table.add_row(name, router.region, "stopped" if router.is_stopped else router.state)
             continue
         traffic = router.traffic
         causes = [

@@ -12,13 +12,13 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.admin.api import create_routes
 from spotmesh.controller.admin.client import fetch_controller_statuses
 from spotmesh.controller.admin.metrics import collect_metrics
+from spotmesh.controller.admin.status_merger import StatusMerger
 from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
 from spotmesh.controller.leader.leadership import Candidate
 from spotmesh.controller.observation.links import ReportLink
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.status.builder import build_status
 from spotmesh.controller.status.history import StatusHistory
-from spotmesh.protocol.status import ServiceStatus
 from spotmesh.providers.base import load_provider_module
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials, read_secrets
@@ -53,8 +53,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
         fetch_peer_statuses = functools.partial(fetch_controller_statuses, config, peer_names)
         candidate = Candidate(name, observer, store, random.SystemRandom(), fetch_peer_statuses)
 
-        def get_status() -> ServiceStatus:
-            return build_status(observer, name, candidate.summary)
+        merger = StatusMerger(observer, lambda: build_status(observer, name, candidate.summary))
 
         def get_unready_reason() -> str | None:
             if not observer.mirror.is_current:
@@ -72,14 +71,14 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 config.security,
                 get_unready_reason=get_unready_reason,
                 collect_metrics=lambda: collect_metrics(
-                    get_status(), candidate.counters, observer.mirror.is_current
+                    merger.get_own_view(), merger.last_health, candidate.counters, observer.mirror.is_current
                 ),
-                routes=[*create_routes(observer, store, get_status, history), *get_dashboard_routes()],
+                routes=[*create_routes(observer, store, merger, history), *get_dashboard_routes()],
             )
         )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(observer.run())
             tasks.create_task(candidate.run())
             tasks.create_task(collect_cycles())
-            tasks.create_task(history.sample_periodically(observer, get_status))
+            tasks.create_task(history.sample_periodically(observer, merger.fetch_status))
             tasks.create_task(history.store_periodically(store, lambda: candidate.summary is not None))

@@ -106,6 +106,8 @@ class TrafficStatus(msgspec.Struct, frozen=True, kw_only=True):
 class RouterStatus(msgspec.Struct, frozen=True, kw_only=True):
     region: str
     state: Literal["ready", "unready", "silent"]
+    is_stopped: bool = False
+    """Whether the host of a silent router refuses connections to its admin_address."""
     unready_reason: str | None = None
     ledger_error: str | None = None
     warnings: list[str] = []
@@ -161,3 +163,7 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Open slot records by region, including regions that the configuration no longer has."""
     controller_urls: dict[str, str] = {}
     """Where each controller serves the dashboard."""
+    has_unreported_requests: bool = False
+    """Whether the replicas serve more requests than the reporting routers account for."""
+    silent_controllers: list[str] = []
+    """The controllers that did not answer, if they might know more than this status shows."""

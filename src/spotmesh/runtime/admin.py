@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import errno
 import hmac
 import logging
 from collections.abc import AsyncIterator, Callable, Iterable
@@ -39,6 +40,10 @@ class AdminError(Exception):
     def __init__(self, message: str, status: int | None = None) -> None:
         super().__init__(message)
         self.status = status
+
+
+class AdminConnectionRefusedError(AdminError):
+    """The host answered, and no process listens on the address."""
 
 
 class _FunctionCollector:
@@ -205,7 +210,9 @@ async def call_admin(
         ):
             body = await response.read()
     except (aiohttp.ClientError, TimeoutError) as error:
-        raise AdminError(f"{address} is unreachable: {str(error) or 'timeout'}") from None
+        is_refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+        error_type = AdminConnectionRefusedError if is_refused else AdminError
+        raise error_type(f"{address} is unreachable: {str(error) or 'timeout'}") from None
     if not response.ok:
         raise AdminError(body.decode(errors="replace").strip(), response.status)
     return body

@@ -1,5 +1,7 @@
 """What the dashboard is given: samples, decisions and replica counts."""
 
+from unittest.mock import AsyncMock
+
 from msgspec.structs import replace
 
 from spotmesh.controller.state.keys import HISTORY_KEY_PREFIX
@@ -14,7 +16,8 @@ def list_decisions(world, action):
 def test_pause_of_a_controller_is_not_recorded_as_an_outage(start_world):
     world, history = start_world(build_config()), StatusHistory()
     controller = world.leader
-    task = controller.start_task(history.sample_periodically(controller.observer, controller.get_status))
+    fetch_status = AsyncMock(side_effect=controller.get_status)
+    task = controller.start_task(history.sample_periodically(controller.observer, fetch_status))
     world.run_for(10)
     controller.pause(12)
     world.run_for(30)

@@ -1,10 +1,11 @@
 """The operator endpoints: /status, /history and /settings. Every controller serves them."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable
 
 import msgspec
 from aiohttp import web
 
+from spotmesh.controller.admin.status_merger import StatusMerger
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.settings import (
     InvalidChangeError,
@@ -14,7 +15,7 @@ from spotmesh.controller.state.settings import (
 )
 from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
-from spotmesh.protocol.status import OperatorSettings, ServiceStatus, SettingsChange
+from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from spotmesh.store.base import Store, StoreUnavailableError
 
 
@@ -23,12 +24,13 @@ class _SettingsQuery(msgspec.Struct, frozen=True):
 
 
 def create_routes(
-    observer: Observer, store: Store, get_status: Callable[[], ServiceStatus], history: StatusHistory
+    observer: Observer, store: Store, merger: StatusMerger, history: StatusHistory
 ) -> list[web.AbstractRouteDef]:
-    async def serve_status(_: web.Request) -> web.Response:
+    async def serve_status(request: web.Request) -> web.Response:
         if not observer.has_agent_reports():
             raise web.HTTPServiceUnavailable(text="the controller is starting\n")
-        return _create_json_response(get_status())
+        is_local = "local" in request.query
+        return _create_json_response(merger.get_own_view() if is_local else await merger.fetch_status())
 
     async def serve_replicas(request: web.Request) -> web.Response:
         if "current" in request.query and not observer.mirror.is_current:

@@ -3,13 +3,14 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from http import HTTPStatus
+from typing import NamedTuple
 
 import msgspec
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.controller.status.merge import choose_status, get_reported_routers, has_router_reports
+from spotmesh.controller.status.merge import get_reported_routers, has_router_reports, merge_statuses
 from spotmesh.protocol.status import (
     Health,
     OperatorSettings,
@@ -18,7 +19,7 @@ from spotmesh.protocol.status import (
     SettingsChange,
     TrafficStatus,
 )
-from spotmesh.runtime.admin import AdminError, call_admin
+from spotmesh.runtime.admin import AdminConnectionRefusedError, AdminError, call_admin
 
 STATUS_TIMEOUT_S = 1.5
 CONTROLLER_TIMEOUT_S = 0.6
@@ -38,14 +39,25 @@ class _RouterStatus(msgspec.Struct, frozen=True):
     """None up to 0.2.0."""
 
 
-async def fetch_status(config: ServiceConfig) -> ServiceStatus:
-    """Return the status of the process that sees most of the service, within STATUS_TIMEOUT_S.
+class StatusResult(NamedTuple):
+    status: ServiceStatus
+    stopped_router_names: Set[str]
+    """The silent routers whose hosts refused the caller's own connection."""
 
-    If no process answers, the result has source `none`, and its reasons name each failure. Raise AdminError
-    if the processes that answer reject the admin token.
+
+async def fetch_status(config: ServiceConfig) -> ServiceStatus:
+    return (await collect_status(config, None)).status
+
+
+async def collect_status(config: ServiceConfig, own_view: ServiceStatus | None) -> StatusResult:
+    """Merge the views of the controllers, and of the routers that they lack, within STATUS_TIMEOUT_S.
+
+    A controller passes `own_view` instead of calling itself. If no process answers, the status has source
+    `none`, and its reasons name each failure. Raise AdminError if those that answer reject the admin token.
     """
     start_time = time.monotonic()
-    replies: list[ServiceStatus] = []
+    replies = [own_view] if own_view else []
+    stopped_names: set[str] = set()
     failures: dict[str, Exception] = {}
 
     async def query_controller(name: str) -> None:
@@ -60,9 +72,15 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
             replies.append(_convert_router_status(config, name, body))
         except (AdminError, msgspec.DecodeError) as error:
             failures[f"router {name}"] = error
+            if isinstance(error, AdminConnectionRefusedError):
+                stopped_names.add(name)
 
     def get_silent_routers() -> set[str]:
         return set(config.routers).difference(*map(get_reported_routers, replies))
+
+    def list_silent_controllers() -> list[str]:
+        names = {reply.source_name for reply in replies if reply.source != "routers"}
+        return [name for name in config.controllers if name not in names]
 
     def has_complete_view() -> bool:
         is_healthy = any((reply.source, reply.health) == ("leader", "healthy") for reply in replies)
@@ -76,7 +94,7 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
                 return
             await asyncio.wait(pending, timeout=remaining_s, return_when=asyncio.FIRST_COMPLETED)
 
-    tasks = [asyncio.create_task(query_controller(name)) for name in config.controllers]
+    tasks = [asyncio.create_task(query_controller(name)) for name in list_silent_controllers()]
     try:
         await wait_for_replies(has_complete_view, CONTROLLER_TIMEOUT_S)
         names = sorted(get_silent_routers())
@@ -97,12 +115,16 @@ async def fetch_status(config: ServiceConfig) -> ServiceStatus:
             if isinstance(result, Exception):
                 raise result
     if replies:
-        return choose_status(replies)
+        status = merge_statuses(replies, config.routers, stopped_names)
+        is_complete = (status.source, status.health) == ("leader", "healthy")
+        silent_names = [] if is_complete else list_silent_controllers()
+        return StatusResult(msgspec.structs.replace(status, silent_controllers=silent_names), stopped_names)
     for name, error in failures.items():
         if isinstance(error, AdminError) and error.status == 401:
             raise _create_token_error(config, name)
     causes = [f"{name}: {error}" for name, error in failures.items()]
-    return _create_empty_status(config, ["no controller or router answered", *causes])
+    reasons = ["no controller or router answered", *causes]
+    return StatusResult(_create_empty_status(config, reasons), stopped_names)
 
 
 def _create_token_error(config: ServiceConfig, process_name: str) -> AdminError:
@@ -110,7 +132,7 @@ def _create_token_error(config: ServiceConfig, process_name: str) -> AdminError:
 
 
 async def fetch_controller_statuses(config: ServiceConfig, names: list[str]) -> list[ServiceStatus]:
-    """Return the statuses of those named controllers that answer."""
+    """Return the own views of those named controllers that answer."""
     results = await asyncio.gather(
         *(_fetch_controller_status(config, name) for name in names), return_exceptions=True
     )
@@ -182,7 +204,7 @@ async def _fetch_controller_status(config: ServiceConfig, name: str) -> ServiceS
 
 
 async def _get_status_body(config: ServiceConfig, address: str) -> bytes:
-    return await call_admin(address, config.security, "/status", timeout_s=STATUS_TIMEOUT_S)
+    return await call_admin(address, config.security, "/status?local", timeout_s=STATUS_TIMEOUT_S)
 
 
 def _create_empty_status(config: ServiceConfig, reasons: list[str]) -> ServiceStatus:
@@ -208,5 +230,8 @@ def _convert_router_status(config: ServiceConfig, name: str, body: bytes) -> Ser
         ready_replicas=status.ready_replicas,
         ready_regions=status.ready_regions,
         routers={name: status.router} if status.router else {},
-        traffic=status.router.traffic if status.router else TrafficStatus(),
+        traffic=msgspec.structs.replace(
+            status.router.traffic if status.router else TrafficStatus(),
+            capacity_streams=status.ready_replicas * config.replica.rated_streams,
+        ),
     )

@@ -8,17 +8,18 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Summa
 
 from spotmesh.controller.leader.term import LeaderCounters
 from spotmesh.protocol.slots import SlotState
-from spotmesh.protocol.status import DecisionAction, ServiceStatus
+from spotmesh.protocol.status import DecisionAction, Health, ServiceStatus
 
 PREFIX = "spotmesh_controller_"
 
 
 def collect_metrics(
-    status: ServiceStatus, counters: LeaderCounters, is_store_reachable: bool
+    status: ServiceStatus, merged_health: Health | None, counters: LeaderCounters, is_store_reachable: bool
 ) -> Iterator[Metric]:
+    """`status` is this controller's own view. merged_health is None until the views have been merged."""
     gauges: dict[str, tuple[str, float | None]] = {
         "is_leader": ("1 on the leader.", status.source == "leader"),
-        "degraded": ("1 while the floor is missed or clients are not served.", status.health == "degraded"),
+        "degraded": ("1 while /status says `degraded`.", (merged_health or status.health) == "degraded"),
         "store_reachable": ("1 while the watch of the control store is open.", is_store_reachable),
         "launches_paused": ("1 after `pause` or `teardown`.", status.settings.mode != "running"),
         "ready_replicas": ("Replicas that can generate.", status.ready_replicas),

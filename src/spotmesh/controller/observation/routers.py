@@ -1,5 +1,7 @@
 """What clients got from each router in the last few seconds, by the routers' own reports. No I/O."""
 
+from collections.abc import Set
+
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import DemandReport
 from spotmesh.protocol.status import RouterStatus, TrafficStatus
@@ -12,6 +14,8 @@ UNCONFIGURED_RETENTION_S = 120.0
 
 class RouterRegistry:
     def __init__(self, config: ServiceConfig) -> None:
+        self.stopped_names: Set[str] = frozenset()
+        """The silent routers whose hosts refused this controller's last connection."""
         self._config = config
         self._windows: dict[tuple[str, str], TrafficWindow] = {}
         """By router name and instance ID."""
@@ -42,7 +46,12 @@ class RouterRegistry:
         windows: dict[str, list[TrafficWindow]] = {name: [] for name in regions}
         for (name, _), window in self._get_windows(now).items():
             windows[name].append(window)
-        return {name: build_router_status(region, windows[name]) for name, region in regions.items()}
+        return {
+            name: build_router_status(region, windows[name])
+            if windows[name]
+            else RouterStatus(region=region, state="silent", is_stopped=name in self.stopped_names)
+            for name, region in regions.items()
+        }
 
     def _get_windows(
         self, now: float, max_age_s: float = REPORT_TIMEOUT_S

@@ -74,6 +74,8 @@ def build_status(
             name: get_admin_url(item.admin_address, config.security)
             for name, item in config.controllers.items()
         },
+        has_unreported_requests=observer.estimator.has_unreported_requests
+        and observer.estimator.is_comparison_complete,
     )
     reasons = list_reasons(status)
     warnings = [*list_traffic_warnings(status), *_list_warnings(observer, status), *summary.warnings]

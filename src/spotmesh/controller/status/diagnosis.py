@@ -60,6 +60,18 @@ def list_traffic_warnings(status: ServiceStatus) -> list[str]:
     return warnings
 
 
+def list_unaccounted_reasons(status: ServiceStatus, unknown_names: Iterable[str]) -> list[str]:
+    """`unknown_names` are the configured routers that have neither answered nor been found stopped."""
+    silent_names = [name for name, router in status.routers.items() if router.state == "silent"]
+    if silent_names and status.has_unreported_requests:
+        return [
+            f"replicas serve requests that no router reports; no answer from {_name_routers(silent_names)}"
+        ]
+    if names := sorted(unknown_names):
+        return [f"no answer from {_name_routers(names)}, which may be refusing clients"]
+    return []
+
+
 def _has_ready_router(status: ServiceStatus) -> bool:
     return any(router.state == "ready" for router in status.routers.values())
 

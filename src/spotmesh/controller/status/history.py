@@ -1,4 +1,4 @@
-"""The last hour of this controller's status, for the dashboard's charts.
+"""The last hour of the merged status, for the dashboard's charts.
 
 The leader stores its samples, one minute per key, and a controller that starts loads them.
 """
@@ -6,7 +6,7 @@ The leader stores its samples, one minute per key, and a controller that starts 
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -35,6 +35,7 @@ class Sample(msgspec.Struct, frozen=True, gc=False):
     failures_per_s: float
     ttft_p99_s: float | None
     ttft_target_s: float | None
+    is_degraded: bool = False
 
 
 class _Chunk(msgspec.Struct, frozen=True):
@@ -51,12 +52,17 @@ class StatusHistory:
     def list_samples(self, after_time: float) -> list[Sample]:
         return [sample for sample in self._samples if sample.time > after_time]
 
-    async def sample_periodically(self, observer: Observer, get_status: Callable[[], ServiceStatus]) -> None:
+    async def sample_periodically(
+        self, observer: Observer, fetch_status: Callable[[], Awaitable[ServiceStatus]]
+    ) -> None:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
+            started_at = observer.get_time()
+            status = await fetch_status()
             # After a start or a stall, the status lacks the reports that have not arrived yet.
-            if observer.get_time() - observer.get_observation_start() >= CONNECT_PERIOD_S:
-                self.add_status(get_status())
+            if started_at - observer.get_observation_start() >= CONNECT_PERIOD_S:
+                # A merged status may have another process's time, and samples must stay in order.
+                self.add_status(msgspec.structs.replace(status, time=started_at))
 
     async def store_periodically(self, store: Store, is_leader: Callable[[], bool]) -> None:
         is_loaded, stored_time = False, 0.0
@@ -106,4 +112,5 @@ def _create_sample(status: ServiceStatus) -> Sample:
         failures_per_s=sum(traffic.failures_by_cause.values()),
         ttft_p99_s=traffic.ttft_p99_s,
         ttft_target_s=status.ttft_target_s,
+        is_degraded=status.health == "degraded",
     )

@@ -1,9 +1,12 @@
 """Combines the statuses of controllers and routers, each of which sees only what it is linked to. No I/O."""
 
+from collections.abc import Mapping, Set
+
 import msgspec
 
-from spotmesh.controller.status.diagnosis import list_traffic_reasons
-from spotmesh.protocol.status import ServiceStatus
+from spotmesh.config.router import RouterConfig
+from spotmesh.controller.status.diagnosis import list_traffic_reasons, list_unaccounted_reasons
+from spotmesh.protocol.status import RouterStatus, ServiceStatus
 from spotmesh.protocol.traffic import add_traffic
 
 MIN_REACH_RATIO = 1.1
@@ -13,6 +16,29 @@ MIN_REACH_RATIO = 1.1
 def choose_status(replies: list[ServiceStatus]) -> ServiceStatus:
     """Return the reply that counts most, with the traffic of the routers that only other replies include."""
     return _add_silent_routers(_choose_reply(replies), replies)
+
+
+def merge_statuses(
+    replies: list[ServiceStatus], routers: Mapping[str, RouterConfig], stopped_names: Set[str]
+) -> ServiceStatus:
+    """Return the status that operators see. It is healthy only if each of `routers` is accounted for.
+
+    A router that nobody reaches may be refusing all its clients, which no replica's count would show.
+    `stopped_names` are those whose hosts refused the caller's connection.
+    """
+    status = choose_status(replies)
+    stopped_names |= {name for reply in replies for name, item in reply.routers.items() if item.is_stopped}
+    silent_routers = {
+        name: RouterStatus(region=routers[name].region, state="silent", is_stopped=name in stopped_names)
+        for name in sorted(routers.keys() - get_reported_routers(status))
+    }
+    status = msgspec.structs.replace(status, routers=status.routers | silent_routers)
+    # A router that has just started answers before it has a report.
+    answered_names = {reply.source_name for reply in replies if reply.source == "routers"}
+    reasons = list_unaccounted_reasons(status, silent_routers.keys() - stopped_names - answered_names)
+    if not reasons:
+        return status
+    return msgspec.structs.replace(status, health="degraded", reasons=status.reasons + reasons)
 
 
 def has_router_reports(status: ServiceStatus) -> bool:

@@ -44,6 +44,16 @@ export function drawChart(svg, samples, series, resolution) {
     const time = endTime - (index * spanS) / 2;
     shapes.push(createShape("text", { x: getX(time), y: height - 3, "text-anchor": anchor }, formatTime(time)));
   });
+  // The series lack the routers that nobody reached, so only this band may show their outage.
+  let bandStartX = null;
+  samples.forEach((sample, index) => {
+    if (!sample.is_degraded) return;
+    bandStartX ??= getX(samples[Math.max(index - 1, 0)].time);
+    if (samples[index + 1]?.is_degraded) return;
+    const size = { width: getX(sample.time) - bandStartX, height: bottom - MARGIN.top };
+    shapes.push(createShape("rect", { class: "degraded", x: bandStartX, y: MARGIN.top, ...size }));
+    bandStartX = null;
+  });
   for (const { key, className, isFilled } of series) {
     const points = samples
       .filter((sample) => sample[key] !== null)

@@ -55,11 +55,17 @@ function renderHealth(health, alerts) {
   document.querySelector("main").classList.toggle("stale", health === "unreachable");
 }
 
+const createLinks = (controllers) => controllers.map(([name, href]) => Object.assign(createElement("a", "", name), { href }));
+
 function renderHeader(status) {
   const alerts = [
     ...status.reasons.map((reason) => ["degraded", reason]),
     ...status.warnings.map((warning) => ["warning", warning]),
   ];
+  const silentLinks = createLinks(otherControllers.filter(([name]) => status.silent_controllers.includes(name)));
+  if (silentLinks.length) {
+    alerts.unshift(["warning", "The figures may be incomplete. This controller gets no answer from:", ...silentLinks]);
+  }
   if (status.settings.mode !== "running") alerts.push(["operator", `Launch mode: ${status.settings.mode}`]);
   const revisions = Object.entries(status.replicas_by_revision);
   if (revisions.some(([revision]) => revision !== status.revision)) {
@@ -82,6 +88,8 @@ function renderFigures(status) {
   const flexRefusals = traffic.flex_attempts_per_s
     ? ` · flex: ${formatPercent(traffic.flex_refusals_per_s / traffic.flex_attempts_per_s)} of ${formatNumber(traffic.flex_attempts_per_s, 1, "/s")}`
     : "";
+  const silentCount = Object.values(status.routers).filter((router) => router.state === "silent" && !router.is_stopped).length;
+  const silentDetail = silentCount ? ` · without ${silentCount} silent router${silentCount > 1 ? "s" : ""}` : "";
   const texts = {
     ready: formatNumber(status.ready_replicas),
     "ready-detail": `target ${formatNumber(status.target_replicas)} · floor ${status.min_ready_replicas}`,
@@ -90,7 +98,7 @@ function renderFigures(status) {
     ttft: formatNumber(traffic.ttft_p99_s, 2, " s"),
     "ttft-detail": `${isLate ? "misses the " : ""}target ${formatNumber(status.ttft_target_s, 1, " s")}`,
     refusals: formatPercent(traffic.refused_share, 1),
-    "refusals-detail": `of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}${flexRefusals}`,
+    "refusals-detail": `of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}${flexRefusals}${silentDetail}`,
     cache: formatPercent(traffic.cache_hit_rate),
     cost: formatNumber(cost.hourly_cost, 2),
     "cost-detail": `${formatNumber(cost.on_demand_hourly_cost, 2)} on-demand`,
@@ -109,7 +117,7 @@ function renderCharts(newSamples, now) {
 }
 
 function renderUnreachable(error) {
-  const links = otherControllers.map(([name, url]) => Object.assign(createElement("a", "", name), { href: url }));
+  const links = createLinks(otherControllers);
   const message = `Cannot read this controller's status (${error.message}). The figures below are stale.`;
   renderHealth("unreachable", [["degraded", message, ...(links.length ? [" Try another controller:", ...links] : [])]]);
   document.title = "unreachable · spotmesh";

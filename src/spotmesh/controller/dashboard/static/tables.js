@@ -24,7 +24,8 @@ const markIfMissed = (isMissed, text) => createElement("span", isMissed ? "misse
 function createRouterCells(name, router, ttftTargetS) {
   const { traffic } = router;
   const title = [name, createElement("small", "", router.region)];
-  if (router.state !== "ready") title.push(createElement("span", `badge ${router.state}`, router.state));
+  const label = router.is_stopped ? "stopped" : router.state;
+  if (router.state !== "ready") title.push(createElement("span", `badge ${router.state}`, label));
   if (router.state === "silent") return [title, "", "", "", "", "", ""];
   const rates = [...Object.entries(traffic.refusals_by_cause), ...Object.entries(traffic.failures_by_cause)];
   const causes = rates.map(([code, rate]) => `${code} ${formatNumber(rate, 1, "/s")}`);
