@@ -169,7 +169,16 @@ class DemandEstimator:
     @property
     def has_unreported_requests(self) -> bool:
         """Whether the replicas' counts suggest that a silent router serves clients."""
-        return sum(self._unreported_counts) > 0
+        return self.has_recent_unreported_requests(COMPARISON_LENGTH)
+
+    def has_recent_unreported_requests(self, update_count: int) -> bool:
+        """Compare the counts over only the last update_count calls of update()."""
+        return sum(itertools.islice(reversed(self._unreported_counts), update_count)) > 0
+
+    @property
+    def has_silent_router(self) -> bool:
+        """Whether a router does not report, or is within RECOVERY_S of a gap in its reports."""
+        return bool(self._unreported_counts)
 
     @property
     def is_comparison_complete(self) -> bool:

@@ -50,6 +50,10 @@ class Agent:
     """How long the engine had served before the last of those failures."""
     has_failed_start: bool = False
     """The engine has reported a new error during its current load."""
+    returned_at: float = -math.inf
+    """When the agent of a loaded replica last reported after more than REPORT_TIMEOUT_S."""
+    silence_s: float = 0.0
+    """How long it had been silent then."""
 
     @property
     def is_crash_looping(self) -> bool:
@@ -90,8 +94,11 @@ class AgentRegistry:
         now = self._get_time()
         key = (report.identity.slot_id, report.identity.machine_id)
         agent = self.agents.get(key)
+        silence_s = report.uptime_s if agent is None else now - agent.reported_at
         if agent is None:
             agent = self.agents[key] = Agent(report, now, now)
+        if silence_s > REPORT_TIMEOUT_S and report.state != "loading":
+            agent.returned_at, agent.silence_s = now, silence_s
         previous = agent.report
         if (
             agent.connection is not connection

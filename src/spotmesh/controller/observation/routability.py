@@ -2,7 +2,9 @@
 
 import math
 
-from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.demand.estimator import COMPARISON_LENGTH, RECOVERY_S
+from spotmesh.controller.observation.agents import Agent
+from spotmesh.controller.observation.observer import UPDATE_INTERVAL_S, Observer
 from spotmesh.controller.observation.unreachable_zones import LINK_TIMEOUT_S
 from spotmesh.protocol.slots import SlotRecord
 
@@ -32,8 +34,22 @@ class Routability:
             self.error = "a router that does not report is serving clients"
         if not reports:
             self._unserved_at = now
-        if self.error or estimator.has_unreported_requests:
+        agents = self._observer.registry.agents.values()
+        is_inconclusive = any(self._may_hide_silent_router(agent, now) for agent in agents)
+        if self.error or estimator.has_unreported_requests or is_inconclusive:
             self._error_at = now
+
+    def _may_hide_silent_router(self, agent: Agent, now: float) -> bool:
+        """Whether a replica that has just returned may be serving a silent router's clients.
+
+        The estimator's window lacks that replica's requests, so only the part after the return is evidence.
+        The same fault may have cut off the router, which then needs RECOVERY_S to link and get its retries.
+        """
+        elapsed_s, estimator = now - agent.returned_at, self._observer.estimator
+        if not estimator.has_silent_router or elapsed_s >= COMPARISON_LENGTH * UPDATE_INTERVAL_S:
+            return False
+        is_early = elapsed_s < min(agent.silence_s, RECOVERY_S)
+        return is_early or estimator.has_recent_unreported_requests(int(elapsed_s / UPDATE_INTERVAL_S))
 
     def are_routers_current(self, now: float) -> bool:
         return now - self._error_at >= LINK_DELAY_S
