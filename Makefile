@@ -3,15 +3,15 @@ BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
 # nproc respects CPU affinity. A test may keep several processes busy, so there is one pytest worker per two cores.
-# Scenario tests are scored on latency, so each gets eight.
+# Scenario tests are scored on latency, so each cluster is pinned to five cores of its own.
 CORE_COUNT := $(shell nproc)
-TEST_WORKERS ?= $(shell $(PYTHON) -c "print(min(12, max(2, $(CORE_COUNT) // 2)))")
-SCENARIO_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 8))")
+TEST_WORKERS ?= $(shell $(PYTHON) -c "print(min(16, max(2, $(CORE_COUNT) // 2)))")
+SCENARIO_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 5))")
 # These scenario tests assert no latency, so they share the machine as the unit tests do.
 UNTIMED_SCENARIOS := tests/store tests/controller/test_interleavings.py
-SCENARIO_OPTIONS := --dist worksteal -m "scenario and not external" --timeout 900
+SCENARIO_OPTIONS := -m "scenario and not external" --timeout 900
 
-.PHONY: demo test test-scenarios test-external lint lock etcd
+.PHONY: demo test test-scenarios test-untimed-scenarios test-timed-scenarios test-external lint lock etcd
 
 demo: .venv/runtime-installed
 	$(BIN)/spotmesh demo
@@ -19,12 +19,21 @@ demo: .venv/runtime-installed
 test: .venv/dev-installed etcd
 	$(BIN)/pytest -n $(TEST_WORKERS) --dist worksteal -m "not scenario and not external"
 
-test-scenarios: .venv/dev-installed etcd
-	$(BIN)/pytest -n $(TEST_WORKERS) $(SCENARIO_OPTIONS) $(UNTIMED_SCENARIOS)
-	$(BIN)/pytest -n $(SCENARIO_WORKERS) $(SCENARIO_OPTIONS) $(addprefix --ignore=,$(UNTIMED_SCENARIOS))
+# One after the other, even with make -j: the store tests saturate the disk.
+test-scenarios:
+	$(MAKE) test-untimed-scenarios
+	$(MAKE) test-timed-scenarios
+
+test-untimed-scenarios: .venv/dev-installed etcd
+	$(BIN)/pytest -n $(TEST_WORKERS) --dist worksteal $(SCENARIO_OPTIONS) $(UNTIMED_SCENARIOS)
+
+# loadgroup assigns the tests one at a time, in their order.
+test-timed-scenarios: .venv/dev-installed etcd
+	$(BIN)/pytest -n $(SCENARIO_WORKERS) --dist loadgroup --pin-workers $(SCENARIO_OPTIONS) \
+		$(addprefix --ignore=,$(UNTIMED_SCENARIOS))
 
 test-external: .venv/dev-installed etcd
-	$(BIN)/pytest -m external
+	$(BIN)/pytest -n $(SCENARIO_WORKERS) --dist worksteal -m external
 
 lint: .venv/dev-installed
 	$(BIN)/ruff check .

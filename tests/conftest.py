@@ -1,4 +1,5 @@
 import gc
+import os
 
 from hypothesis import HealthCheck, settings
 
@@ -7,6 +8,30 @@ settings.register_profile(
     "deterministic", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("deterministic")
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--pin-workers",
+        action="store_true",
+        help="Give each xdist worker and its children their own CPUs, and start the longest tests first.",
+    )
+
+
+def pytest_configure(config):
+    """Clusters that are scored on latency must not share a CPU."""
+    if config.getoption("--pin-workers") and "PYTEST_XDIST_WORKER" in os.environ:
+        worker_count = int(os.environ["PYTEST_XDIST_WORKER_COUNT"])
+        worker_index = int(os.environ["PYTEST_XDIST_WORKER"].removeprefix("gw")) % worker_count
+        cpus = sorted(os.sched_getaffinity(0))
+        start, end = (len(cpus) * index // worker_count for index in (worker_index, worker_index + 1))
+        os.sched_setaffinity(0, cpus[start:end])
+
+
+def pytest_collection_modifyitems(config, items):
+    """Only the tests that run for minutes have their own timeout."""
+    if config.getoption("--pin-workers"):
+        items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
 
 
 def pytest_collection_finish():
