@@ -1,8 +1,8 @@
 """A rejected design: the flush interval and the admission rate follow the standing delay, as in CoDel.
 
 It needs no cost model, but a delay appears only once the core is saturated.
-journal/decisions/overload-control.md has
-the comparison. `python -m experiments.overload` appends this file to a copy of router/admission/decision.py.
+journal/decisions/overload-control.md has the comparison.
+`python -m experiments.overload` appends this file to a copy of router/admission/decision.py.
 """
 
 import math

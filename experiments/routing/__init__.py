@@ -1,2 +1,1 @@
-"""Measures routing by conversation, each idea by itself and against a peer. See
-journal/decisions/routing.md."""
+"""Measures routing by conversation, idea by idea and against a peer (journal/decisions/routing.md)."""

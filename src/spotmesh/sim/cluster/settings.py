@@ -28,8 +28,7 @@ class HarnessSettings(Section, frozen=True):
     pin_cpus: bool = False
     """Gives each router worker a CPU of its own, and each generator one of the others, which replicas share.
     This shortens token gaps at full scale (journal/measurements/full-scale.md). It is off because a small
-    host has fewer
-    CPUs than workers."""
+    host has fewer CPUs than workers."""
     router_niceness: Annotated[int, msgspec.Meta(ge=-20, le=19)] = 0
     """Below 0, routers go before the host's other programs, which requires root."""
     start_timeout_s: PositiveFloat = 300.0

@@ -1,0 +1,39 @@
+# Journal
+
+Why spotmesh is built as it is. Each entry has the problem, the options with their numbers, and what failed. Entries describe the code of
+their time; [the manual](../README.md#documentation) describes it today.
+
+## Key decisions
+
+| Question | Entries |
+| --- | --- |
+| How does an answer survive its replica? | [A stream's life](decisions/stream-lifecycle.md), [real engines](decisions/http-engine.md), [tool calls and reasoning](decisions/resumable-answers.md), [hung engines](decisions/engine-progress.md) |
+| How does a request ID complete only once? | [The ledger](decisions/ledger.md), [etcd members](decisions/member-supervisor.md) |
+| Which requests are refused? | [Admission](decisions/admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md) |
+| Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md) |
+| Which machines are bought, and how many? | [The risk policy](decisions/risk-policy.md), [the floor](decisions/replica-floor.md), [storms](decisions/storms.md), [measuring](decisions/demand-estimate.md) and [forecasting](decisions/demand-forecast.md) demand |
+| Why is no machine leaked or launched twice? | [Slot records](decisions/slot-lifecycle.md) |
+| When is a replica replaced? | [Health](decisions/replica-health.md), [retirement](decisions/retirement-gate.md) |
+| How is it all tested? | [The cluster harness](decisions/cluster-harness.md), [traffic and the checker](decisions/traffic-and-checker.md), [CI](decisions/ci-duration.md) |
+
+[decisions/](decisions) has these and the smaller ones.
+
+## Measurements
+
+[measurements/](measurements) has every large run, failed ones too. Start with [full scale](measurements/full-scale.md), and with
+[the peak result that did not repeat](measurements/peak-0.3.0.md).
+
+## Bugs
+
+A file's name starts with the bug's ID, such as `known-5`. An ID names the batch in which the bug was found, not its component.
+
+| Directory | Component |
+| --- | --- |
+| [engines](bugs/engines) | The agent, its engine adapter, and resumed answers |
+| [routing](bugs/routing) | Admission, fairness, and the choice of a replica |
+| [router](bugs/router) | HTTP, TLS, API keys, workers and load balancers |
+| [ledger](bugs/ledger) | Request IDs, rollbacks and clocks |
+| [stores](bugs/stores) | etcd members, SQLite and their disks |
+| [controller](bugs/controller) | Launches, health, demand, rollouts and status |
+| [providers](bugs/providers) | Cloud APIs |
+| [simulator](bugs/simulator) | The harness and the checkers |
