@@ -1,5 +1,6 @@
 """Promise 4 under crashes and pauses at every store write and market call."""
 
+import functools
 import os
 import subprocess
 import sys
@@ -8,8 +9,10 @@ from pathlib import Path
 import pytest
 
 from experiments.launch_before_record import ConfirmingObserver, LateRecordStore
+from tests.support.control_plane.asynchronous_market import AsynchronousMarket
 from tests.support.control_plane.checker import InvariantError
-from tests.support.control_plane.interleavings import SEEDS_PER_HISTORY, run_interleaving
+from tests.support.control_plane.interleavings import MARKETS, SEEDS_PER_HISTORY, run_interleaving
+from tests.support.control_plane.world import build_config, create_world
 
 SEEDS_PER_TEST = 50
 QUICK_SEED_COUNT = 2 * SEEDS_PER_HISTORY
@@ -18,18 +21,19 @@ NEGATIVE_CONTROL = {"wrap_store": LateRecordStore, "observer_class": ConfirmingO
 
 
 @pytest.mark.parametrize(
-    "first_seed",
+    ("market", "first_seed"),
     [
-        pytest.param(seed, marks=[] if seed < QUICK_SEED_COUNT else [pytest.mark.scenario])
-        for seed in range(0, FULL_SEED_COUNT, SEEDS_PER_TEST)
+        pytest.param(market, seed, marks=[] if seed < QUICK_SEED_COUNT else [pytest.mark.scenario])
+        for market in MARKETS
+        for seed in range(0, FULL_SEED_COUNT // (1 if market == "synchronous" else 4), SEEDS_PER_TEST)
     ],
 )
-def test_no_machine_is_untracked_or_launched_twice(first_seed):
+def test_no_machine_is_untracked_or_launched_twice(market, first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         try:
-            run_interleaving(seed)
+            run_interleaving(seed, create_market=MARKETS[market])
         except Exception as error:
-            error.add_note(f"replay: python -m tests.support.control_plane.interleavings {seed}")
+            error.add_note(f"replay: python -m tests.support.control_plane.interleavings {seed} {market}")
             raise
 
 
@@ -58,12 +62,26 @@ def test_seed_replays_the_same_trace_in_another_process():
     assert traces[0] == traces[1]
 
 
+def test_replay_that_creates_without_a_token_launches_a_slot_twice():
+    create_market = functools.partial(AsynchronousMarket, creates_on_replay=True)
+    with pytest.raises(InvariantError, match="no_double_launch"):
+        for seed in range(QUICK_SEED_COUNT):
+            run_interleaving(seed, create_market=create_market)
+
+
 def test_checker_rejects_a_launch_before_its_record():
     with pytest.raises(InvariantError, match="launched before its record was stored"):
         run_interleaving(0, **NEGATIVE_CONTROL)
 
 
 def test_launch_before_the_record_leaves_a_machine_untracked():
+    def crash_controllers_during_load(**world_options):
+        with create_world(build_config(), **world_options) as world:
+            world.checker.requires_record_before_launch = False
+            world.run_until(lambda: any(machine.is_confirmed for machine in world.list_machines()), 30)
+            world.restart_controllers(after_s=70)
+            world.run_for(90)
+
+    crash_controllers_during_load()
     with pytest.raises(InvariantError, match="no_untracked"):
-        for seed in range(0, QUICK_SEED_COUNT, 2):
-            run_interleaving(seed, requires_record_before_launch=False, **NEGATIVE_CONTROL)
+        crash_controllers_during_load(**NEGATIVE_CONTROL)

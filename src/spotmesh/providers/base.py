@@ -42,7 +42,7 @@ class UnknownOutcomeError(ProviderError):
 
 
 class LaunchNotFoundError(UnknownOutcomeError):
-    """A replay created nothing, and a consistent read found no machine. A call in flight may yet arrive."""
+    """A replay only looked for the slot's machine, and found none. An earlier call may yet create it."""
 
 
 class LaunchRequest(msgspec.Struct, frozen=True):
@@ -68,7 +68,7 @@ class Machine(msgspec.Struct, frozen=True):
     failure: str | None = None
     """The cloud's reason, if it ended the machine because of an error and not to reclaim it."""
     is_provisioning: bool = False
-    """The cloud has accepted the launch and may still refuse it. The provider bounds this phase."""
+    """The cloud has accepted the launch and may still refuse it."""
     is_stopped: bool = False
     """The machine will not serve, but exists and may be billed. The leader terminates it."""
     refusal: LaunchRefusedError | RequestDeniedError | None = None
@@ -99,6 +99,14 @@ class CloudProvider(Protocol):
         """Request termination. Return True if the cloud confirms that the machine and its disks are gone."""
 
     async def close(self) -> None: ...
+
+
+@runtime_checkable
+class DelayedListing(Protocol):
+    """What a CloudProvider also offers if its listings may omit a new machine for over 20 s."""
+
+    @property
+    def max_listing_delay_s(self) -> float: ...
 
 
 class LocalMachine(Protocol):

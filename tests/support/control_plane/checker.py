@@ -23,9 +23,9 @@ class InvariantChecker:
         previous = decode_slot(previous_value) if previous_value else None
         record = decode_slot(value) if value else None
         if record is None:
-            running_ids = {machine.identity.machine_id for machine in self._world.list_running_machines()}
-            if previous is not None and previous.machine_id in running_ids:
-                raise InvariantError(f"the record of the running machine {previous.machine_id} was closed")
+            existing_ids = {machine.identity.machine_id for machine in self._world.list_existing_machines()}
+            if previous is not None and previous.machine_id in existing_ids:
+                raise InvariantError(f"the record of the existing machine {previous.machine_id} was closed")
         elif previous is not None and previous.state == "terminating" != record.state:
             raise InvariantError(f"slot {record.slot_id} left the state `terminating`")
         elif record.state == "terminating":

@@ -1,6 +1,6 @@
 """One interleaving per seed: a fleet starts, loses machines and replaces them, while controllers fail.
 
-Replay one with `python -m tests.support.control_plane.interleavings SEED`, which prints its trace.
+Replay one with `python -m tests.support.control_plane.interleavings SEED [MARKET]`, which prints its trace.
 
 A seed selects a history (seed // SEEDS_PER_HISTORY), a checkpoint of that history, and whether the controller
 that reaches it crashes or pauses. There is a checkpoint before and after every store write of a slot, every
@@ -12,7 +12,10 @@ sometimes the loss or a rollback of the store.
 import random
 import sys
 from dataclasses import dataclass, field
+from functools import partial
 
+from tests.support.control_plane.asynchronous_market import AsynchronousMarket
+from tests.support.control_plane.market import FakeMarket
 from tests.support.control_plane.world import START_TIME, build_config, create_world
 
 SEEDS_PER_HISTORY = 200
@@ -20,6 +23,11 @@ FAULT_WINDOW_S = 24.0
 SETTLING_S = 60.0
 CONVERGENCE_TIMEOUT_S = 120.0
 CONFIG = build_config(3, 2, load_time_s=2, max_replicas=10, policy="even-spread")
+MARKETS = {
+    "synchronous": FakeMarket,
+    "deleting": AsynchronousMarket,
+    "stopping": partial(AsynchronousMarket, stops_machines=True, late_boot_s=4.0),
+}
 
 
 @dataclass
@@ -120,5 +128,6 @@ def _restore_store(world, values):
 
 
 if __name__ == "__main__":
-    for time, *details in run_interleaving(int(sys.argv[1])).events:
+    market_name = sys.argv[2] if len(sys.argv) > 2 else "synchronous"
+    for time, *details in run_interleaving(int(sys.argv[1]), create_market=MARKETS[market_name]).events:
         print(f"{time - START_TIME:8.3f}", *details)

@@ -85,6 +85,8 @@ class FakeMarket:
         """(time, offering, outcome) of every call that reached the market."""
         self.capacity = {"spot": 1000, "on-demand": 1000}
         self.list_delay_s = 2.0
+        self.max_listing_delay_s = 20.0
+        """What the provider declares to controllers that start later."""
         self.filter_listing = lambda machines: machines
         self.calls_per_s = self.call_burst = self._call_tokens = 1000.0
         self.fails_terminations = False
@@ -95,6 +97,9 @@ class FakeMarket:
         self._refilled_at = world.now
         self._token_parameters = {}
         self._machines_by_token = {}
+
+    def list_existing_machines(self):
+        return [machine for machine in self.machines if machine.is_running]
 
     def launch_machine(self, request):
         now, slot_id, offering, revision = (
@@ -229,6 +234,7 @@ class MarketClient:
         self._market = market
         self._region = region
         self._controller = controller
+        self.max_listing_delay_s = market.max_listing_delay_s
 
     async def launch_machine(self, request):
         return await self._call("launch", self._market.launch_machine, request)

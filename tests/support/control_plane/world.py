@@ -154,7 +154,7 @@ class SimulatedController(Process):
 
 
 class World:
-    def __init__(self, config, seed, wrap_store, observer_class):
+    def __init__(self, config, seed, wrap_store, observer_class, create_market):
         self.config = config
         self.rng = random.Random(seed)
         self.wrap_store = wrap_store
@@ -162,7 +162,7 @@ class World:
         self.loop = SimulatedLoop(START_TIME)
         self.checker = InvariantChecker(self)
         self.store = FakeStore(self.loop.time, self.checker.check_slot_write)
-        self.markets = {region: FakeMarket(self, region) for region in config.regions}
+        self.markets = {region: create_market(self, region) for region in config.regions}
         self.controllers = {}
         self.cluster_token = b"cluster token"
         self.timeout_rates = {}
@@ -226,6 +226,10 @@ class World:
     def list_running_machines(self):
         return [machine for machine in self.list_machines() if machine.is_running]
 
+    def list_existing_machines(self):
+        """Return those that are billed, which includes stopped ones."""
+        return [machine for market in self.markets.values() for machine in market.list_existing_machines()]
+
     def list_ready_machines(self):
         return [machine for machine in self.list_running_machines() if machine.get_state(self.now) == "ready"]
 
@@ -252,8 +256,8 @@ class World:
         return ", ".join(f"{record.machine_id} is {record.state}" for record in self.read_records())
 
     def is_consistent(self):
-        """Whether open records and running machines correspond one to one."""
-        machine_ids = [machine.identity.machine_id for machine in self.list_running_machines()]
+        """Whether open records and existing machines correspond one to one."""
+        machine_ids = [machine.identity.machine_id for machine in self.list_existing_machines()]
         return sorted(machine_ids) == sorted(record.machine_id or "" for record in self.read_records())
 
     def is_converged(self):
@@ -270,9 +274,15 @@ class World:
 
 @contextlib.contextmanager
 def create_world(
-    config, seed=0, controller_count=2, *, wrap_store=lambda store: store, observer_class=Observer
+    config,
+    seed=0,
+    controller_count=2,
+    *,
+    wrap_store=lambda store: store,
+    observer_class=Observer,
+    create_market=FakeMarket,
 ):
-    world = World(config, seed, wrap_store, observer_class)
+    world = World(config, seed, wrap_store, observer_class, create_market)
     logging.disable(logging.WARNING)
     with mock.patch("spotmesh.store.election.time", types.SimpleNamespace(monotonic=world.loop.time)):
         for index in range(controller_count):

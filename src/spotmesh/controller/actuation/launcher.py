@@ -14,7 +14,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from spotmesh.controller.actuation.call_pacer import CallPacer
-from spotmesh.controller.health.boot_failures import BootFailures
+from spotmesh.controller.actuation.provisioning import ProvisioningSlots
+from spotmesh.controller.health.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.decisions import DecisionLog
@@ -24,8 +25,10 @@ from spotmesh.policy.base import Launch, MarketEvent
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 from spotmesh.providers.base import (
     InsufficientCapacityError,
+    LaunchNotFoundError,
     LaunchRefusedError,
     LaunchRequest,
+    Machine,
     ProviderError,
     QuotaExceededError,
     RequestDeniedError,
@@ -88,6 +91,7 @@ class Launcher:
         self.backoff = OfferingBackoff()
         self.refusal_times: dict[Offering, float] = {}
         """The offerings whose last launch was refused."""
+        self.provisioning = ProvisioningSlots()
         self._failures: dict[Offering, _Failure] = {}
         self._success_times: dict[Offering, float] = {}
         self._observer = observer
@@ -107,7 +111,8 @@ class Launcher:
             self._start_backoff(offering, min(refused_at, observer.get_time()))
 
     def launch_replicas(self, launch: Launch, revision: str) -> None:
-        for _ in range(launch.count):
+        is_probe = self.provisioning.needs_probe(launch.offering, self._observer.get_time())
+        for _ in range(1 if is_probe else launch.count):
             record = SlotRecord(
                 slot_id=self._observer.slot_ids.generate_id(self._rng),
                 offering=launch.offering,
@@ -115,6 +120,8 @@ class Launcher:
                 state="launching",
                 created_at=self._observer.get_time(),
             )
+            if is_probe:
+                self.provisioning.probes[record.slot_id] = record.offering
             self._start_task(
                 _PendingLaunch(self._table.create(record), record.created_at, None, launch.reason)
             )
@@ -132,6 +139,17 @@ class Launcher:
             if now - pending.failing_since >= UNRESOLVED_TIMEOUT_S
         }
 
+    def add_restrictions(self, restrictions: Restrictions) -> None:
+        """The policy counts neither a probe nor a launch that is open only because listings may lag."""
+        self.provisioning.remove_ended_slots(self._table.records)
+        restrictions.closed_offerings.update(self.provisioning.probes.values())
+        restrictions.probe_slot_ids.update(self.provisioning.probes)
+        restrictions.probe_slot_ids.update(
+            slot_id
+            for slot_id, pending in self._pending.items()
+            if self._is_unlisted(pending, MAX_LISTING_DELAY_S)
+        )
+
     def list_warnings(self, now: float) -> list[str]:
         """Return one warning per region whose launches fail for another cause than a stockout."""
         errors = {
@@ -143,20 +161,41 @@ class Launcher:
         return [f"launches fail in {region}: {error}" for region, error in errors_by_region.items()]
 
     def confirm_launch(self, slot_id: str, machine_id: str) -> SlotRecord:
-        """Record the machine of a `launching` slot, known from a reply, a listing or its agent."""
+        """Record the machine of a `launching` slot, known from a reply, a listing or its agent.
+
+        The slot is provisioning until complete_provisioning() or record_end().
+        """
         record = self._table.update(slot_id, state="loading", machine_id=machine_id)
         pending = self._pending.pop(slot_id)
         if pending.task is not None and pending.task is not asyncio.current_task():
             pending.task.cancel()
-        if not self._was_refused_since(record.offering, min(pending.queued_at, record.created_at)):
+        if pending.reason is not None:
+            self._decisions.record("launch", pending.reason, record.offering, slot_id=slot_id)
+        self.provisioning.start_times[slot_id] = min(pending.queued_at, record.created_at)
+        return record
+
+    def complete_provisioning(self, record: SlotRecord) -> None:
+        """Count the launch as its offering's success, once."""
+        started_at = self.provisioning.start_times.get(record.slot_id)
+        if started_at is None:
+            return
+        self.provisioning.remove_slot(record.slot_id)
+        if not self._was_refused_since(record.offering, started_at):
+            self.provisioning.record_success(record.offering)
             self.refusal_times.pop(record.offering, None)
             self._clear_failures(record.offering)
             self._success_times[record.offering] = self._observer.get_time()
             self.backoff.record_success(record.offering)
-        if pending.reason is not None:
-            self._decisions.record("launch", pending.reason, record.offering, slot_id=slot_id)
         self._events.append(MarketEvent(self._observer.get_time(), record.offering, "launched"))
-        return record
+
+    def record_end(self, record: SlotRecord, machine: Machine) -> None:
+        """Count a stopped or terminated machine that never loaded as a refusal or as a boot failure."""
+        if machine.refusal is None or not has_never_loaded(record):
+            self.complete_provisioning(record)
+            self._boot_failures.record_end(record, machine.failure)
+        else:
+            self.provisioning.record_refusal(record.offering, self._observer.get_time())
+            self._record_refusal(record, machine.refusal, record.created_at)
 
     def _clear_failures(self, offering: Offering) -> None:
         """A success also ends the throttling of the region's other offerings."""
@@ -226,6 +265,9 @@ class Launcher:
             except RequestDeniedError as error:
                 self._record_refusal(record, error, sent_at)
                 self._close_if_excluded(pending)
+            except LaunchNotFoundError:
+                pacer.record_accepted()
+                self._close_if_excluded(pending)
             except ProviderError as error:
                 logger.warning("launch outcome unknown: %s", error, extra={"slot_id": record.slot_id})
                 pending.uncertain_at, pending.error = self._observer.get_time(), error
@@ -235,8 +277,12 @@ class Launcher:
                 pacer.record_accepted()
                 record = self.confirm_launch(record.slot_id, machine.identity.machine_id)
                 if machine.is_terminated:
-                    self._boot_failures.record_end(record, machine.failure)
+                    self.record_end(record, machine)
                     self._close_slot(record.slot_id)
+                elif machine.is_provisioning or machine.is_stopped:
+                    market.request_listing()
+                else:
+                    self.complete_provisioning(record)
             return
         self._close_if_excluded(pending)
 
@@ -252,9 +298,13 @@ class Launcher:
 
     def _close_if_excluded(self, pending: _PendingLaunch) -> None:
         now, record = self._observer.get_time(), pending.record
-        if not self._is_machine_excluded(pending):
-            if now > (pending.uncertain_at or now) + MAX_LISTING_DELAY_S:
-                self._observer.markets[record.offering.region].request_listing()
+        market = self._observer.markets[record.offering.region]
+        # A full fleet needs the slot for a launch elsewhere, and the sweep adopts a late machine.
+        is_fleet_full = len(self._table.records) >= self._observer.config.max_replicas
+        listing_delay_s = MAX_LISTING_DELAY_S if is_fleet_full else market.max_listing_delay_s
+        if pending.uncertain_at is not None and not self._is_unlisted(pending, listing_delay_s):
+            if now > pending.uncertain_at + listing_delay_s:
+                market.request_listing()
             return
         if pending.is_overdue:
             # At max_replicas, the freed slot must not go to another offering that would hold it as long.
@@ -267,16 +317,14 @@ class Launcher:
                         self._start_backoff(affected_offering, now)
         self._close_slot(record.slot_id)
 
-    def _is_machine_excluded(self, pending: _PendingLaunch) -> bool:
-        """Whether no call was uncertain, or a late enough listing has not confirmed the launch.
-
-        The slot's ID is never sent again, and the sweep adopts a machine that appears even later.
-        """
+    def _is_unlisted(self, pending: _PendingLaunch, delay_s: float) -> bool:
+        """Whether a complete listing, requested delay_s after the last uncertain call, omits the slot."""
         listing = self._observer.markets[pending.record.offering.region].listing
-        return pending.uncertain_at is None or (
-            listing is not None
+        return (
+            pending.uncertain_at is not None
+            and listing is not None
             and listing.is_complete
-            and listing.requested_at > pending.uncertain_at + MAX_LISTING_DELAY_S
+            and listing.requested_at > pending.uncertain_at + delay_s
             and all(machine.identity.slot_id != pending.record.slot_id for machine in listing.machines)
         )
 

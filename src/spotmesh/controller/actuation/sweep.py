@@ -1,12 +1,18 @@
 """Brings slot records in line with agents' reports and markets' listings.
 
-Both sources prove that a machine exists, and only a market proves that it is gone. Absence closes no record.
+Both sources prove that a machine exists, and only a market proves that it is gone. A machine that a listing
+omits is looked up, and a stopped one is terminated.
 A machine without a record is adopted, which is also how a lost or rolled-back store is rebuilt.
 """
 
+import asyncio
+
+from msgspec.structs import replace
+
 from spotmesh.controller.actuation.launcher import Launcher
+from spotmesh.controller.actuation.lookups import MachineLookups
 from spotmesh.controller.actuation.terminator import Terminator
-from spotmesh.controller.health.boot_failures import BootFailures
+from spotmesh.controller.health.boot_failures import has_never_loaded
 from spotmesh.controller.observation.agents import Agent
 from spotmesh.controller.observation.markets import LISTING_INTERVAL_S, MAX_LISTING_DELAY_S, Listing
 from spotmesh.controller.observation.observer import Observer
@@ -15,7 +21,10 @@ from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import MarketEvent
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import SlotRecord, SlotState
-from spotmesh.providers.base import Machine
+from spotmesh.providers.base import LaunchRefusedError, Machine
+
+MIN_PROVISIONING_TIMEOUT_S = 20.0
+"""The timeout is the load time, which is measured from the launch, or this if that is shorter."""
 
 
 class Sweeper:
@@ -25,18 +34,18 @@ class Sweeper:
         table: SlotTable,
         decisions: DecisionLog,
         events: list[MarketEvent],
-        boot_failures: BootFailures,
         launcher: Launcher,
         terminator: Terminator,
+        tasks: asyncio.TaskGroup,
     ) -> None:
         self.has_found_lost_record = False
         self._observer = observer
         self._table = table
         self._decisions = decisions
         self._events = events
-        self._boot_failures = boot_failures
         self._launcher = launcher
         self._terminator = terminator
+        self._lookups = MachineLookups(observer, table, tasks, self._apply_machine)
         self._applied_listings: dict[str, Listing] = {}
         self._lost_slot_ids: set[str] = set()
         """Open slots whose loss the policy has been told of."""
@@ -60,10 +69,12 @@ class Sweeper:
             is_recent = self._observer.is_recent_listing(listing, now)
             for machine in listing.machines:
                 # A machine stays gone, but an old listing is no evidence that one still runs.
-                if machine.is_terminated:
-                    self._apply_terminated_machine(machine)
-                elif is_recent and not self._observer.is_foreign_machine(machine):
-                    self._apply_running_machine(machine, now)
+                if machine.is_terminated or (is_recent and not self._observer.is_foreign_machine(machine)):
+                    self._apply_machine(machine)
+            self._lookups.start_lookups(region, listing, self._launcher.provisioning.start_times.keys())
+        for slot_id in self._launcher.provisioning.start_times:
+            if record := self._table.records.get(slot_id):
+                self._observer.markets[record.offering.region].request_listing()
 
     def _apply_report(self, agent: Agent) -> None:
         report = agent.report
@@ -78,6 +89,7 @@ class Sweeper:
             record = self._track_machine(report.identity, report.state, launched_at)
         if record is None or record.state not in ("loading", "ready"):
             return
+        self._launcher.complete_provisioning(record)
         if report.notice_remaining_s is not None and record.notice_deadline is None:
             deadline = agent.reported_at + report.notice_remaining_s
             record = self._table.update(record.slot_id, notice_deadline=deadline)
@@ -92,12 +104,45 @@ class Sweeper:
         elif report.state != record.state or (report.state == "ready" and report.address != record.address):
             self._table.update(record.slot_id, state=report.state, address=report.address)
 
-    def _apply_running_machine(self, machine: Machine, now: float) -> None:
-        if self._observer.closed_slots.has_machine(machine.identity.slot_id, machine.identity.machine_id):
+    def _apply_machine(self, machine: Machine) -> None:
+        identity, now = machine.identity, self._observer.get_time()
+        if machine.is_terminated:
+            self._apply_terminated_machine(machine)
+            return
+        if self._observer.closed_slots.has_machine(identity.slot_id, identity.machine_id):
             return
         # An old machine whose agent is silent may be serving, so it must not fall under the load timeout.
-        has_loaded = now - machine.launched_at > self._observer.config.replica.load_time_s
-        self._track_machine(machine.identity, "ready" if has_loaded else "loading", machine.launched_at)
+        is_old = now - machine.launched_at > self._observer.config.replica.load_time_s
+        state: SlotState = "ready" if is_old and not machine.is_provisioning else "loading"
+        record = self._track_machine(
+            identity, "terminating" if machine.is_stopped else state, machine.launched_at
+        )
+        if record is None or record.state == "terminating":
+            return
+        if machine.is_stopped:
+            self._terminate_stopped_machine(record, machine)
+        elif not machine.is_provisioning:
+            self._launcher.complete_provisioning(record)
+        elif has_never_loaded(record) and self._observer.registry.get_agent(record) is None:
+            self._launcher.provisioning.start_times.setdefault(record.slot_id, record.created_at)
+            timeout_s = max(self._observer.config.replica.load_time_s, MIN_PROVISIONING_TIMEOUT_S)
+            if now - max(record.state_changed_at, self._observer.started_at) > timeout_s:
+                message = f"no machine was provisioned within {timeout_s:.0f} s; see replica.load_time_s"
+                self._terminate_stopped_machine(record, replace(machine, refusal=LaunchRefusedError(message)))
+
+    def _terminate_stopped_machine(self, record: SlotRecord, machine: Machine) -> None:
+        self._record_end(record, machine)
+        self._terminator.terminate_slot(
+            record, "its launch was refused" if machine.refusal else "its machine has stopped"
+        )
+
+    def _record_end(self, record: SlotRecord, machine: Machine) -> None:
+        # A machine whose agent never reported may have been terminated by a former leader.
+        agent = self._observer.registry.get_agent(record)
+        has_failed = machine.failure is not None or machine.refusal is not None
+        if record.state in ("loading", "ready") and agent is not None and not has_failed:
+            self.record_loss(record)
+        self._launcher.record_end(record, machine)
 
     def _apply_terminated_machine(self, machine: Machine) -> None:
         identity = machine.identity
@@ -107,11 +152,7 @@ class Sweeper:
         if record.state == "launching":
             record = self._launcher.confirm_launch(record.slot_id, identity.machine_id)
         if record.machine_id == identity.machine_id:
-            # A machine whose agent never reported may have been terminated by a former leader.
-            agent = self._observer.registry.get_agent(record)
-            if record.state in ("loading", "ready") and agent is not None and machine.failure is None:
-                self.record_loss(record)
-            self._boot_failures.record_end(record, machine.failure)
+            self._record_end(record, machine)
             self._terminator.close_slot(record)
 
     def _track_machine(
@@ -130,7 +171,7 @@ class Sweeper:
             if record.offering.region in self._observer.markets.keys() - {identity.offering.region}:
                 # Regions that share an API may list each other's machines. The launch's outcome decides.
                 return None
-        reason = "a running machine had no record"
+        reason = f"a {'stopped' if state == 'terminating' else 'running'} machine had no record"
         if record is not None:
             # A cloned machine, or a provider that ignored the idempotency token.
             slot_id, state, reason = f"{slot_id}-{machine_id}", "terminating", "another machine has its slot"

@@ -182,6 +182,7 @@ class Reconciler:
         restrictions = self._boot_failures.get_restrictions(
             self._launch_revision, available_offerings, records
         )
+        self._launcher.add_restrictions(restrictions)
         other_offerings = available_offerings - restrictions.closed_offerings - restrictions.probed_offerings
         self._restrict_disconnected_offerings(assessment, other_offerings, restrictions)
         other_offerings -= restrictions.closed_offerings

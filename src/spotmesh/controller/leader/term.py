@@ -91,7 +91,7 @@ class Term:
                 observer, table, decisions, events, boot_failures, tasks, self._rng, summary.refusal_times
             )
             terminator = Terminator(observer, table, decisions, tasks)
-            sweeper = Sweeper(observer, table, decisions, events, boot_failures, launcher, terminator)
+            sweeper = Sweeper(observer, table, decisions, events, launcher, terminator, tasks)
             reconciler = Reconciler(
                 observer,
                 table,

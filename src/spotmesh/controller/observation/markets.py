@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from spotmesh.providers.base import (
     CloudProvider,
+    DelayedListing,
     IncompleteListingError,
     Machine,
     ProviderError,
@@ -44,6 +45,9 @@ class Market:
         on_change: Callable[[], None],
     ) -> None:
         self.provider: CloudProvider = GuardedProvider(provider)
+        self.max_listing_delay_s = (
+            provider.max_listing_delay_s if isinstance(provider, DelayedListing) else MAX_LISTING_DELAY_S
+        )
         self.listing: Listing | None = None
         self.failing_since: float | None = None
         self.listing_error: str | None = None
