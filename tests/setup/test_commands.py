@@ -149,6 +149,14 @@ def test_key_rotation_keeps_comments_and_permissions(config_file):
     assert stat.S_IMODE(keys_file.stat().st_mode) == 0o640
 
 
+def test_key_is_added_to_a_valid_group_only(config_file):
+    with pytest.raises(ConfigError, match="--group"):
+        run_command("keys", "add", "--group", "a\nb", "--config", config_file)
+    key = run_command("keys", "add", "--flex", "--group", "editors", "--config", config_file).strip()
+    lines = (config_file.parent / "secrets" / "api-keys").read_text().splitlines()
+    assert lines[-1] == f"{key} flex group=editors" and len(lines) == 2
+
+
 def test_key_addition_keeps_the_access_control_list(config_file):
     keys_file, attribute = config_file.parent / "secrets" / "api-keys", "system.posix_acl_access"
     # The result of `setfacl -m u:UID:r` on mode 0600.

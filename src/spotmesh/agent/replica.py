@@ -30,8 +30,11 @@ def _parse_prompt(request: Start) -> bytes:
     """Return what the prefix index should hold. Traffic without reuse would only fill it."""
     if request.workload.kind == "balanced":
         return b""
+    # A predicted hit changes admission, so the index must not match another cache group's prompts either.
+    group_id = request.workload.get_cache_group_id()
+    scope = group_id.to_bytes(8) if group_id else b""
     try:
-        return b"".join(parse_segments(request.endpoint, request.body))
+        return b"".join([scope, *parse_segments(request.endpoint, request.body)])
     except Exception as error:
         # The prompt only predicts cache hits. If the body is invalid, the engine's adapter rejects it.
         logger.warning(

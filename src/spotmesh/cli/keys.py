@@ -14,7 +14,15 @@ import typer
 
 from spotmesh.cli.options import ConfigOption, read_config
 from spotmesh.config.base import ConfigError
-from spotmesh.router.auth.api_keys import FLEX_OPTION, load_api_keys, read_keys_file, split_line
+from spotmesh.router.auth.api_keys import (
+    FLEX_OPTION,
+    GROUP_NAME_RULE,
+    GROUP_OPTION,
+    is_group_name,
+    load_api_keys,
+    read_keys_file,
+    split_line,
+)
 from spotmesh.router.telemetry.request_log import format_key_id
 
 KEY_SUFFIX_LENGTH = 6
@@ -57,11 +65,19 @@ def _edit_lines(keys_file: str) -> Iterator[list[str]]:
 def add_key(
     config_file: ConfigOption,
     is_flex: Annotated[bool, typer.Option("--flex", help="Its requests use only spare capacity.")] = False,
+    group_name: Annotated[
+        str | None, typer.Option("--group", help="It shares cached prompts with this group's other keys.")
+    ] = None,
 ) -> None:
     """Generate a key, append it to the file and print it."""
+    options = [FLEX_OPTION] if is_flex else []
+    if group_name is not None:
+        if not is_group_name(group_name):
+            raise ConfigError(f"--group must consist of {GROUP_NAME_RULE}, not {group_name!r}")
+        options.append(GROUP_OPTION + group_name)
     key = generate_api_key()
     with _edit_lines(read_config(config_file).security.api_keys_file) as lines:
-        lines.append(f"{key} {FLEX_OPTION}" if is_flex else key)
+        lines.append(" ".join([key, *options]))
     typer.echo(key)
 
 

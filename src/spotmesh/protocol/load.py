@@ -69,6 +69,11 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     """The queueing that is left before the request has waited longer than the TTFT target in all."""
     api_key_id: int = 0
     tenant_id: int = 0
+    cache_group_id: int = 0
+
+    def get_cache_group_id(self) -> int:
+        """Routers of 0.3.0 know no groups, so each of their keys is its own."""
+        return self.cache_group_id or self.api_key_id
 
     @property
     def has_share(self) -> bool:

@@ -79,6 +79,8 @@ class ApiKey(msgspec.Struct, frozen=True, gc=False):
     id: int = 0
     """A 63-bit hash of the secret, the same in every process."""
     is_flex: bool = False
+    group_id: int = 0
+    """A hash of the name of its cache group, or 0 if it shares cached prompts with no other key."""
 
 
 DEFAULT_API_KEY = ApiKey()
@@ -109,6 +111,8 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """Set by the balancer, which then empties segments."""
     trace_id: bytes = b""
     """The client's X-Request-Id header, for the log."""
+    cache_group_id: int = 0
+    """Only requests with the same value share cached prompts. It is api_key_id for a key without a group."""
 
 
 def parse_request(
@@ -170,6 +174,7 @@ def parse_request(
         cache_key=fields.prompt_cache_key or "",
         segments=segments,
         opening_count=opening_count,
+        cache_group_id=api_key.group_id or api_key.id,
     )
 
 

@@ -204,7 +204,8 @@ class SleepingEngine:
         """Return the time that the prompt will wait in the prefill queue."""
         self._streams[stream.generation] = stream
         self._kv_offset += stream.prompt_tokens
-        return self._prefill.add_prompt(stream, prompt, now).starts_at - now
+        salt = stream.answer.request.fields.get("cache_salt", "")
+        return self._prefill.add_prompt(stream, prompt, now, salt).starts_at - now
 
     def _start_waiting_requests(self) -> None:
         while self._waiting and self._has_memory((first := next(iter(self._waiting.values()))).stream):

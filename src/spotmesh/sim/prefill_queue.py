@@ -12,16 +12,16 @@ Owner = TypeVar("Owner")
 
 
 class PrefixCache:
-    """An LRU cache of blocks. A block's key covers all the bytes before it."""
+    """An LRU cache of blocks. A block's key covers the request's cache_salt and all the bytes before it."""
 
     def __init__(self, capacity_tokens: int) -> None:
         self._capacity_blocks = capacity_tokens // BLOCK_TOKENS
         self._blocks: OrderedDict[int, None] = OrderedDict()
 
-    def add_prompt(self, prompt: bytes) -> tuple[int, list[int]]:
+    def add_prompt(self, prompt: bytes, salt: str = "") -> tuple[int, list[int]]:
         """Return the tokens of the longest cached prefix, and the keys of the blocks that follow it."""
         blocks = self._blocks
-        keys, key = [], 0
+        keys, key = [], hash(salt)
         for index in range(min(len(prompt) // BLOCK_BYTES, self._capacity_blocks)):
             key = hash((key, prompt[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES]))
             keys.append(key)
@@ -40,11 +40,12 @@ class PrefixCache:
 
 
 class Prefill(Generic[Owner]):
-    __slots__ = ("cached_tokens", "ends_at", "new_keys", "owner", "prompt", "starts_at")
+    __slots__ = ("cached_tokens", "ends_at", "new_keys", "owner", "prompt", "salt", "starts_at")
 
-    def __init__(self, owner: Owner, prompt: bytes) -> None:
+    def __init__(self, owner: Owner, prompt: bytes, salt: str) -> None:
         self.owner = owner
         self.prompt = prompt
+        self.salt = salt
         self.starts_at = self.ends_at = 0.0
         self.cached_tokens = 0
         self.new_keys: list[int] = []
@@ -59,9 +60,9 @@ class PrefillQueue(Generic[Owner]):
         self._tokens_per_s = tokens_per_s
         self._cache = PrefixCache(cache_tokens)
 
-    def add_prompt(self, owner: Owner, prompt: bytes, now: float) -> Prefill[Owner]:
-        entry = Prefill(owner, prompt)
-        entry.cached_tokens, entry.new_keys = self._cache.add_prompt(prompt)
+    def add_prompt(self, owner: Owner, prompt: bytes, now: float, salt: str = "") -> Prefill[Owner]:
+        entry = Prefill(owner, prompt, salt)
+        entry.cached_tokens, entry.new_keys = self._cache.add_prompt(prompt, salt)
         entry.starts_at = max(now, self.entries[-1].ends_at) if self.entries else now
         token_count = count_prompt_tokens(len(prompt)) - entry.cached_tokens
         entry.ends_at = entry.starts_at + token_count / self._tokens_per_s
@@ -77,4 +78,4 @@ class PrefillQueue(Generic[Owner]):
             removed.append(self.entries.pop())
             self._cache.remove_blocks(removed[-1].new_keys)
         for entry in reversed(removed[:-1]):
-            self.add_prompt(entry.owner, entry.prompt, now)
+            self.add_prompt(entry.owner, entry.prompt, now, entry.salt)

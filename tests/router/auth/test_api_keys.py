@@ -56,6 +56,25 @@ def test_flex_option_marks_only_its_key(tmp_path):
     assert standard.id != flex.id
 
 
+def test_keys_have_the_same_group_id_only_in_the_same_group(tmp_path):
+    options = ["", "group=a", "flex group=a", "group=a flex # comment", "group=A"]
+    (tmp_path / "keys").write_text("".join(f"{NEW}{index} {text}\n" for index, text in enumerate(options)))
+    ungrouped, *members, other = load_api_keys(str(tmp_path / "keys")).values()
+    assert [key.is_flex for key in members] == [False, True, True]
+    assert len({key.group_id for key in members}) == 1
+    assert ungrouped.group_id == 0 and other.group_id not in (0, members[0].group_id)
+
+
+@pytest.mark.parametrize(
+    "options", ["group=", "group", "group=a group=b", "group=a b", "flex flex", "group=é"]
+)
+def test_invalid_group_option_grants_no_key(tmp_path, options):
+    (tmp_path / "keys").write_text(f"{OLD} {options}\n{NEW}\n")
+    keys_file = read_keys_file(str(tmp_path / "keys"))
+    assert list(keys_file.keys) == [NEW.encode()]
+    assert "line 1" in keys_file.errors[0] and "group=NAME" in keys_file.errors[0]
+
+
 @pytest.mark.parametrize(
     "heading",
     [

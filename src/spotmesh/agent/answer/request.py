@@ -4,8 +4,7 @@ import zlib
 from dataclasses import dataclass
 from typing import Any
 
-import msgspec
-
+from spotmesh.agent.answer.client_fields import decode_client_fields
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, TEXT_LABELS, JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
 from spotmesh.agent.answer.sampling import has_fixed_sample, loses_sampler_state
@@ -75,21 +74,11 @@ class AnswerRequest:
         return next((limit for limit in limits if isinstance(limit, int) and limit > 0), None)
 
 
-def decode_fields(body: bytes) -> JsonObject:
-    try:
-        fields = msgspec.json.decode(body, type=JsonObject)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        raise RequestRejectedError(400, "The request body is not a valid JSON object.") from None
-    # vLLM would send that many tokens per event, and look hung in between. The answer is the same without it.
-    fields.pop("stream_interval", None)
-    return fields
-
-
 def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | None = None) -> AnswerRequest:
     """max_tokens applies if the request has no token limit."""
     if start.endpoint not in ("chat", "completions"):
         raise RequestRejectedError(404, f"This engine does not serve /v1/{start.endpoint}.")
-    fields = decode_fields(start.body)
+    fields = decode_client_fields(start)
     is_chat, is_streaming = start.endpoint == "chat", fields.get("stream") is True
     _normalize_token_limit(fields, traits, is_chat, max_tokens)
     options = fields.get("stream_options") or {}
@@ -132,7 +121,7 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         has_prefill=has_prefill,
         has_schema=has_schema,
         constrained_labels=constrained_labels,
-        uses_token_ids=is_chat and traits.continues_token_ids and _accepts_token_ids(fields, messages),
+        uses_token_ids=is_chat and traits.continues_token_ids and _accepts_token_ids(messages),
         is_opaque=is_opaque,
         is_deterministic=is_deterministic,
         needs_replay=loses_sampler_state(fields, traits, is_completion=not is_chat)
@@ -207,10 +196,8 @@ def _has_prefill(fields: JsonObject, messages: list[JsonObject], traits: EngineT
     return traits.continues_by_default or bool(fields.get("continue_final_message"))
 
 
-def _accepts_token_ids(fields: JsonObject, messages: list[JsonObject]) -> bool:
+def _accepts_token_ids(messages: list[JsonObject]) -> bool:
     """vLLM ignores the IDs if a message has a part that is not text."""
     contents = (message.get("content") for message in messages)
     parts = (part for content in contents if isinstance(content, list) for part in content)
-    return not fields.get("kv_transfer_params") and all(
-        isinstance(part, dict) and part.get("type") == "text" for part in parts
-    )
+    return all(isinstance(part, dict) and part.get("type") == "text" for part in parts)

@@ -20,6 +20,7 @@ from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.replies import create_reply_error, get_payload, parse_reply
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, EventParser, ServerEvent
+from spotmesh.agent.http_engine.unsalted_cache import UnsaltedCache
 
 CHAT_PATH = "/v1/chat/completions"
 COMPLETIONS_PATH = "/v1/completions"
@@ -46,6 +47,7 @@ class ServerClient:
     def __init__(self, url: str, model: str, api_key: str | None) -> None:
         self.url = url
         self.model = model
+        self.unsalted_cache: UnsaltedCache | None = None
         self._metrics_lock = asyncio.Lock()
         self._metrics, self._metrics_requested_at = b"", -math.inf
         headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
@@ -149,6 +151,8 @@ class ServerClient:
     async def _open_reply(
         self, path: str, fields: JsonObject | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
+        if fields and self.unsalted_cache:
+            fields = self.unsalted_cache.restrict_reuse(fields)
         method, data = ("GET", None) if fields is None else ("POST", msgspec.json.encode(fields))
         try:
             async with self.session.request(

@@ -9,6 +9,7 @@ import socket
 
 import aiohttp
 
+from spotmesh.agent.answer.client_fields import decode_fields
 from spotmesh.agent.answer.continuation import find_obstacle
 from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS
 from spotmesh.agent.answer.errors import (
@@ -20,7 +21,7 @@ from spotmesh.agent.answer.errors import (
     RequestRejectedError,
     end_with_error,
 )
-from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, decode_fields, parse_answer_request
+from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, parse_answer_request
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
@@ -35,6 +36,7 @@ from spotmesh.agent.http_engine.server_process import ServerProcess
 from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange, can_continue
 from spotmesh.agent.http_engine.typed.probe import probe_response_traits, probe_resumability, probe_shapes
 from spotmesh.agent.http_engine.typed.relay import Shape
+from spotmesh.agent.http_engine.unsalted_cache import UnsaltedCache
 from spotmesh.agent.http_engine.work_monitor import WorkMonitor, estimate_max_prompt_tokens
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
 from spotmesh.protocol.frames import Start
@@ -80,6 +82,7 @@ class HttpEngine:
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = ServerClient(self._url, model, api_key)
+        self._unsalted_cache = UnsaltedCache()
         self._monitor = WorkMonitor(self._client, config.health_path)
 
     @property
@@ -119,6 +122,8 @@ class HttpEngine:
         while True:
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    if self._config.command or await self._monitor.detect_unused_server():
+                        self._unsalted_cache.reset()
                     self.traits = await probe_response_traits(
                         self._client, DIALECTS["responses"], await probe_server(self._client)
                     )
@@ -138,6 +143,7 @@ class HttpEngine:
                 cause = str(error) or type(error).__name__
             else:
                 logger.info("the server at %s is ready: %s", self._url, self.traits)
+                self._client.unsalted_cache = self._unsalted_cache if self.traits.has_timings else None
                 self.last_error = None
                 return
             if cause != previous_cause:

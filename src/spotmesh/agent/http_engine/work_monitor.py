@@ -33,6 +33,8 @@ _find_counters = re.compile(
 
 class _Slot(msgspec.Struct):
     is_processing: bool
+    id_task: int = -1
+    """Of its latest request."""
 
 
 def estimate_max_prompt_tokens(request: Start) -> int:
@@ -60,6 +62,12 @@ class WorkMonitor:
             self._has_slots = bool(await self._fetch_slots())
         with contextlib.suppress(*_REQUEST_ERRORS):
             await self._update_counters()
+
+    async def detect_unused_server(self) -> bool:
+        """Return True only if llama.cpp's slots show that it has run no request since its start."""
+        with contextlib.suppress(*_REQUEST_ERRORS):
+            return {slot.id_task for slot in await self._fetch_slots()} == {-1}
+        return False
 
     async def detect_work(self, is_full: bool) -> bool:
         with contextlib.suppress(*_REQUEST_ERRORS):

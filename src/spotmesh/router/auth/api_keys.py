@@ -1,8 +1,9 @@
-"""The API keys file. Each line is `KEY` or `KEY flex`, and `#` at the start of a word begins a comment."""
+"""The API keys file. Each line is `KEY [flex] [group=NAME]`. `#` at the start of a word begins a comment."""
 
 import codecs
 import hashlib
 import itertools
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -11,6 +12,9 @@ from spotmesh.protocol.openai import ApiKey
 from spotmesh.runtime.credentials import MIN_SECRET_LENGTH, is_heading
 
 FLEX_OPTION = "flex"
+GROUP_OPTION = "group="
+GROUP_NAME_RULE = "ASCII letters, digits, `.`, `_` and `-`"
+is_group_name = re.compile(r"[\w.-]+", re.ASCII).fullmatch
 _COMPARED_BLOCK_BYTES = 16 << 10
 
 
@@ -19,9 +23,24 @@ def split_line(line: str) -> list[str]:
     return list(itertools.takewhile(lambda word: not word.startswith("#"), line.split()))
 
 
-def describe_key(secret: bytes, *, is_flex: bool = False) -> ApiKey:
-    digest = hashlib.blake2b(secret, digest_size=8, person=b"spotmesh-key-id").digest()
-    return ApiKey(int.from_bytes(digest) >> 1, is_flex)
+def _compute_id(text: bytes, namespace: bytes) -> int:
+    return int.from_bytes(hashlib.blake2b(text, digest_size=8, person=namespace).digest()) >> 1
+
+
+def describe_key(secret: bytes, *, is_flex: bool = False, group_name: str = "") -> ApiKey:
+    group_id = _compute_id(group_name.encode(), b"spotmesh-group") if group_name else 0
+    return ApiKey(_compute_id(secret, b"spotmesh-key-id"), is_flex, group_id)
+
+
+def _find_group_name(options: list[str]) -> str | None:
+    """Return "" for a key without a group, and None unless each option is valid and occurs once."""
+    if FLEX_OPTION in options:
+        options = [*options]
+        options.remove(FLEX_OPTION)
+    if not options:
+        return ""
+    name = options[0].removeprefix(GROUP_OPTION)
+    return name if options == [GROUP_OPTION + name] and is_group_name(name) else None
 
 
 @dataclass
@@ -37,13 +56,13 @@ def _parse_lines(content: bytes) -> _Lines:
         if not (words := split_line(line)):
             continue
         word, *options = words
-        has_valid_options = options in ([], [FLEX_OPTION])
-        if has_valid_options and is_heading(word):
+        group_name = _find_group_name(options)
+        if group_name is not None and is_heading(word):
             continue
-        if has_valid_options and len(word) >= MIN_SECRET_LENGTH and word.isascii():
+        if group_name is not None and len(word) >= MIN_SECRET_LENGTH and word.isascii():
             if (secret := word.encode()) in result.keys:
                 result.repeated_secrets.add(secret)
-            result.keys[secret] = describe_key(secret, is_flex=bool(options))
+            result.keys[secret] = describe_key(secret, is_flex=FLEX_OPTION in options, group_name=group_name)
         else:
             result.invalid_line_numbers.append(line_number)
     return result
@@ -87,7 +106,7 @@ class KeysFile:
         return self._lines.keys
 
     def reload(self) -> set[bytes] | None:
-        """Read the file, and return the secrets that it has added, removed or moved to another tier.
+        """Read the file, and return the secrets that it has added, removed or given other options.
 
         Return None while it looks like a copy in progress, whose missing lines would be parsed twice.
         """
@@ -105,7 +124,8 @@ class KeysFile:
         changed_secrets = set() if content == self._content else self._apply_content(content)
         self.errors = [
             f"{path}, line {line_number}: expected a key of {MIN_SECRET_LENGTH} or more ASCII characters "
-            f"without spaces, optionally followed by {FLEX_OPTION!r}"
+            f"without spaces, optionally followed by {FLEX_OPTION!r} and by '{GROUP_OPTION}NAME', "
+            f"where NAME consists of {GROUP_NAME_RULE}"
             for line_number in self._lines.invalid_line_numbers
         ] or ([] if self.keys else [f"{path}: {problem}"])
         return changed_secrets

@@ -69,7 +69,8 @@ class KeyGrants:
     def _build_message(self, secrets: list[bytes]) -> ApiKeys:
         granted = frozenset(filter(self._keys.__contains__, secrets))
         flex = frozenset(secret for secret in granted if self._keys[secret].is_flex)
-        return ApiKeys(granted, flex, frozenset(secrets) - granted)
+        group_ids = {secret: group_id for secret in granted if (group_id := self._keys[secret].group_id)}
+        return ApiKeys(granted, flex, frozenset(secrets) - granted, group_ids)
 
     def _set_errors(self, errors: list[str]) -> None:
         self.errors = errors

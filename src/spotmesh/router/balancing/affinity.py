@@ -35,7 +35,7 @@ def _list_prefix_parts(request: CompletionRequest) -> Iterator[bytes]:
 
 
 class ConversationKeys:
-    """A key depends on the API key, so no client can steer or crowd out another API key's conversations."""
+    """A key depends on the cache group, so no client can find or crowd out another group's conversations."""
 
     def __init__(self, rated_streams: int) -> None:
         self.cell_worker_count = 1
@@ -71,7 +71,7 @@ class ConversationKeys:
         max_count = max(2.0, MAX_KEY_SHARE * self._rated_streams / self.cell_worker_count)
         for part in _list_prefix_parts(request):
             checksum = google_crc32c.extend(checksum, part)
-            key: int = (checksum ^ request.api_key_id) * 0x9E3779B97F4A7C15 & _MASK
+            key: int = (checksum ^ request.cache_group_id) * 0x9E3779B97F4A7C15 & _MASK
             key = (key ^ key >> 32) | 1
             if self._stream_counts.get(key, 0) < max_count:
                 return key

@@ -45,6 +45,7 @@ class Api:
         """Oldest first."""
         self._keys: dict[bytes, bool] = {}
         """Whether each secret is a flex key. There may be millions, so its ID is computed when it is used."""
+        self._group_ids: dict[bytes, int] = {}
         self._id_headers = [
             b"idempotency-key",
             *(name.lower().encode() for name in self.limits.request_id_headers),
@@ -61,6 +62,9 @@ class Api:
         self._keys.update({secret: secret in message.flex_keys for secret in message.keys})
         for secret in message.removed_keys:
             self._keys.pop(secret, None)
+        for secret in message.keys | message.removed_keys:
+            self._group_ids.pop(secret, None)
+        self._group_ids.update(message.group_ids)
 
     def get_unready_reason(self) -> str | None:
         """A ledger outage is not a reason: requests without an ID are still served."""
@@ -119,7 +123,7 @@ class Api:
         error, client_id = request.error, None
         # The keys may have changed while the body arrived, or while the request was pipelined.
         if (is_flex := self._keys.get(request.secret)) is not None:
-            request.api_key = ApiKey(request.api_key.id, is_flex)
+            request.api_key = ApiKey(request.api_key.id, is_flex, self._group_ids.get(request.secret, 0))
         elif request.secret and request.path not in routes.PROBE_PATHS:
             error = _create_key_error()
         elif connection.unsent and connection in self._keyless_connections:

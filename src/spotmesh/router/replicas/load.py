@@ -79,6 +79,7 @@ class ReplicaLoad:
             math.inf if stream.is_resume else self.bounds.max_total_wait_s - delay_s,
             request.api_key_id,
             compute_tenant_id(request.api_key_id, request.user),
+            cache_group_id=request.cache_group_id,
         )
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
@@ -94,7 +95,12 @@ class ReplicaLoad:
         self._sent_token_count += request.prompt_token_count
         self.prefill_wait_s += request.prompt_token_count / self._prefill_tokens_per_s
         self._update_cost()
-        return Workload(request.prompt_token_count, "warm", conversation_key=request.affinity_key)
+        return Workload(
+            request.prompt_token_count,
+            "warm",
+            conversation_key=request.affinity_key,
+            cache_group_id=request.cache_group_id,
+        )
 
     def apply_status(self, status: Status) -> None:
         load = status.load

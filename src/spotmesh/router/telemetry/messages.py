@@ -12,6 +12,8 @@ class ApiKeys(msgspec.Struct, tag=True):
     keys: frozenset[bytes]
     flex_keys: frozenset[bytes] = frozenset()
     removed_keys: frozenset[bytes] = frozenset()
+    group_ids: dict[bytes, int] = {}
+    """Of the keys that are in a cache group."""
 
 
 class WorkerReport(msgspec.Struct):

@@ -7,6 +7,7 @@ from collections.abc import Collection, Set
 
 import msgspec
 
+from spotmesh.agent.answer.client_fields import decode_client_fields
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import (
     ContinuationRejectedError,
@@ -17,7 +18,6 @@ from spotmesh.agent.answer.errors import (
 )
 from spotmesh.agent.answer.held_text import HeldText
 from spotmesh.agent.answer.request import (
-    decode_fields,
     returns_raw_reasoning,
 )
 from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_state, replace_seed
@@ -77,7 +77,7 @@ class TypedExchange:
         self._generation = generation
         self._traits = traits
         self._max_model_len = max_model_len
-        self._fields = fields = decode_fields(start.body)
+        self._fields = fields = decode_client_fields(start)
         identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
         self._dialect = dialect = DIALECTS[start.endpoint](identity)
         fields |= dialect.fixed_fields

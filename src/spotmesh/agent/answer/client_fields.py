@@ -1,0 +1,72 @@
+"""Decodes a client's body into the fields that the engine may see.
+
+All API keys share one engine. So no client may steer its scheduler or caches, and each request carries a
+cache salt that only its own cache group can produce (journal/decisions/cache-isolation.md).
+"""
+
+import hashlib
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.protocol.frames import Start
+
+IGNORED_CONTROLS = frozenset(
+    {"priority", "request_id", "session_id", "stream_interval"}  # vLLM
+    | {"rid", "extra_key", "routed_dp_rank", "data_parallel_rank", "disagg_prefill_dp_rank"}  # SGLang
+    | {"bootstrap_host", "bootstrap_port", "bootstrap_room"}
+    | {"id_slot", "n_cache_reuse", "backend_sampling", "speculative", "verbose"}  # llama.cpp
+)
+"""These decide where and when the engine runs a request. The answer is the same without them.
+Under stream_interval, vLLM would also look hung between its events."""
+REFUSED_CONTROLS = frozenset(
+    {"kv_transfer_params", "ec_transfer_params", "vllm_xargs", "logits_processors", "chat_template"}  # vLLM
+    | {"input_ids", "lora_path", "session_params", "custom_logit_processor", "custom_params"}  # SGLang
+    | {"lora"}  # llama.cpp
+)
+"""These replace the prompt, the weights or code of the engine. The answer would differ without them."""
+
+
+def decode_fields(body: bytes) -> JsonObject:
+    try:
+        return msgspec.json.decode(body, type=JsonObject)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise RequestRejectedError(400, "The request body is not a valid JSON object.") from None
+
+
+def decode_client_fields(start: Start) -> JsonObject:
+    """Raise RequestRejectedError if the body is invalid or sets one of REFUSED_CONTROLS."""
+    # llama.cpp also reads nested options by flat names, such as `speculative.n_max`.
+    fields = {
+        name: value
+        for name, value in decode_fields(start.body).items()
+        if name.partition(".")[0] not in IGNORED_CONTROLS
+    }
+    for name in sorted(REFUSED_CONTROLS.intersection(fields)):
+        if fields.pop(name):
+            message = f"{name} is not supported: it controls the engine, which all clients share."
+            error = {"message": message, "type": "invalid_request_error", "code": "unsupported_parameter"}
+            raise RequestRejectedError(400, {**error, "param": name})
+    if fields.get("cache_prompt") is not False:
+        # A client may opt out of llama.cpp's cache, but not override --no-cache-prompt.
+        fields.pop("cache_prompt", None)
+    _scope_caches(fields, start)
+    return fields
+
+
+def _scope_caches(fields: JsonObject, start: Start) -> None:
+    group_id, client_salt = start.workload.get_cache_group_id(), fields.pop("cache_salt", None) or ""
+    # Only the agent's own probes stay unsalted. Routers of 0.3.0 name no key in a warming request.
+    if not (group_id or client_salt or start.workload.kind == "warm"):
+        return
+    fields["cache_salt"] = salt = hashlib.sha256(f"{group_id}/{client_salt}".encode()).hexdigest()
+    # vLLM looks a media part up by its `uuid`, in a cache that cache_salt does not partition.
+    for message in _list_objects(fields.get("messages")) + _list_objects(fields.get("input")):
+        for part in _list_objects(message.get("content")) + _list_objects(message.get("output")):
+            if part.get("uuid") is not None:
+                part["uuid"] = f"{salt}/{part['uuid']}"
+
+
+def _list_objects(value: object) -> list[JsonObject]:
+    return [item for item in value if isinstance(item, dict)] if isinstance(value, list) else []
