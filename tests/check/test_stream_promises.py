@@ -155,6 +155,7 @@ def test_conflict_is_not_a_refusal(run):
     [
         {"fault_type": "pause", "role": "router", "names": ["router-east"]},
         {"fault_type": "partition", "targets": ["east"]},
+        {"fault_type": "region_outage", "targets": ["east"]},
     ],
 )
 def test_fault_of_own_router_exempts_a_slow_refusal_but_it_stays_bad(run, fault):
@@ -317,3 +318,19 @@ def test_failed_connection_is_bad_but_breaks_no_promise(run):
     report = run.check()
     assert report.passed
     assert report.bad_by_cause == {"unreachable": 1}
+
+
+@pytest.mark.parametrize(("target", "is_excused"), [("east", True), ("west", False)])
+def test_region_outage_explains_only_the_timeouts_of_its_own_routers(run, target, is_excused):
+    run.add_fault("region_outage", 101, 150, targets=[target])
+    run.add_cut_stream(Outcome.TIMEOUT, end_s=11.0)
+    assert run.check().promises["explicit_error"] == is_excused
+
+
+@pytest.mark.parametrize(("machine_id", "is_exempt"), [("west-0", True), ("north-0", False)])
+def test_request_that_was_sent_to_a_lost_replica_is_exempt_from_the_timing(run, machine_id, is_exempt):
+    run.terminate_machine("west-0", 96.99)
+    run.add_fault("region_outage", 97, 150, targets=["west"])
+    run.add_unanswered_request(machine_id, 100.01, request_key=1)
+    run.add_attempt(request_key=1, first_content_s=3.0, end_s=4.0)
+    assert run.check().promises["fast_refusal"] == is_exempt

@@ -236,3 +236,14 @@ def test_bad_hosts_file_is_named(tmp_path, change, expected_message):
         prepare_host(tmp_path, "first", time.time() + 600, hosts),
     ):
         pass
+
+
+def test_third_ledger_server_is_placed_where_both_ends_of_a_failing_link_reach_it(tmp_path):
+    event = {"at_s": 1, "type": "partition", "targets": ["europe"], "from": "us-east", "for_s": 1}
+    (tmp_path / "link.yaml").write_text(
+        json.dumps({"extends": str(EXAMPLES / "global.yaml"), "events": [event]})
+    )
+    scenario = load_scenario(tmp_path / "link.yaml", fleet_scale=0.02)
+    with prepare_run(scenario, RunOptions(tmp_path / "run")) as plan:
+        regions = [scenario.regions[item.endpoint.region] for item in plan.layout.list_instances("ledger")]
+    assert [region.geography for region in regions] == ["us-east", "us-east", "us-west"]

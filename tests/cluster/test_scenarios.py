@@ -46,6 +46,15 @@ def test_stream_faults_complete_each_request_at_most_once(tmp_path):
     assert report["work_amplification"] <= 1.05
 
 
+def test_lost_region_is_silent_and_returns_without_its_machines(tmp_path):
+    report = run_short_scenario("region-loss", tmp_path)
+    assert report["resume_delay_s"]["killed"]["count"] > 0
+    samples = read_json_lines(tmp_path / "processes.jsonl")
+    pids = [sample["pid"] for sample in samples if sample["name"] == "router-gcp-us-east-1"]
+    assert pids[-1] not in pids[: len(pids) // 3]
+    assert report["attempts_by_outcome"]["timeout"] > 0
+
+
 def test_missed_floor_is_reported_and_restored(tmp_path):
     run_short_scenario("floor", tmp_path)
     healths = [sample["health"] for sample in read_json_lines(tmp_path / "status.jsonl")]

@@ -201,3 +201,17 @@ def test_boot_failure_bills_machines_that_never_become_ready(tmp_path):
     assert {item.machine for item in market.advance(10_000) if item.kind == "ready"} == set(healthy)
     assert failed.terminated_at is None
     assert market.compute_bill(3610) > 2.9 * market.spec.spot_price
+
+
+@pytest.mark.parametrize("is_target", [True, False])
+def test_region_outage_ends_every_machine_without_a_notice_and_sells_nothing(tmp_path, is_target):
+    outage = {"at_s": 10, "type": "region_outage", "targets": ["east" if is_target else "west"], "for_s": 20}
+    west = {"cloud": "aws", "geography": "america", "zones": {"a": {"spot_capacity": 1}}}
+    market = create_market(tmp_path, {"events": [outage], "regions.west": west})
+    launch_machines(market, 2)
+    launch_machines(market, 1, ON_DEMAND_A)
+    transitions = market.advance(29)
+    assert get_times(transitions, "notice") == []
+    assert get_times(transitions, "terminate") == [10] * 3 * is_target
+    assert (market.count_sellable(29) == 0) == is_target
+    assert market.count_sellable(30) > 0

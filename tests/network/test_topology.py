@@ -16,6 +16,8 @@ MARKET = Endpoint("market", "market-eu", "eu")
         (Partition(names=frozenset({"controller-1", "controller-2"})), {STORE, MARKET}),
         (Partition(regions=frozenset({"us"})), {MARKET, OTHER_CONTROLLER}),
         (Partition(regions=frozenset({"us"}), peer_role="store"), {STORE}),
+        (Partition(regions=frozenset({"us"}), peer_regions=frozenset({"eu"})), {MARKET, OTHER_CONTROLLER}),
+        (Partition(regions=frozenset({"us"}), peer_regions=frozenset({"asia"})), set()),
     ],
 )
 def test_partition_cuts_both_directions_to_exactly_its_peers(partition, expected_cuts):

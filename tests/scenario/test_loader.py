@@ -126,6 +126,11 @@ def test_fleet_config_reveals_neither_capacity_nor_events(tmp_path):
         ({"events": [STOCKOUT | {"fraction": 0.5}]}, "unknown field `fraction`"),
         ({"events": [KILL | {"count": 0}]}, "$.events[0].count"),
         ({"events": [KILL | {"type": "partition", "targets": ["east"]}]}, "either `targets`, or `role`"),
+        ({"events": [KILL | {"type": "partition", "from": "mars"}]}, "`from` is 'mars'; expected one of"),
+        (
+            {"events": [{"type": "region_outage", "at_s": 1, "for_s": 1, "targets": ["east/a"]}]},
+            "only some zones of east",
+        ),
     ],
 )
 def test_invalid_scenario_names_the_file_and_the_cause(tmp_path, changes, message):

@@ -28,7 +28,7 @@ class Exposure:
     """One entry per attempt."""
 
     is_router_down: Mask
-    """Its router, or a worker of it, was killed or paused."""
+    """Its router, or a worker of it, was killed, paused or lost with its region."""
     is_fault_affected: Mask
     by_replica_fault: dict[FaultKind, Mask]
     """By its first fault: a stream that was handed over does not also count when that replica dies."""
@@ -116,8 +116,7 @@ class FaultIndex:
             router_indexes = [
                 index
                 for index, router in enumerate(self._run.metadata.routers)
-                if (fault.role == "router" and router.name in fault.names)
-                or (fault.type == "partition" and router.region in regions)
+                if (fault.role == "router" and router.name in fault.names) or router.region in regions
             ]
             if router_indexes:
                 overlaps = (fault.time <= end_s) & (start_s <= fault.end_time)
@@ -130,7 +129,7 @@ class FaultIndex:
                         | (start_s <= fault.time + CLOCK_TOLERANCE_S)
                         | (fault.end_time <= end_s)
                     )
-                is_down |= overlaps & (fault.type in ("kill", "pause"))
+                is_down |= overlaps & (fault.type in ("kill", "pause", "region_outage"))
         return is_down, is_affected
 
     def _add_visits(

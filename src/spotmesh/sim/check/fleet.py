@@ -19,6 +19,7 @@ from spotmesh.sim.scenario import resolve_targets
 
 MAX_BOOT_S = 30.0
 """A machine that ran longer than this must have an engine log."""
+RECORD_DELAY_S = 1.0
 
 FaultKind = Literal["killed", "hung", "slow", "handover"]
 
@@ -93,10 +94,12 @@ def build_machines(run: Run) -> list[Machine]:
         if machine.is_reclaimed and machine.end_s < math.inf:
             machine.faults.append(ReplicaFault("killed", machine.end_s, machine.end_s))
     for fault in run.faults:
-        zones = resolve_targets(run.scenario, fault.targets) if fault.type == "partition" else set()
+        zones = resolve_targets(run.scenario, fault.targets)
         names = set(fault.names) if fault.role == "replica" else set()
         for machine in machines.values():
-            is_running = machine.launch_s <= fault.end_time and fault.time <= machine.end_s
+            # The market ends the machines of a lost region just before the harness records the fault.
+            start_s = fault.time - (RECORD_DELAY_S if fault.type == "region_outage" else 0.0)
+            is_running = machine.launch_s <= fault.end_time and start_s <= machine.end_s
             if is_running and (machine.machine_id in names or (machine.region, machine.zone) in zones):
                 machine.faults.append(_create_replica_fault(fault))
     _assign_unanswered_requests(run, {machine.machine_id: machine for machine in machines.values()})
@@ -131,7 +134,7 @@ def count_ready(machines: list[Machine], end_s: float) -> NDArray[np.int64]:
 
 
 def _create_replica_fault(fault: FaultRecord) -> ReplicaFault:
-    if fault.type == "kill":
+    if fault.type in ("kill", "region_outage"):
         return ReplicaFault("killed", fault.time, fault.end_time)
     if fault.type == "partition":
         return ReplicaFault("hung", fault.time, fault.end_time)

@@ -104,8 +104,8 @@ def _list_blocking_faults(run: Run, region: str) -> list[Interval]:
         and any(name == region for name, _ in resolve_targets(run.scenario, event.targets))
     ]
     for fault in run.faults:
-        is_region_cut_off = any(name == region for name, _ in resolve_targets(run.scenario, fault.targets))
-        if fault.type == "partition" and is_region_cut_off:
+        is_target = any(name == region for name, _ in resolve_targets(run.scenario, fault.targets))
+        if is_target or (fault.targets and fault.peer == run.scenario.regions[region].geography):
             outages.append((fault.time, fault.end_time))
     times_s = sorted({time_s for fault in run.faults for time_s in (fault.time, fault.end_time)})
     return outages + [each for each in pairwise(times_s) if _is_control_plane_down(run, each[0])]

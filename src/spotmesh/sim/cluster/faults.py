@@ -1,4 +1,8 @@
-"""Plays a scenario's kill, pause, throttle, partition and slow_replicas events. Markets play the others."""
+"""Plays a scenario's faults of processes and links. Markets play the others.
+
+A lost region's processes must close no connection. So they are stopped and cut off, and killed only at the
+end of the outage. Its market ends its machines.
+"""
 
 import asyncio
 import logging
@@ -27,17 +31,21 @@ from spotmesh.sim.scenario.events import (
     KillEvent,
     PartitionEvent,
     PauseEvent,
+    RegionOutageEvent,
     SlowReplicasEvent,
     ThrottleEvent,
 )
 from spotmesh.sim.scenario.scaling import scale_count
+from spotmesh.sim.scenario.targets import list_regions, resolve_whole_regions
 
 SELECTION_LEAD_S = LEADER_TIMEOUT_S + 0.5
 """Targets are chosen this early, so that no host kills the leader before another has asked who leads."""
 WORKER_POLL_INTERVAL_S = 1.0
 """A throttle passes to a worker's replacement within this time."""
+REBOOT_LEAD_S = 0.25
+"""A lost region's processes are killed this long before the outage ends, so that no later request breaks."""
 
-FaultEvent = KillEvent | PauseEvent | ThrottleEvent | PartitionEvent | SlowReplicasEvent
+FaultEvent = KillEvent | PauseEvent | ThrottleEvent | PartitionEvent | SlowReplicasEvent | RegionOutageEvent
 logger = logging.getLogger(__name__)
 
 
@@ -49,6 +57,8 @@ class Fault:
     partition: Partition | None = None
     worker_pids: dict[str, list[int]] = field(default_factory=dict)
     """By router name, for a throttle or a pause."""
+    killed_names: list[str] = field(default_factory=list)
+    """For a region_outage that is about to end."""
 
 
 async def sleep_until(unix_time: float) -> None:
@@ -97,7 +107,9 @@ class FaultInjector:
     ) -> None:
         start_time, end_time = time_zero + event.at_s, time_zero + event.end_s
         # A host that rejoins cannot learn which targets the others chose, but it knows a partition's targets.
-        has_fixed_targets = isinstance(event, PartitionEvent) and event.targets is not None
+        has_fixed_targets = (
+            isinstance(event, PartitionEvent | RegionOutageEvent) and event.targets is not None
+        )
         if self._plan.is_rejoining and time.time() > (end_time if has_fixed_targets else start_time):
             return
         await sleep_until(start_time - SELECTION_LEAD_S)
@@ -115,11 +127,20 @@ class FaultInjector:
         while isinstance(event, ThrottleEvent) and time.time() + WORKER_POLL_INTERVAL_S < end_time:
             await asyncio.sleep(WORKER_POLL_INTERVAL_S)
             self._apply_worker_faults()
+        if isinstance(event, RegionOutageEvent):
+            await sleep_until(end_time - REBOOT_LEAD_S)
+            fault.killed_names.extend(fault.names)
+            await self._apply_faults()
         await sleep_until(end_time)
         self._faults.remove(fault)
         await self._apply_faults()
 
     async def _create_fault(self, event: FaultEvent, salt: str) -> Fault:
+        if isinstance(event, RegionOutageEvent):
+            regions = resolve_whole_regions(self._scenario, event.targets)
+            endpoints = [instance.endpoint for instance in self._plan.layout.instances]
+            names = [item.name for item in endpoints if item.region in regions and item.role != "market"]
+            return Fault(event, names, Partition(regions=regions))
         zones = resolve_targets(self._scenario, getattr(event, "targets", None) or ["all"])
         replicas = list_ready_replicas(self._get_slots(), zones)
         if isinstance(event, SlowReplicasEvent):
@@ -144,41 +165,43 @@ class FaultInjector:
             names = endpoint_names = take_targets(names, event.count)
         if not isinstance(event, PartitionEvent):
             return Fault(event, names)
-        partition = Partition(
-            names=frozenset(endpoint_names), peer_role=event.from_role, is_one_way=event.one_way
+        return Fault(event, names, self._create_partition(event, frozenset(endpoint_names)))
+
+    def _create_partition(
+        self, event: PartitionEvent, names: frozenset[str], regions: frozenset[str] = frozenset()
+    ) -> Partition:
+        return Partition(
+            names=names,
+            regions=regions,
+            peer_role=event.from_role,
+            peer_regions=frozenset(list_regions(self._scenario, event.from_geography)),
+            is_one_way=event.one_way,
         )
-        return Fault(event, names, partition)
 
     def _create_zone_partition(self, event: PartitionEvent, zones: set[tuple[str, str]]) -> Partition:
         """Select every process of a region whose zones are all targets, and otherwise only the replicas."""
-        regions = frozenset(
-            name
-            for name, region in self._scenario.regions.items()
-            if all((name, zone) in zones for zone in region.zones)
-        )
         addresses = frozenset(
             slot.address
             for slot in self._get_slots()
             if slot.address and (slot.offering.region, slot.offering.zone) in zones
         )
-        return Partition(
-            names=addresses, regions=regions, peer_role=event.from_role, is_one_way=event.one_way
-        )
+        regions = resolve_whole_regions(self._scenario, event.targets or [])
+        return self._create_partition(event, addresses, regions)
 
     def _create_record(self, fault: Fault, end_time: float) -> FaultRecord:
         event = fault.event
         targets = set()
-        if isinstance(event, PartitionEvent) and fault.partition:
+        if isinstance(event, PartitionEvent | RegionOutageEvent) and fault.partition:
             for region, zone in resolve_targets(self._scenario, event.targets or []):
                 targets.add(region if region in fault.partition.regions else f"{region}/{zone}")
         return FaultRecord(
             type=event.type,  # type: ignore[arg-type]
             time=time.time(),
             end_time=end_time,
-            role=getattr(event, "role", "replica"),
+            role="replica" if isinstance(event, SlowReplicasEvent) else getattr(event, "role", None),
             names=fault.names,
             targets=sorted(targets),
-            peer=getattr(event, "from_role", None),
+            peer=getattr(event, "peer", None),
             speed=getattr(event, "speed", None),
         )
 
@@ -190,14 +213,16 @@ class FaultInjector:
             speeds: dict[str, float] = {}
             for fault in self._faults:
                 for name in fault.names:
-                    if isinstance(fault.event, KillEvent):
-                        candidates = (
-                            fault.event.disk,
+                    if isinstance(fault.event, KillEvent) or name in fault.killed_names:
+                        candidates: tuple[Disk, ...] = (
+                            getattr(fault.event, "disk", "keep"),
                             disks.get(name, "keep"),
                             self._killed_disks.get(name, "keep"),
                         )
                         disks[name] = max(candidates, key=DISKS_BY_SEVERITY.index)
-                    elif isinstance(fault.event, PauseEvent) and fault.event.workers is None:
+                    elif isinstance(fault.event, RegionOutageEvent) or (
+                        isinstance(fault.event, PauseEvent) and fault.event.workers is None
+                    ):
                         paused_names.add(name)
                     elif isinstance(fault.event, SlowReplicasEvent):
                         speeds[name] = min(fault.event.speed, speeds.get(name, fault.event.speed))

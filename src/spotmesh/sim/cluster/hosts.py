@@ -14,6 +14,8 @@ from spotmesh.config.service import FleetConfig
 from spotmesh.sim.cluster.ports import LOOPBACK_HOST, MAX_HOST_PORT
 from spotmesh.sim.cluster.settings import HarnessSettings
 from spotmesh.sim.scenario import Scenario
+from spotmesh.sim.scenario.events import PartitionEvent
+from spotmesh.sim.scenario.targets import list_regions, resolve_whole_regions
 
 LOCAL_HOST_NAME = "local"
 CONTROLLER_COUNT = 3
@@ -22,13 +24,15 @@ SMALL_FLEET_REPLICAS = 50
 
 
 class Host(Section, frozen=True):
-    """Each list has one region per process: the region in which that process counts as running."""
+    """Each list has one region per process: the region in which that process counts as running.
+
+    Except in markets, a geography stands for its first region.
+    """
 
     address: str
     markets: tuple[Name, ...] = ()
     """A market's replicas run on its host."""
     routers: tuple[Name, ...] = ()
-    """A geography stands for its first region."""
     controllers: tuple[Name, ...] = ()
     ledgers: tuple[Name, ...] = ()
     store_members: tuple[Name, ...] = ()
@@ -72,10 +76,15 @@ def load_local_host(path: Path, scenario: Scenario, default_host: Host) -> Host:
 def _resolve_hosts(path: Path, hosts_file: HostsFile, scenario: Scenario) -> HostsFile:
     regions = {spec.geography: name for name, spec in reversed(scenario.regions.items())}
     regions |= {name: name for name in scenario.regions}
-    hosts = {
-        name: replace(host, routers=tuple(regions.get(item, item) for item in host.routers))
-        for name, host in hosts_file.hosts.items()
-    }
+
+    def resolve_geographies(host: Host) -> Host:
+        fields = (field for field in PROCESS_FIELDS if field != "markets")
+        return replace(
+            host,
+            **{field: tuple(regions.get(item, item) for item in getattr(host, field)) for field in fields},
+        )
+
+    hosts = {name: resolve_geographies(host) for name, host in hosts_file.hosts.items()}
     try:
         _validate_placement(hosts, scenario)
         for name, host in hosts.items():
@@ -121,10 +130,26 @@ def create_local_host(scenario: Scenario, fleet: FleetConfig, settings: HarnessS
         markets=tuple(scenario.regions),
         routers=tuple(scenario.regions),
         controllers=select_regions(CONTROLLER_COUNT),
-        ledgers=select_regions(2 if is_small else 3),
+        ledgers=(*select_regions(2), *_select_third_ledger(scenario, fleet, regions, is_small=is_small)),
         store_members=select_regions(settings.store_members or (3 if is_small else 5)),
         ledger_store_members=select_regions(settings.ledger_store_members),
     )
+
+
+def _select_third_ledger(
+    scenario: Scenario, fleet: FleetConfig, regions: list[str], *, is_small: bool
+) -> list[str]:
+    """If a link between geographies will fail, prefer the nearest region that both ends still reach."""
+    cut_regions = {
+        region
+        for event in scenario.events
+        if isinstance(event, PartitionEvent) and event.targets and event.from_geography
+        for region in (*resolve_whole_regions(scenario, event.targets), *list_regions(scenario, event.peer))
+    }
+    center = scenario.regions[regions[0]].geography
+    if cut_regions and (others := [name for name in regions if name not in cut_regions]):
+        return [min(others, key=lambda name: fleet.get_round_trip_s(center, fleet.regions[name].geography))]
+    return [] if is_small else [regions[2 % len(regions)]]
 
 
 def _order_regions_for_quorum(scenario: Scenario, fleet: FleetConfig) -> list[str]:

@@ -7,6 +7,7 @@ those pages.
 import asyncio
 import itertools
 import logging
+import math
 import multiprocessing
 import multiprocessing.forkserver
 import os
@@ -26,8 +27,12 @@ from spotmesh.sim.cluster.state import HostState, subscribe_to_state, wait_for_t
 from spotmesh.sim.market.service import serve_market
 from spotmesh.sim.network.topology import Endpoint
 from spotmesh.sim.records import JsonLinesWriter, ReplicaAddress
-from spotmesh.sim.scenario import read_scenario
-from spotmesh.sim.scenario.schema import ReplicaSpec
+from spotmesh.sim.scenario import Scenario, read_scenario
+from spotmesh.sim.scenario.events import RegionOutageEvent
+from spotmesh.sim.scenario.targets import resolve_whole_regions
+
+OUTAGE_LEAD_S = 0.1
+"""The market's clock decides when an outage ends its machines, and may be slightly ahead of time.time()."""
 
 logger = logging.getLogger(__name__)
 
@@ -41,9 +46,16 @@ class _Machine:
 
 
 class ReplicaLauncher:
-    def __init__(self, spec: ProcessSpec, arguments: MarketArguments, replica: ReplicaSpec) -> None:
+    def __init__(self, spec: ProcessSpec, arguments: MarketArguments, scenario: Scenario) -> None:
         self._spec = replace(spec, config=replace(spec.config, security=arguments.replica_security))
-        self._replica = replica
+        self._replica = scenario.replica
+        self._time_zero = math.inf
+        self._outages = [
+            event
+            for event in scenario.events
+            if isinstance(event, RegionOutageEvent)
+            and spec.endpoint.region in resolve_whole_regions(scenario, event.targets)
+        ]
         self._machines: dict[str, _Machine] = {}
         listener = arguments.replica_listener
         ports = range(listener.first_port, listener.first_port + listener.port_count)
@@ -68,7 +80,16 @@ class ReplicaLauncher:
         return self._start_process(machine)
 
     def stop_machine(self, machine_id: str) -> None:
-        if machine := self._machines.pop(machine_id, None):
+        """During a region_outage the process only stops, because its exit would close its connections."""
+        if (machine := self._machines.pop(machine_id, None)) is None:
+            return
+        now_s = time.time() - self._time_zero
+        outages = [event for event in self._outages if event.at_s - OUTAGE_LEAD_S <= now_s < event.end_s]
+        if outages:
+            _send_signal(machine, signal.SIGSTOP)
+            delay_s = max(event.end_s for event in outages) - now_s - OUTAGE_LEAD_S
+            asyncio.get_running_loop().call_later(max(0.0, delay_s), _kill_process, machine)
+        else:
             _kill_process(machine)
 
     def has_machine_exited(self, machine_id: str) -> bool:
@@ -83,6 +104,7 @@ class ReplicaLauncher:
         return True
 
     def apply_faults(self, state: HostState) -> None:
+        self._time_zero = state.time_zero or math.inf
         for machine_id, machine in self._machines.items():
             if machine_id in state.killed_machines:
                 _kill_process(machine)
@@ -92,8 +114,7 @@ class ReplicaLauncher:
                 self._start_process(machine)
             if machine.is_paused != (machine_id in state.paused_machines):
                 machine.is_paused = not machine.is_paused
-                if machine.process and machine.process.pid and machine.process.is_alive():
-                    os.kill(machine.process.pid, signal.SIGSTOP if machine.is_paused else signal.SIGCONT)
+                _send_signal(machine, signal.SIGSTOP if machine.is_paused else signal.SIGCONT)
 
     def _select_address(self) -> str:
         used_addresses = {machine.spec.endpoint.name for machine in self._machines.values()}
@@ -110,6 +131,11 @@ class ReplicaLauncher:
         return machine.process.pid
 
 
+def _send_signal(machine: _Machine, signal_number: int) -> None:
+    if machine.process and machine.process.pid and machine.process.is_alive():
+        os.kill(machine.process.pid, signal_number)
+
+
 def _kill_process(machine: _Machine) -> None:
     if machine.process is not None:
         machine.process.kill()
@@ -119,7 +145,7 @@ def _kill_process(machine: _Machine) -> None:
 async def serve_market_role(spec: ProcessSpec) -> None:
     assert spec.market is not None
     scenario = read_scenario(spec.run_directory.scenario_file)
-    launcher = ReplicaLauncher(spec, spec.market, scenario.replica)
+    launcher = ReplicaLauncher(spec, spec.market, scenario)
     subscribe_to_state(spec.state_directory, launcher.apply_faults)
     await asyncio.gather(
         launcher.failure,

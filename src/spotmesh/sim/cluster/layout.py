@@ -10,7 +10,7 @@ from spotmesh.config.service import FleetConfig
 from spotmesh.sim.cluster.hosts import Host
 from spotmesh.sim.network.topology import Endpoint, Listener, Role, Route, Topology
 from spotmesh.sim.scenario import Scenario
-from spotmesh.sim.scenario.events import Event, PartitionEvent, ReclaimEvent
+from spotmesh.sim.scenario.events import Event, PartitionEvent, ReclaimEvent, RegionOutageEvent
 from spotmesh.sim.scenario.fleet import compute_mean_stream_s
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.scenario.scaling import scale_count
@@ -107,7 +107,9 @@ def create_layout(
             first: {second: fleet.get_round_trip_s(first, second) for second in geographies}
             for first in geographies
         },
-        has_partitions=any(event.type == "partition" for event in scenario.events),
+        has_partitions=any(
+            isinstance(event, PartitionEvent | RegionOutageEvent) for event in scenario.events
+        ),
         captures_requests=any(map(_silences_replicas, scenario.events)),
     )
     routes = _create_routes(instances, port_allocators) if topology.is_emulated else {}
@@ -118,7 +120,7 @@ def _silences_replicas(event: Event) -> bool:
     """Return whether replicas may stop answering without a warning to routers."""
     if isinstance(event, ReclaimEvent):
         return event.notice_s == 0
-    return isinstance(event, PartitionEvent) or getattr(event, "role", None) == "replica"
+    return isinstance(event, PartitionEvent | RegionOutageEvent) or getattr(event, "role", None) == "replica"
 
 
 def _count_replica_ports(scenario: Scenario, region: str) -> int:

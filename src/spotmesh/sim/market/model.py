@@ -29,7 +29,13 @@ from spotmesh.sim.market.types import (
     Transition,
 )
 from spotmesh.sim.scenario import Scenario, resolve_targets
-from spotmesh.sim.scenario.events import ApiOutageEvent, BootFailureEvent, ReclaimEvent, StockoutEvent
+from spotmesh.sim.scenario.events import (
+    ApiOutageEvent,
+    BootFailureEvent,
+    ReclaimEvent,
+    RegionOutageEvent,
+    StockoutEvent,
+)
 from spotmesh.sim.scenario.scaling import scale_count
 from spotmesh.sim.scenario.traces import iterate_capacity_changes
 
@@ -96,12 +102,14 @@ class RegionMarket:
         for zone in self._zones.values():
             self._schedule_capacity_change(zone)
         for event in self._scenario.events:
-            if not isinstance(event, ReclaimEvent | _ZoneFault):
+            if not isinstance(event, ReclaimEvent | RegionOutageEvent | _ZoneFault):
                 continue
             targets = resolve_targets(self._scenario, event.targets)
             zones = [zone for name, zone in self._zones.items() if (self.region, name) in targets]
             if isinstance(event, ReclaimEvent):
                 self._call_at(time_zero + event.at_s, partial(self._apply_reclaim, event, zones))
+            elif isinstance(event, RegionOutageEvent):
+                self._call_at(time_zero + event.at_s, partial(self._apply_region_outage, event, zones))
             else:
                 self._call_at(time_zero + event.at_s, partial(self._apply_fault, event, zones))
 
@@ -273,6 +281,12 @@ class RegionMarket:
                 zone.capacity_limits.remove(limit)
 
         self._call_at(now + event.for_s, remove_limits)
+
+    def _apply_region_outage(self, event: RegionOutageEvent, zones: list[_Zone], now: float) -> None:
+        api_outage = ApiOutageEvent(at_s=event.at_s, for_s=event.for_s, targets=event.targets, mode="error")
+        self._apply_fault(api_outage, zones, now)
+        for machine in list(self.running_machines.values()) if zones else ():
+            self._terminate(machine, "reclaim", now)
 
     def _apply_fault(self, event: _ZoneFault, zones: list[_Zone], now: float) -> None:
         for zone in zones:

@@ -36,11 +36,12 @@ class Route(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Partition(msgspec.Struct, frozen=True, kw_only=True):
-    """Cuts the endpoints that names or regions select from all others, or from those of peer_role."""
+    """Cuts the endpoints that names or regions select from all others, or only from the given peers."""
 
     names: frozenset[str] = frozenset()
     regions: frozenset[str] = frozenset()
     peer_role: Role | None = None
+    peer_regions: frozenset[str] = frozenset()
     is_one_way: bool = False
     """The selected endpoints still receive; only what they send is held."""
 
@@ -55,7 +56,9 @@ class Partition(msgspec.Struct, frozen=True, kw_only=True):
     def _separates(self, inside: Endpoint, outside: Endpoint) -> bool:
         if not self._selects(inside) or inside == outside:
             return False
-        # With peer_role, a selected region also loses the processes of that role that it contains.
+        # A selected endpoint also loses the given peers that are selected themselves.
+        if self.peer_regions:
+            return outside.region in self.peer_regions
         return outside.role == self.peer_role if self.peer_role else not self._selects(outside)
 
 

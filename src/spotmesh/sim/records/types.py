@@ -58,14 +58,14 @@ class RunEnd(Record, frozen=True):
 class FaultRecord(Record, frozen=True, kw_only=True):
     """Written by each host when an event starts, except for the events that markets play."""
 
-    type: Literal["kill", "pause", "throttle", "partition", "slow_replicas"]
+    type: Literal["kill", "pause", "throttle", "partition", "slow_replicas", "region_outage"]
     time: float
     end_time: float
     role: str | None = None
     names: list[str] = []
     """The affected instances' names, or machine IDs if role is `replica`."""
     targets: list[str] = []
-    """For a partition by targets: the regions or REGION/ZONE names whose processes are cut off."""
+    """Of a region_outage, or a partition by targets: the regions or REGION/ZONE names."""
     peer: str | None = None
     """A partition's `from`."""
     speed: float | None = None

@@ -1,15 +1,17 @@
 """The faults that a scenario schedules."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, cast, get_args
 
 import msgspec
 
-from spotmesh.config.base import NonNegativeFloat
+from spotmesh.config.base import Name, NonNegativeFloat
 
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Targets = Annotated[list[str], msgspec.Meta(min_length=1)]
-"""Regions, zones (REGION/ZONE), clouds, or `all`."""
+"""Regions, zones (REGION/ZONE), clouds, geographies, or `all`."""
 Role = Literal["controller", "router", "replica", "store", "ledger", "ledger_store"]
+PeerRole = Role | Literal["market"]
+PEER_ROLES = (*get_args(Role), "market")
 Count = Annotated[int, msgspec.Meta(gt=0, le=10**12)] | Literal["all"]
 WorkerCount = Annotated[int, msgspec.Meta(gt=0, le=10**12)] | None
 """How many of each router's workers an event applies to. None: all."""
@@ -83,13 +85,27 @@ class PartitionEvent(BaseEvent, frozen=True, kw_only=True, tag="partition"):
     targets: Targets | None = None
     role: Role | None = None
     count: Count | None = None
-    from_role: Role | Literal["market"] | None = msgspec.field(default=None, name="from")
+    peer: Name | None = msgspec.field(default=None, name="from")
+    """One of PEER_ROLES, or a geography."""
     one_way: bool = False
 
     def __post_init__(self) -> None:
         is_by_role = self.targets is None
         if (self.role is not None) != is_by_role or (self.count is not None) != is_by_role:
             raise ValueError("a partition takes either `targets`, or `role` and `count`")
+
+    @property
+    def from_role(self) -> PeerRole | None:
+        return cast(PeerRole, self.peer) if self.peer in PEER_ROLES else None
+
+    @property
+    def from_geography(self) -> str | None:
+        return None if self.from_role else self.peer
+
+
+class RegionOutageEvent(BaseEvent, frozen=True, kw_only=True, tag="region_outage"):
+    targets: Targets
+    """They must add up to whole regions."""
 
 
 Event = (
@@ -102,4 +118,5 @@ Event = (
     | KillEvent
     | PauseEvent
     | PartitionEvent
+    | RegionOutageEvent
 )

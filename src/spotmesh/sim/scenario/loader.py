@@ -13,7 +13,7 @@ from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.fleet import derive_fleet_config
 from spotmesh.sim.scenario.scaling import scale_scenario
 from spotmesh.sim.scenario.schema import RegionSpec, Scenario, Spec, ZoneSpec
-from spotmesh.sim.scenario.targets import resolve_targets
+from spotmesh.sim.scenario.targets import resolve_targets, validate_targets
 from spotmesh.sim.scenario.traces import load_trace
 
 MAX_EXTENDS_DEPTH = 32
@@ -134,6 +134,6 @@ def _validate_scenario(scenario: Scenario) -> None:
             )
     for index, event in enumerate(scenario.events):
         try:
-            resolve_targets(scenario, getattr(event, "targets", None) or [])
+            validate_targets(scenario, event)
         except ConfigError as error:
             raise ConfigError(f"events[{index}]: {error}") from None
