@@ -12,6 +12,7 @@ from typing import Any
 
 import uvloop
 
+from spotmesh.runtime.log_output import replace_standard_error
 from spotmesh.runtime.memory import release_free_pages
 
 LoopFactory = Callable[[], asyncio.AbstractEventLoop]
@@ -39,6 +40,7 @@ def run_process(
     serve: Callable[[], Coroutine[Any, Any, None]], loop_factory: LoopFactory = uvloop.new_event_loop
 ) -> None:
     """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks."""
+    replace_standard_error()
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from spotmesh.config.base import ConfigError
 from spotmesh.runtime.launcher import bind_command_to_parent
+from spotmesh.runtime.log_output import open_child_output
 
 STOP_TIMEOUT_S = 10.0
 
@@ -28,11 +29,14 @@ class ServerProcess:
             return
         try:
             # Its own session keeps a terminal's SIGINT from aborting answers while the agent drains.
-            self._process = await asyncio.create_subprocess_exec(
-                *bind_command_to_parent(self._command),
-                stdin=asyncio.subprocess.DEVNULL,
-                start_new_session=True,
-            )
+            with open_child_output() as output_descriptor:
+                self._process = await asyncio.create_subprocess_exec(
+                    *bind_command_to_parent(self._command),
+                    stdin=asyncio.subprocess.DEVNULL,
+                    stdout=output_descriptor,
+                    stderr=output_descriptor,
+                    start_new_session=True,
+                )
         except OSError as error:
             raise ConfigError(f"engine.command: {error}") from None
 

@@ -14,6 +14,7 @@ from spotmesh.config.security import MutualTlsConfig
 from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.launcher import bind_command_to_parent
+from spotmesh.runtime.log_output import open_child_output
 from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 from spotmesh.store.member.peer_sockets import PeerSockets
@@ -121,12 +122,15 @@ class EtcdProcess:
             for key, value in os.environ.items()
             if not key.startswith("ETCD_") and not key.lower().endswith("_proxy")
         }
-        self._process = subprocess.Popen(
-            bind_command_to_parent(command),
-            stdin=subprocess.DEVNULL,
-            env=environment,
-            pass_fds=[lock_descriptor],
-        )
+        with open_child_output() as output_descriptor:
+            self._process = subprocess.Popen(
+                bind_command_to_parent(command),
+                stdin=subprocess.DEVNULL,
+                stdout=output_descriptor,
+                stderr=output_descriptor,
+                env=environment,
+                pass_fds=[lock_descriptor],
+            )
         self._socket_task = asyncio.create_task(self._maintain_sockets(peer_ports))
 
     async def _maintain_sockets(self, peer_ports: Collection[int]) -> None:
