@@ -9,7 +9,8 @@ rule_files:
 scrape_configs:
   - job_name: spotmesh
     authorization:
-      credentials_file: /etc/prometheus/spotmesh/admin-token
+      # The output of `spotmesh metrics-token`, which authorizes only GET /metrics.
+      credentials_file: /etc/prometheus/spotmesh/metrics-token
     # Without security.tls, remove scheme and tls_config.
     scheme: https
     tls_config:

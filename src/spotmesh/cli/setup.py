@@ -142,7 +142,15 @@ def validate_config(
     print_priced_plan(config, streams)
 
 
+def print_metrics_token(config_file: ConfigOption) -> None:
+    """Print the token with which Prometheus reads /metrics. It authorizes nothing else."""
+    from spotmesh.runtime.credentials import derive_metrics_token, read_secrets
+
+    typer.echo(derive_metrics_token(read_secrets(read_config(config_file).security.admin_token_file)[0]))
+
+
 def register_commands(app: typer.Typer) -> None:
     app.command("init")(initialize_service)
     app.command("validate")(validate_config)
     app.command("certificate")(issue_certificate)
+    app.command("metrics-token")(print_metrics_token)

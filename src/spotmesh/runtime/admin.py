@@ -24,7 +24,12 @@ from prometheus_client import (
 
 from spotmesh.config.base import split_address
 from spotmesh.config.security import CertificateConfig, SecurityConfig
-from spotmesh.runtime.credentials import STORE_ACCESS_NAME, create_tls_context, read_secrets
+from spotmesh.runtime.credentials import (
+    STORE_ACCESS_NAME,
+    create_tls_context,
+    derive_metrics_token,
+    read_secrets,
+)
 from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.sockets import explain_listen_error
 
@@ -125,16 +130,20 @@ async def serve_admin(
 ) -> AsyncIterator[None]:
     """Serve /healthz, /readyz, /metrics and routes. All but the two probes require the admin token.
 
-    /metrics includes the expiry of the certificates in security.tls and client_port_tls.
+    /metrics also accepts the metrics token. It includes the expiry of the certificates in security.tls and
+    client_port_tls.
     """
-    token = read_secrets(security.admin_token_file)[0].encode()
+    admin_token = read_secrets(security.admin_token_file)[0]
+    metrics_token = derive_metrics_token(admin_token)
     registry = CollectorRegistry()
     registry.register(_FunctionCollector(collect_metrics))
     ProcessCollector(registry=registry)
 
     @web.middleware
     async def require_token(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.path not in PROBE_PATHS and not hmac.compare_digest(_extract_token(request), token):
+        tokens = [admin_token, metrics_token] if request.path == "/metrics" else [admin_token]
+        is_authorized = any(hmac.compare_digest(_extract_token(request), token.encode()) for token in tokens)
+        if request.path not in PROBE_PATHS and not is_authorized:
             raise web.HTTPUnauthorized(
                 headers={"WWW-Authenticate": 'Basic realm="spotmesh"'},
                 text="Send the admin token as a bearer token, or as the password of any user.\n",

@@ -1,5 +1,6 @@
 """Secrets and TLS contexts for links between spotmesh processes."""
 
+import hmac
 import re
 import ssl
 from dataclasses import dataclass, field
@@ -64,6 +65,11 @@ def read_secrets(path: str) -> list[str]:
     if not secrets:
         raise ConfigError(f"{path}: the file contains no secret")
     return secrets
+
+
+def derive_metrics_token(admin_token: str) -> str:
+    """Return the token that authorizes only /metrics. It reveals nothing of admin_token."""
+    return hmac.digest(admin_token.encode(), b"metrics token", "sha256").hex()
 
 
 def create_tls_context(config: CertificateConfig, *, is_server: bool) -> ssl.SSLContext:
