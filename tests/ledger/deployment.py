@@ -90,6 +90,11 @@ class Deployment:
         await wait_until(has_text)
 
 
+async def wait_until_settled(client):
+    """Return once the ledger has stored the worker's confirmations and revocations."""
+    await wait_until(lambda: asyncio.sleep(0, not client.has_pending_revocations))
+
+
 async def wait_for_availability(client, is_available):
     async def is_reached():
         return client.is_available == is_available

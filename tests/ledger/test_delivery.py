@@ -6,7 +6,7 @@ from unittest.mock import Mock
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.ledger.client import COMMIT_TIMEOUT_TICKS, _ShardClient
 from spotmesh.ledger.delivery import MIN_BATCH_SIZE
-from spotmesh.protocol.ledger import Checkpoint, Verdict, make_revocation
+from spotmesh.protocol.ledger import Checkpoint, Verdict, Verdicts, make_revocation
 from tests.support.data_plane import wait_until
 
 COMMIT_COUNT = 4 * MIN_BATCH_SIZE
@@ -22,10 +22,8 @@ def grant_many_commits():
 
     for token in range(COMMIT_COUNT):
         client.commit(b"key", token, partial(record_verdict, token))
-    verdicts = [Verdict.GRANTED] * COMMIT_COUNT
-    client.handle_verdicts(
-        Mock(), Mock(checkpoint=Checkpoint(), is_commit=True, tokens=range(COMMIT_COUNT), verdicts=verdicts)
-    )
+    verdicts = bytes([Verdict.GRANTED] * COMMIT_COUNT)
+    client.handle_verdicts(Mock(), Verdicts(Checkpoint(), True, list(range(COMMIT_COUNT)), verdicts))
     return client, delivered
 
 

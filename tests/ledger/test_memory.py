@@ -8,7 +8,7 @@ import sys
 import numpy as np
 import pytest
 
-from spotmesh.ledger.format import TIME_MS
+from spotmesh.ledger.format import COLUMNS, TIME_MS
 from tests.support.ledger_model import LogFixture, run_now
 from tests.support.store_members import REPOSITORY_DIRECTORY
 
@@ -23,7 +23,7 @@ def measure_after_batches(shard, log, sizes):
     rng, mallinfo2 = np.random.default_rng(len(sizes)), ctypes.CDLL(None).mallinfo2
     mallinfo2.restype = MallocInfo
     for size in sizes:
-        records = rng.integers(1, 2**62, (size, 4), np.uint64)
+        records = rng.integers(1, 2**62, (size, len(COLUMNS)), np.uint64)
         records[:, TIME_MS] = 0
         run_now(log.commit_records(records))
         shard.time.elapsed_s += 2

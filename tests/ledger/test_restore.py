@@ -20,7 +20,7 @@ from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.witness import Witness
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
 from spotmesh.store import factory
-from tests.ledger.deployment import FaultyStore, wait_for_availability
+from tests.ledger.deployment import FaultyStore, wait_for_availability, wait_until_settled
 from tests.support.etcd import create_etcd_config
 from tests.support.ledger_cluster import complete_id
 from tests.support.ledger_model import LogFixture, MemoryStore, format_uuid7, make_key, make_records
@@ -43,6 +43,7 @@ async def commit_and_stop(deployment, request_id):
     client = await deployment.start_client()
     backup = dict(deployment.stores[0].values)
     assert await complete_id(client, request_id) is Verdict.GRANTED
+    await wait_until_settled(client)
     await deployment.stop(*deployment.tasks)
     return backup
 
@@ -133,6 +134,7 @@ async def test_servers_and_routers_restart_in_turn_without_the_control_store(dep
     await deployment.stop("s0-0")
     deployment.start_servers("s0-1")
     assert await complete_id(client, b"id") is Verdict.GRANTED
+    await wait_until_settled(client)
     await deployment.stop(client)
     assert await complete_id(await deployment.start_client(), b"id") is Verdict.COMPLETED
 

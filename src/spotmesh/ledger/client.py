@@ -12,6 +12,7 @@ import logging
 import math
 import secrets
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -45,6 +46,7 @@ RECONNECT_INTERVAL_S = 0.3
 CLOCK_REPORT_TICKS = round(1 / TICK_S)
 
 _VERDICTS = tuple(Verdict)
+_CONCLUSIVE_REFUSALS = (Verdict.COMPLETED, Verdict.EXPIRED)
 logger = logging.getLogger(__name__)
 
 
@@ -64,6 +66,7 @@ class _ServerLink(Link[Status | Verdicts]):
         self.clock_state = ClockState.CURRENT
         self.checkpoint = Checkpoint()
         self.has_matching_layout = False
+        self.stores_confirmations = False
 
     def send_request(self, request: Request) -> None:
         if not self.has_matching_layout:
@@ -73,6 +76,7 @@ class _ServerLink(Link[Status | Verdicts]):
             request.stalled_ms = int(self._shard.stalled_s * 1000)
         request.wall_time_ms = int(time.time() * 1000)
         request.router_name, request.is_cold = self._shard.router_name, self._shard.is_cold
+        request.sends_confirmations = True
         self.send(request)
 
     def describe_state(self) -> str:
@@ -96,7 +100,16 @@ class _ServerLink(Link[Status | Verdicts]):
 
 
 class _ShardClient:
-    def __init__(self, config: LedgerConfig, shard_index: int, router_name: str = "") -> None:
+    def __init__(
+        self,
+        config: LedgerConfig,
+        shard_index: int,
+        router_name: str = "",
+        on_outage: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._on_outage = on_outage
+        self._outage_tick: int | None = None
+        """Since when all servers have been lost."""
         self.router_name = router_name
         self.servers = config.shards[shard_index].servers
         self.links: dict[str, _ServerLink | None] = dict.fromkeys(self.servers)
@@ -118,10 +131,17 @@ class _ShardClient:
         self._claims: dict[int, bytes] = {}
         self._claim_callbacks: dict[int, VerdictCallback] = {}
         self._commits: dict[int, tuple[bytes, VerdictCallback, int]] = {}
-        """The key, the callback and the deadline tick, in deadline order."""
+        """The key, the callback and the tick of the call, oldest first."""
         self._commit_verdicts = VerdictQueue()
         self.revocations: dict[int, bytes] = {}
         """Commits without a callback or a deadline. They are sent to each selected server until answered."""
+        self._revocation_callbacks: dict[int, Callable[[], None]] = {}
+        """For the commits that another worker may deliver, which this one must not revoke by itself."""
+        self.confirmations: list[int] = []
+        """Oldest first. They are sent to each selected server until one has stored them."""
+        self._confirmation_count = 0
+        self._delivering_token = 0
+        """The attempt whose grant is confirmed when its callback returns."""
         self._unsent = Request(self.checkpoint, is_selected=True)
         self._flush_throttle = Throttle(self._flush, REQUEST_INTERVAL_S)
 
@@ -130,9 +150,17 @@ class _ShardClient:
         self._claim_callbacks[token] = on_verdict
         self._flush_throttle.schedule()
 
-    def commit(self, key: bytes, token: int, on_verdict: VerdictCallback) -> None:
+    def commit(
+        self,
+        key: bytes,
+        token: int,
+        on_verdict: VerdictCallback,
+        request_revocation: Callable[[], None] | None = None,
+    ) -> None:
         self._claim_callbacks.pop(token, None)
-        self._commits[token] = (key, on_verdict, self._tick_count + COMMIT_TIMEOUT_TICKS)
+        if request_revocation:
+            self._revocation_callbacks[token] = request_revocation
+        self._commits[token] = (key, on_verdict, self._tick_count)
         self._unsent.commits[token] = key
         self._flush_throttle.schedule()
 
@@ -141,14 +169,39 @@ class _ShardClient:
         is_granted = self._commit_verdicts.discard_verdict(token) is Verdict.GRANTED
         claim, commit = self._claims.pop(token, None), self._commits.pop(token, None)
         if is_granted or (commit and token not in self._unsent.commits):
-            self.revoke(key, token)
+            self._abandon_commit(key, token)
+        self._revocation_callbacks.pop(token, None)
         if claim or commit:
             self._unsent.claims.pop(token, None)
             self._unsent.commits.pop(token, None)
             self._unsent.releases.append(token)
             self._flush_throttle.schedule()
 
+    def confirm(self, token: int) -> None:
+        self._confirmation_count += 1
+        self.confirmations.append(token)
+        self._unsent.confirmations.append(token)
+        self._flush_throttle.schedule()
+
+    def defer_confirmation(self, token: int) -> None:
+        if token == self._delivering_token:
+            self._delivering_token = 0
+
+    def _deliver_grant(self, token: int, on_verdict: VerdictCallback, verdict: Verdict) -> None:
+        self._revocation_callbacks.pop(token, None)
+        self._delivering_token = token
+        on_verdict(verdict)
+        if self._delivering_token == token:
+            self.confirm(token)
+
+    def _abandon_commit(self, key: bytes, token: int) -> None:
+        if request_revocation := self._revocation_callbacks.pop(token, None):
+            request_revocation()
+        else:
+            self.revoke(key, token)
+
     def revoke(self, key: bytes, token: int) -> None:
+        self.defer_confirmation(token)
         revocation_key, revocation_token = make_revocation(key[:DIGEST_BYTES], token)
         self.revocations[revocation_token] = self._unsent.commits[revocation_token] = revocation_key
         self._flush_throttle.schedule()
@@ -169,29 +222,45 @@ class _ShardClient:
         if status.is_blocked:
             logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
-        link.clock_state = status.clock_state
+        link.clock_state, link.stores_confirmations = status.clock_state, status.stores_confirmations
         self._record_checkpoint(link, status.checkpoint)
         self.select_server()
 
     def handle_verdicts(self, link: _ServerLink, message: Verdicts) -> None:
         self._record_checkpoint(link, message.checkpoint)
+        unstored_count = self._confirmation_count - message.stored_confirmation_count
+        del self.confirmations[: max(0, len(self.confirmations) - unstored_count)]
         for token, code in zip(message.tokens, message.verdicts, strict=True):
             if code == Verdict.UNAVAILABLE and link is not self._selected:
                 continue
-            if message.is_commit:
-                if commit := self._commits.pop(token, None):
-                    # A copy that was sent before a change of server may still be appended.
-                    if code != Verdict.GRANTED:
-                        self.revoke(commit[0], token)
-                    self._claims.pop(token, None)
-                    self._commit_verdicts.add_verdict(token, commit[1], _VERDICTS[code])
-                else:
-                    self.revocations.pop(token, None)
+            # A claim's verdict needs no append, so it refuses a short answer before its output is sent.
+            if token in self._commits and (message.is_commit or code in _CONCLUSIVE_REFUSALS):
+                self._end_commit(token, _VERDICTS[code], is_pending=not message.is_commit)
+            elif message.is_commit:
+                self.revocations.pop(token, None)
             elif callback := self._claim_callbacks.pop(token, None):
                 if code != Verdict.GRANTED:
                     del self._claims[token]
                 callback(_VERDICTS[code])
         self._commit_verdicts.deliver_verdicts()
+        if self._unsent.confirmations and not self._commits:
+            # A confirmation is lost with its worker, so only a busy one waits to fill the frame.
+            self._flush()
+
+    def _end_commit(self, token: int, verdict: Verdict, is_pending: bool) -> None:
+        """is_pending: the selected server has not answered the commit, and must forget it."""
+        key, callback, _ = self._commits[token]
+        if is_pending:
+            self.release(key, token)
+        else:
+            del self._commits[token]
+            self._claims.pop(token, None)
+            if verdict is Verdict.GRANTED:
+                callback = functools.partial(self._deliver_grant, token, callback)
+            else:
+                # A copy that was sent before a change of server may still be appended.
+                self._abandon_commit(key, token)
+        self._commit_verdicts.add_verdict(token, callback, verdict)
 
     def select_server(self) -> None:
         """Prefer the active server with the latest head, then the first standby in configuration order."""
@@ -219,16 +288,25 @@ class _ShardClient:
         elif standby_links and may_leave:
             selected = standby_links[0]
         else:
-            if (links and all(link.is_blocked for link in links)) or self._are_all_servers_lost():
+            is_lost = self._are_all_servers_lost()
+            if is_lost or (links and all(link.is_blocked for link in links)):
                 self.is_available = False
+            if not is_lost:
+                self._outage_tick = None
+            elif self._outage_tick is None:
+                self._outage_tick = self._tick_count
+                self._on_outage()
             return
+        self._outage_tick = None
         if selected is self._selected:
             return
         if self._selected:
             self._selected.send_request(Request(self.checkpoint, is_selected=False))
         self._selected = selected
         commits = self.revocations | {token: commit[0] for token, commit in self._commits.items()}
-        self._unsent = Request(self.checkpoint, True, claims=self._claims, commits=commits)
+        self._unsent = Request(
+            self.checkpoint, True, claims=self._claims, commits=commits, confirmations=self.confirmations
+        )
         self._flush()
 
     def _are_all_servers_lost(self) -> bool:
@@ -252,7 +330,11 @@ class _ShardClient:
         if self._tick_count % CLOCK_REPORT_TICKS == 0:
             for link in filter(None, self.links.values()):
                 link.send_request(Request(self.checkpoint, is_selected=link is self._selected))
-        expired = itertools.takewhile(lambda item: item[1][2] <= self._tick_count, self._commits.items())
+        # In an outage, all commits share the timeout of its start.
+        expired_tick: float = self._tick_count - COMMIT_TIMEOUT_TICKS
+        if self._outage_tick is not None and self._outage_tick <= expired_tick:
+            expired_tick = math.inf
+        expired = itertools.takewhile(lambda item: item[1][2] <= expired_tick, self._commits.items())
         for token, (key, callback, _) in list(expired):
             if token in self._commits:  # An earlier callback may have released it.
                 self.release(key, token)
@@ -274,8 +356,10 @@ class _ShardClient:
         # Without a link the message is dropped: the next selection sends every open attempt.
         message, self._unsent = self._unsent, Request(self.checkpoint, is_selected=True)
         if self._selected:
-            message.checkpoint = self.checkpoint
+            message.checkpoint, message.confirmation_count = self.checkpoint, self._confirmation_count
             self._selected.send_request(message)
+            if not self._selected.stores_confirmations:
+                self.confirmations.clear()
 
 
 class LedgerClient:
@@ -283,7 +367,12 @@ class LedgerClient:
 
     def __init__(self, config: LedgerConfig, credentials: Credentials, router_name: str = "") -> None:
         self._credentials = credentials
-        self._shards = [_ShardClient(config, index, router_name) for index in range(len(config.shards))]
+        self.on_outage: Callable[[], None] = lambda: None
+        """Called when all servers of a shard are lost."""
+        self._shards = [
+            _ShardClient(config, index, router_name, self._report_outage)
+            for index in range(len(config.shards))
+        ]
         # Two attempts of one ID share a token with probability 2**-62.
         self._tokens = itertools.count(1 + secrets.randbits(62))
 
@@ -308,8 +397,8 @@ class LedgerClient:
 
     @property
     def has_pending_revocations(self) -> bool:
-        """Whether an exit now could leave an ID committed without a complete response."""
-        return any(shard.revocations for shard in self._shards)
+        """Whether an exit now could leave a commit neither revoked nor confirmed."""
+        return any(shard.revocations or shard.confirmations for shard in self._shards)
 
     @property
     def unavailable_reason(self) -> str | None:
@@ -330,21 +419,39 @@ class LedgerClient:
                 for shard in self._shards:
                     shard.advance_tick()
 
-    def claim(self, key: RequestKey, on_verdict: VerdictCallback) -> int:
-        """Start an attempt with a soft claim, and return its token.
+    def claim(self, key: RequestKey, on_verdict: VerdictCallback, token: int = 0) -> int:
+        """Start an attempt with a soft claim, and return its token, which is a new one by default.
 
         on_verdict is called at most once, never synchronously, and never after commit() or release().
         """
-        token = next(self._tokens)
+        token = token or next(self._tokens)
         self._get_shard(key).claim(key.encoded, token, on_verdict)
         return token
 
-    def commit(self, key: RequestKey, token: int, on_verdict: VerdictCallback) -> None:
+    def commit(
+        self,
+        key: RequestKey,
+        token: int,
+        on_verdict: VerdictCallback,
+        request_revocation: Callable[[], None] | None = None,
+    ) -> None:
         """Ask for the right to send the completion marker, which only GRANTED confers.
 
-        on_verdict is called exactly once, with UNAVAILABLE after 8 s, unless release() comes first.
+        on_verdict is called exactly once, unless release() comes first. It gets UNAVAILABLE after 8 s, or 8 s
+        after all servers were lost.
+        A grant is confirmed when on_verdict returns, unless that has called defer_confirmation() or revoke().
+        If another worker may commit the same token, pass request_revocation. It is called wherever this
+        client would revoke the attempt, and may call revoke() once no worker can send the marker.
         """
-        self._get_shard(key).commit(key.encoded, token, on_verdict)
+        self._get_shard(key).commit(key.encoded, token, on_verdict, request_revocation)
+
+    def defer_confirmation(self, key: RequestKey, token: int) -> None:
+        """Call from a grant's callback. Duplicates get UNCONFIRMED until confirm() or revoke()."""
+        self._get_shard(key).defer_confirmation(token)
+
+    def confirm(self, key: RequestKey, token: int) -> None:
+        """Record that the completion marker of a granted attempt has left the router."""
+        self._get_shard(key).confirm(token)
 
     def release(self, key: RequestKey, token: int) -> None:
         """End the attempt and drop its callbacks. Does nothing if the attempt has ended.
@@ -356,6 +463,9 @@ class LedgerClient:
     def revoke(self, key: RequestKey, token: int) -> None:
         """Free the ID of a granted attempt. Its completion marker must not have left, and never may."""
         self._get_shard(key).revoke(key.encoded, token)
+
+    def _report_outage(self) -> None:
+        self.on_outage()
 
     def _get_shard(self, key: RequestKey) -> _ShardClient:
         shards = self._shards

@@ -22,9 +22,10 @@ RECOVERY_PENDING_KEY = "ledger/recovery-pending"
 """Servers do not append while it exists, so a distant recovery can compare the head. It has a lease."""
 
 Records = NDArray[np.uint64]
-"""One row per ID, with these columns. The log stores all but TIME_MS."""
-DIGEST_HIGH, DIGEST_LOW, TOKEN, TIME_MS = range(4)
+"""One row per ID, with these columns. The log stores those before TIME_MS."""
+DIGEST_HIGH, DIGEST_LOW, TOKEN, TIME_MS, NEEDS_CONFIRMATION = COLUMNS = range(5)
 RECORD_BYTES = 24
+MAX_BATCH_RECORDS = 65_536
 
 _WORD = np.dtype("<u8")
 _HEADER = struct.Struct("<HHH?9Q")
@@ -94,7 +95,7 @@ def decode_batch(value: bytes) -> tuple[Header, Records]:
 
 def build_records(encoded_keys: Iterable[bytes], tokens: Sequence[int]) -> Records:
     """Pair each RequestKey.encoded with its token."""
-    records = np.empty((len(tokens), 4), np.uint64)
+    records = np.zeros((len(tokens), len(COLUMNS)), np.uint64)
     records[:, [DIGEST_HIGH, DIGEST_LOW, TIME_MS]] = np.frombuffer(b"".join(encoded_keys), _WORD).reshape(
         -1, 3
     )

@@ -21,6 +21,7 @@ that moment, so while a recovery's batch is retained, its time is also derived f
 log time that has passed.
 """
 
+import itertools
 import logging
 import math
 import random
@@ -32,9 +33,11 @@ from numpy.typing import NDArray
 
 from spotmesh.config.base import ConfigError
 from spotmesh.ledger.clocks import SYSTEM_CLOCK, Clock, WallClocks
+from spotmesh.ledger.confirmations import NO_TOKENS, Tokens, UnconfirmedCommits, split_bitmap_rows
 from spotmesh.ledger.format import (
     DIGEST_HIGH,
     HEAD_KEY,
+    NEEDS_CONFIRMATION,
     RECOVERY_PENDING_KEY,
     TIME_MS,
     TOKEN,
@@ -52,19 +55,29 @@ from spotmesh.ledger.format import (
 )
 from spotmesh.ledger.index import Index
 from spotmesh.ledger.retention import MAX_TRIMMED_BATCHES, RetainedBatches
-from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, Checkpoint, ClockState, Verdict
+from spotmesh.protocol.ledger import (
+    MAX_ID_LEAD_MS,
+    RECOVERY_COMMAND,
+    REVOCATION_BIT,
+    Checkpoint,
+    ClockState,
+    Verdict,
+)
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID, has_wrong_checksum
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, StoreUnavailableError, read_value
 
 MAX_WATERMARK_LEAD_MS = 15 * 60_000
 """For how long a doubt about the clocks may keep current UUIDv7 IDs refused after a recovery."""
-MAX_BATCH_RECORDS = 65_536
+CONFIRMATION_TIMEOUT_MS = 2000
+"""For this long after a commit, a duplicate's verdict waits for the confirmation."""
 TAIL_BATCH_COUNT = 32
 PAGE_BYTES = 4 << 20
 MAX_PAGE_BATCH_COUNT = 1000
 
 PendingCommits = Sequence[dict[int, bytes]]
 """Each worker's unanswered commits, from token to encoded key."""
+PendingConfirmations = Sequence[list[int]]
+"""Each worker's confirmations that the log may lack."""
 
 logger = logging.getLogger(__name__)
 
@@ -104,6 +117,7 @@ class RequestLog:
         self.head = self._empty_head
         self.index = Index(self._retention_ms, self._rng.getrandbits(64))
         self.batches = RetainedBatches()
+        self.unconfirmed = UnconfirmedCommits()
         self.is_loaded = False
         self.is_current = False
         """False after a conflict or a failed call, until a read has reached the head."""
@@ -204,10 +218,12 @@ class RequestLog:
             return True
         return self.batches.get_nonce(checkpoint.position) == checkpoint.nonce
 
-    def get_verdicts(self, records: Records, pending_commits: PendingCommits = ()) -> NDArray[np.uint8]:
+    def get_verdicts(
+        self, records: Records, pending_commits: PendingCommits = (), confirmations: PendingConfirmations = ()
+    ) -> NDArray[np.uint8]:
         """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended.
 
-        Revocations in pending_commits count too, so that a retry need not wait for their append.
+        confirmations and the revocations in pending_commits count too, even before their append.
         """
         tokens, times_ms = self.index.find_tokens(records), records[:, TIME_MS]
         verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
@@ -225,8 +241,18 @@ class RequestLog:
         verdicts[is_disputed] = Verdict.DISPUTED
         if len(rows := np.flatnonzero(tokens)):
             is_revoked = self._find_revoked(records[rows], tokens[rows], pending_commits)
-            verdicts[rows[~is_revoked]] = Verdict.COMPLETED
+            rows = rows[~is_revoked]
+            verdicts[rows] = self._judge_duplicates(tokens[rows], confirmations)
         verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
+        return verdicts
+
+    def _judge_duplicates(self, tokens: Tokens, confirmations: PendingConfirmations) -> NDArray[np.uint8]:
+        """Return the verdict for a duplicate of each committed attempt in tokens."""
+        verdicts = np.full(len(tokens), Verdict.UNCONFIRMED, np.uint8)
+        recent_position = self.batches.find_position_after(self._get_log_time_ms() - CONFIRMATION_TIMEOUT_MS)
+        verdicts[self.unconfirmed.contains(tokens, recent_position)] = Verdict.PENDING
+        is_confirmed = ~self.unconfirmed.contains(tokens) | np.isin(tokens, join_tokens(confirmations))
+        verdicts[is_confirmed] = Verdict.COMPLETED
         return verdicts
 
     def _find_revoked(
@@ -245,7 +271,7 @@ class RequestLog:
         return is_revoked
 
     async def commit_records(
-        self, records: Records, pending_commits: PendingCommits = ()
+        self, records: Records, pending_commits: PendingCommits = (), confirmations: PendingConfirmations = ()
     ) -> NDArray[np.uint8]:
         """Try once to append a batch, even an empty one. An UNAVAILABLE record needs a retry."""
         if not self.is_current or self.is_prefix_missing:
@@ -254,11 +280,11 @@ class RequestLog:
             if not self.halt_reason:
                 await self._append_batch(records[:0])
             return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
-        verdicts = self.get_verdicts(records, pending_commits)
+        verdicts = self.get_verdicts(records, pending_commits, confirmations)
         rows = np.flatnonzero(verdicts == Verdict.UNAVAILABLE)
         # Of several attempts at one ID, the first is appended, and the retry finds the ID completed.
         rows = rows[np.unique(records[rows, DIGEST_HIGH] >> np.uint64(1), return_index=True)[1]]
-        if await self._append_batch(records[rows]):
+        if await self._append_batch(records[rows], join_tokens(confirmations)):
             verdicts[rows] = Verdict.GRANTED
         return verdicts
 
@@ -280,7 +306,7 @@ class RequestLog:
         if self.halt_reason:
             await self._persist_halt()
 
-    async def _append_batch(self, records: Records) -> bool:
+    async def _append_batch(self, records: Records, confirmations: Tokens = NO_TOKENS) -> bool:
         if self.is_awaiting_expiry() or self.is_awaiting_clocks():
             return False
         head, log_time_ms = self.head, self._get_log_time_ms()
@@ -303,10 +329,18 @@ class RequestLog:
             max_id_time_ms=int(records[:, TIME_MS].max(initial=head.max_id_time_ms)),
             watermark_ms=max(head.watermark_ms, watermark_ms),
         )
-        header = add_checksum(header, records)
+        tokens = records[:, TOKEN]
+        is_revocation = tokens >= REVOCATION_BIT
+        bitmap_rows = self.unconfirmed.build_bitmap_rows(
+            header.position,
+            np.flatnonzero((records[:, NEEDS_CONFIRMATION] > 0) & ~is_revocation),
+            np.concatenate([confirmations, tokens[is_revocation] ^ np.uint64(REVOCATION_BIT)]),
+        )
+        rows = np.concatenate([records[:, :TIME_MS], bitmap_rows])
+        header = add_checksum(header, rows)
         writes: list[Put | Delete] = [
             Put(HEAD_KEY, encode_header(header)),
-            Put(get_batch_key(header.position), encode_batch(header, records)),
+            Put(get_batch_key(header.position), encode_batch(header, rows)),
         ]
         if first_position > head.first_position:
             writes.append(Delete(get_batch_key(head.first_position), get_batch_key(first_position)))
@@ -323,7 +357,7 @@ class RequestLog:
             self.conflict_count += 1
             return False
         self.is_current = True
-        self._apply_batch(header, records)
+        self._apply_batch(header, rows)
         return True
 
     async def _delete_expired_batches(self, compare: Compare) -> None:
@@ -336,7 +370,10 @@ class RequestLog:
         if start < end and await delete_batches(self._store, compare, start, end, Delete(TRIMS_RECORDED_KEY)):
             self._first_undeleted_position = end
 
-    def _apply_batch(self, header: Header, records: Records) -> None:
+    def _apply_batch(self, header: Header, rows: Records) -> None:
+        records, bitmap_rows = split_bitmap_rows(rows)
+        self.unconfirmed.apply_batch(header.position, records, bitmap_rows)
+        self.unconfirmed.drop_before(header.first_position)
         self.index.insert(records, header.position, header.log_time_ms)
         self.index.drop_before(header.first_position)
         self.batches.append(header)
@@ -447,6 +484,10 @@ class RequestLog:
 
     def _get_log_time_ms(self) -> int:
         return self._get_monotonic_ms() + self._log_time_offset_ms
+
+
+def join_tokens(token_lists: Iterable[list[int]]) -> Tokens:
+    return np.fromiter(itertools.chain.from_iterable(token_lists), np.uint64)
 
 
 async def delete_batches(store: Store, compare: Compare, start: int, end: int, *deletions: Delete) -> bool:

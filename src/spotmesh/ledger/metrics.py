@@ -36,6 +36,7 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
     )
     for name, description, value in (
         ("ids", "Completed IDs and revocations in the index.", len(log.index)),
+        ("unconfirmed_ids", "Commits that are neither confirmed nor revoked.", len(log.unconfirmed)),
         ("index_bytes", "Memory allocated to the index.", log.index.get_byte_count()),
         ("log_position", "Position of the last applied batch.", log.head.position),
         ("retained_batches", "Batches in the store.", len(log.batches)),

@@ -73,6 +73,10 @@ class RetainedBatches:
     def _count_committed_by(self, log_time_ms: int) -> int:
         return max(0, bisect.bisect_right(self._log_times_ms, log_time_ms) - 1)
 
+    def find_position_after(self, log_time_ms: int) -> int:
+        """Return the position of the first batch that was constructed after log_time_ms."""
+        return self.first_position + bisect.bisect_right(self._log_times_ms, log_time_ms)
+
     def has_prefix_expired(self, log_time_ms: int, retention_ms: int) -> bool:
         """Return whether all batches before first_position were committed retention_ms ago."""
         return len(self) > 0 and self._log_times_ms[0] + retention_ms <= log_time_ms

@@ -12,8 +12,8 @@ from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import EtcdConfig, StoreConfig
-from spotmesh.ledger.format import RECORD_BYTES, LogFormatError
-from spotmesh.ledger.log import MAX_BATCH_RECORDS, RequestLog
+from spotmesh.ledger.format import MAX_BATCH_RECORDS, RECORD_BYTES, LogFormatError
+from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.metrics import collect_metrics
 from spotmesh.ledger.service import LedgerService
 from spotmesh.ledger.witness import Witness, open_witness_store
@@ -59,6 +59,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
                 "position": log.head.position,
                 "watermark_ms": log.head.watermark_ms,
                 "id_count": len(log.index),
+                "unconfirmed_id_count": len(log.unconfirmed),
                 "worker_count": len(service.sessions),
             }
         )

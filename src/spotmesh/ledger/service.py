@@ -15,8 +15,8 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from spotmesh.ledger.format import TOKEN, Records, build_records
-from spotmesh.ledger.log import MAX_BATCH_RECORDS, PendingCommits, RequestLog
+from spotmesh.ledger.format import MAX_BATCH_RECORDS, NEEDS_CONFIRMATION, TOKEN, Records, build_records
+from spotmesh.ledger.log import PendingCommits, PendingConfirmations, RequestLog, join_tokens
 from spotmesh.ledger.recovery import can_reset_watermark
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import (
@@ -36,7 +36,6 @@ from spotmesh.protocol.ledger import (
     ServerState,
     Status,
     Verdict,
-    Verdicts,
 )
 from spotmesh.store.base import StoreFullError, StoreUnavailableError
 
@@ -60,7 +59,7 @@ IN_USE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
 Until then, the recovery that starts that layout refuses them."""
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
-_WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED]), bytes([Verdict.UNAVAILABLE]))
+_PENDING = int(Verdict.PENDING)
 logger = logging.getLogger(__name__)
 
 Attempts = list[tuple[Session, dict[int, bytes]]]
@@ -68,7 +67,11 @@ Attempts = list[tuple[Session, dict[int, bytes]]]
 
 def _build_attempt_records(attempts: Attempts) -> Records:
     keys = itertools.chain.from_iterable(keys.values() for _, keys in attempts)
-    return build_records(keys, list(itertools.chain.from_iterable(keys for _, keys in attempts)))
+    records = build_records(keys, list(itertools.chain.from_iterable(keys for _, keys in attempts)))
+    records[:, NEEDS_CONFIRMATION] = np.repeat(
+        [session.sends_confirmations for session, _ in attempts], [len(keys) for _, keys in attempts]
+    )
+    return records
 
 
 def _split_verdicts(attempts: Attempts, verdicts: bytes) -> Iterator[tuple[Session, dict[int, bytes], bytes]]:
@@ -76,6 +79,13 @@ def _split_verdicts(attempts: Attempts, verdicts: bytes) -> Iterator[tuple[Sessi
     for session, keys in attempts:
         yield session, keys, verdicts[offset : offset + len(keys)]
         offset += len(keys)
+
+
+def _omit_verdict(tokens: list[int], codes: bytes, omitted_code: int) -> tuple[list[int], bytes]:
+    if omitted_code not in codes:
+        return tokens, codes
+    tokens = [token for token, code in zip(tokens, codes, strict=True) if code != omitted_code]
+    return tokens, codes.replace(bytes([omitted_code]), b"")
 
 
 class LedgerService:
@@ -148,6 +158,7 @@ class LedgerService:
                 start_time = time.monotonic()
                 self._has_work.clear()
                 is_success = await self._run_store_step()
+                self._drop_stored_confirmations()
                 self._update_state()
                 self._claim_throttle.schedule()
                 interval_s = FULL_STORE_RETRY_INTERVAL_S if self._is_store_full else APPEND_INTERVAL_S
@@ -257,7 +268,7 @@ class LedgerService:
             return True
         if self.log.is_writer:
             is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
-            has_commits = any(session.unanswered_commits for session in self.sessions)
+            has_commits = any(item.unanswered_commits or item.confirmations for item in self.sessions)
             return has_commits or (is_idle_append_due and self._is_selected_by_majority())
         return self._is_selected_by_majority() and not self._is_awaiting_checkpoints()
 
@@ -275,6 +286,26 @@ class LedgerService:
     def _list_pending_commits(self) -> PendingCommits:
         return [session.unanswered_commits for session in self.sessions]
 
+    def _list_confirmations(self) -> PendingConfirmations:
+        return [session.confirmations for session in self.sessions]
+
+    def _drop_stored_confirmations(self) -> None:
+        # A worker's checkpoint is at or after the commits that it confirms.
+        sessions = [
+            item
+            for item in self.sessions
+            if item.confirmations and all(map(self.log.contains, item.checkpoints))
+        ]
+        tokens = join_tokens(session.confirmations for session in sessions)
+        is_unconfirmed, start = self.log.unconfirmed.contains(tokens).tobytes(), 0
+        for session in sessions:
+            end = start + len(session.confirmations)
+            first_unconfirmed = is_unconfirmed.find(1, start, end)
+            del session.confirmations[: (end if first_unconfirmed < 0 else first_unconfirmed) - start]
+            start = end
+            if not session.unanswered_commits:
+                session.acknowledge_confirmations(self.log.head.get_checkpoint())
+
     async def _commit_attempts(self) -> None:
         sessions = [session for session in self.sessions if session.unanswered_commits]
         attempts: Attempts = []
@@ -289,18 +320,17 @@ class LedgerService:
         if len(records) > 2 * self._last_record_count + BURST_RECORD_COUNT:
             self._stall_margin_s = BURST_STALL_MARGIN_S
         self._last_record_count = len(records)
-        verdicts = await self.log.commit_records(records, self._list_pending_commits())
+        verdicts = await self.log.commit_records(
+            records, self._list_pending_commits(), self._list_confirmations()
+        )
         self._update_state()
         for session, keys, codes in _split_verdicts(attempts, verdicts.tobytes()):
             tokens = list(keys)
-            if _UNAVAILABLE in codes:
-                tokens = [token for token, code in zip(tokens, codes, strict=True) if code != _UNAVAILABLE]
-                codes = codes.replace(bytes([_UNAVAILABLE]), b"")
+            for code in (_UNAVAILABLE, _PENDING):
+                tokens, codes = _omit_verdict(tokens, codes, code)
             if tokens:
                 session.end_attempts(tokens)
-                session.send(
-                    Verdicts(self.log.head.get_checkpoint(), True, tokens, codes.translate(_WIRE_CODES))
-                )
+                session.send_verdicts(self.log.head.get_checkpoint(), True, tokens, codes)
         self._count_verdicts(self.commit_counts, verdicts[records[:, TOKEN] < REVOCATION_BIT].tobytes())
 
     def _answer_claims(self) -> None:
@@ -316,10 +346,12 @@ class LedgerService:
         if not attempts:
             return
         records = _build_attempt_records(attempts)
-        log_verdicts = self.log.get_verdicts(records, self._list_pending_commits()).tobytes()
+        log_verdicts = self.log.get_verdicts(
+            records, self._list_pending_commits(), self._list_confirmations()
+        )
         self._update_state()
         checkpoint, replies = self.log.head.get_checkpoint(), []
-        for session, keys, codes in _split_verdicts(attempts, log_verdicts):
+        for session, keys, codes in _split_verdicts(attempts, log_verdicts.tobytes()):
             acquire_claim = session.acquire_claim
             verdicts = bytes(
                 [
@@ -327,8 +359,11 @@ class LedgerService:
                     for attempt, code in zip(keys.items(), codes, strict=True)
                 ]
             )
-            session.unanswered_claims = {}
-            session.send(Verdicts(checkpoint, False, list(keys), verdicts.translate(_WIRE_CODES)))
+            tokens, verdicts = _omit_verdict(list(keys), verdicts, _PENDING)
+            pending_tokens = keys.keys() - tokens if len(tokens) < len(keys) else ()
+            session.unanswered_claims = {token: keys[token] for token in pending_tokens}
+            if tokens:
+                session.send_verdicts(checkpoint, False, tokens, verdicts)
             replies.append(verdicts)
         self._count_verdicts(self.claim_counts, b"".join(replies))
 
@@ -345,7 +380,11 @@ class LedgerService:
             self._send_status([session])
         if session.unanswered_claims:
             self._claim_throttle.schedule()
-        if session.unanswered_commits or (session.is_selected and not self.log.is_writer):
+        if (
+            session.unanswered_commits
+            or session.confirmations
+            or (session.is_selected and not self.log.is_writer)
+        ):
             self._has_work.set()
 
     def _compute_state(self) -> tuple[ServerState, str, bool]:
@@ -394,6 +433,7 @@ class LedgerService:
             self._is_blocked,
             self._clock_state,
             self._is_in_use,
+            stores_confirmations=True,
         )
         for session in sessions:
             session.send(status)

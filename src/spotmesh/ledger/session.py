@@ -6,8 +6,11 @@ from collections.abc import Callable
 import msgspec
 
 from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, TICK_S
-from spotmesh.protocol.ledger import PROTOCOL_VERSION, Checkpoint, Request
+from spotmesh.protocol.ledger import PROTOCOL_VERSION, Checkpoint, Request, Verdict, Verdicts
 from spotmesh.runtime.link import Link
+
+_WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED]), bytes([Verdict.UNAVAILABLE]))
+_CODES_WITHOUT_UNCONFIRMED = _WIRE_CODES.replace(bytes([Verdict.UNCONFIRMED]), bytes([Verdict.IN_PROGRESS]))
 
 
 class Session(Link[Request]):
@@ -33,6 +36,10 @@ class Session(Link[Request]):
         """The worker's wall clock less this process's monotonic clock. A delayed message lowers it."""
         self.unanswered_claims: dict[int, bytes] = {}
         self.unanswered_commits: dict[int, bytes] = {}
+        self.sends_confirmations = False
+        self.confirmations: list[int] = []
+        """Those that the log may lack, oldest first."""
+        self._confirmation_count = self._acknowledged_count = 0
         self._held_claims: dict[int, bytes] = {}
         self._claim_owners = claim_owners
         self._on_change = on_change
@@ -47,12 +54,16 @@ class Session(Link[Request]):
         self.request_count += 1
         self.is_selected = message.is_selected
         self.router_name, self.is_cold = message.router_name, message.is_cold
+        self.sends_confirmations = message.sends_confirmations
         if message.wall_time_ms:
             self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
         if message.is_selected:
             self.end_attempts(message.releases)
             self.unanswered_claims.update(message.claims)
             self.unanswered_commits.update(message.commits)
+            if message.confirmations:
+                self.confirmations += message.confirmations
+                self._confirmation_count = message.confirmation_count
         else:
             self._end_all_attempts()
         self._on_change(self)
@@ -60,6 +71,16 @@ class Session(Link[Request]):
     def handle_close(self) -> None:
         self._end_all_attempts()
         self._on_change(self)
+
+    def send_verdicts(self, checkpoint: Checkpoint, is_commit: bool, tokens: list[int], codes: bytes) -> None:
+        self._acknowledged_count = max(0, self._confirmation_count - len(self.confirmations))
+        codes = codes.translate(_WIRE_CODES if self.sends_confirmations else _CODES_WITHOUT_UNCONFIRMED)
+        self.send(Verdicts(checkpoint, is_commit, tokens, codes, self._acknowledged_count))
+
+    def acknowledge_confirmations(self, checkpoint: Checkpoint) -> None:
+        """Only an idle worker needs this, because verdicts carry the acknowledgement."""
+        if not self.confirmations and self._acknowledged_count < self._confirmation_count:
+            self.send_verdicts(checkpoint, True, [], b"")
 
     def acquire_claim(self, token: int, key: bytes) -> bool:
         if self._claim_owners.setdefault(key, token) != token:
@@ -79,4 +100,6 @@ class Session(Link[Request]):
     def _end_all_attempts(self) -> None:
         self.unanswered_claims.clear()
         self.unanswered_commits.clear()
+        self.confirmations.clear()
+        self._confirmation_count = 0
         self.end_attempts(list(self._held_claims))

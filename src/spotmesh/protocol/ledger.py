@@ -6,6 +6,8 @@ A *revocation* states that an attempt will never send its completion marker, so 
 ID. It is committed like an ID, under a key and token that derive from the attempt's. Releases up to ce442ee
 store it as an unrelated ID, and keep refusing the revoked one.
 
+A *confirmation* states that a granted attempt's marker has left the router.
+
 Decoders ignore trailing fields, so a new field with a default keeps PROTOCOL_VERSION. An upgrade relies on
 that: routers of two releases share one ledger.
 """
@@ -47,6 +49,11 @@ class Verdict(enum.IntEnum):
     """The outcome is unknown."""
     DISPUTED = 5
     """The clocks and the watermark disagree on whether a UUIDv7 is current. Sent as UNAVAILABLE."""
+    UNCONFIRMED = 6
+    """Another attempt was committed, and has neither a confirmation nor a revocation. Sent as IN_PROGRESS to
+    a worker without Request.sends_confirmations."""
+    PENDING = 7
+    """Like UNCONFIRMED, but the commit is so recent that the server withholds the verdict. Never sent."""
 
 
 class ClockState(enum.IntEnum):
@@ -95,6 +102,12 @@ def make_request_key(api_key: bytes, request_id: bytes) -> RequestKey:
     return RequestKey(digest.digest() + time_ms.to_bytes(8, "little"))
 
 
+def derive_token(secret: bytes) -> int:
+    """Return the token of the attempt that secret identifies, so that several workers can commit it."""
+    digest = hashlib.blake2b(secret, digest_size=8, person=b"token").digest()
+    return 1 + int.from_bytes(digest, "little") % (REVOCATION_BIT - 1)
+
+
 def make_revocation(digest: bytes, token: int) -> tuple[bytes, int]:
     """Return the encoded key and the token that revoke the attempt with token at the ID with digest."""
     key = hashlib.blake2b(digest + token.to_bytes(8, "little"), digest_size=DIGEST_BYTES, person=b"revoke")
@@ -127,6 +140,11 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     """The workers of one router share a clock. Empty up to ce442ee."""
     is_cold: bool = False
     """The worker has never seen an active server, so checkpoint may come from a rolled-back store."""
+    sends_confirmations: bool = False
+    """False in 0.3.0, whose commits count as confirmed."""
+    confirmations: list[Token] = []
+    confirmation_count: int = 0
+    """All that the worker has made for this shard, up to the last of confirmations."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
@@ -143,6 +161,8 @@ class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
     clock_state: ClockState = ClockState.CURRENT
     is_in_use: bool = False
     """An ID was committed under the server's layout, and workers of that layout have been linked since."""
+    stores_confirmations: bool = False
+    """False in 0.3.0, which never acknowledges them."""
 
 
 class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):
@@ -151,3 +171,5 @@ class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):
     tokens: list[int]
     verdicts: bytes
     """One Verdict per token."""
+    stored_confirmation_count: int = 0
+    """The worker need not send its confirmations up to this Request.confirmation_count again."""

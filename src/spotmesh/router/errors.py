@@ -39,6 +39,12 @@ CURRENT_ID_REFUSED = ApiError(
 VERDICT_ERRORS = {
     Verdict.COMPLETED: ApiError(409, "request_completed", "A request with this ID has already completed."),
     Verdict.IN_PROGRESS: ApiError(409, "request_in_progress", "A request with this ID is in progress."),
+    Verdict.UNCONFIRMED: ApiError(
+        409,
+        "request_unconfirmed",
+        "An earlier attempt with this ID reached its end, but its router has not reported whether it sent "
+        "it. Retry. If this persists, that router has failed, and only a new ID can complete.",
+    ),
     Verdict.EXPIRED: ApiError(
         400,
         "request_id_expired",
@@ -50,7 +56,14 @@ VERDICT_ERRORS = {
 }
 
 CLIENT_CAUSES = frozenset(
-    {"client_too_slow", "engine_rejected", "request_completed", "request_in_progress", "request_id_expired"}
+    {
+        "client_too_slow",
+        "engine_rejected",
+        "request_completed",
+        "request_in_progress",
+        "request_id_expired",
+        "request_unconfirmed",
+    }
 )
 """An admitted request that ends with one of these shows no fault of the service."""
 

@@ -35,6 +35,7 @@ def _count_standard_sequences(stream: Stream) -> int:
 class Dispatcher:
     def __init__(self, config: ServiceConfig, ledger: LedgerClient) -> None:
         self.ledger = ledger
+        ledger.on_outage = self._handle_ledger_outage
         self.id_retention_s = config.ledger.retention_s
         self.bounds = derive_replica_bounds(config)
         self.counters = Counters()
@@ -140,6 +141,10 @@ class Dispatcher:
         if now >= self._keep_alive_at:
             self._keep_alive_at = now + KEEP_ALIVE_INTERVAL_S - interval_s / 2
             self._send_keep_alives()
+
+    def _handle_ledger_outage(self) -> None:
+        for stream in list(self.streams):
+            stream.handle_ledger_outage()
 
     def _send_overdue_heads(self, admitted_before: float) -> None:
         while (

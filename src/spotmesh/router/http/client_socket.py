@@ -49,7 +49,7 @@ class ClientSocket:
         self.send = accepted.send
         """May be called while `unsent` is empty, if what it does not take goes to buffer_unsent()."""
         self.unsent = bytearray()
-        self._unsent_callbacks: tuple[tuple[int, Callable[[], None]], ...] = ()
+        self._unsent_callbacks: tuple[tuple[int, Callable[[], None], Callable[[], None]], ...] = ()
         """Each with the offset in `unsent` of the first byte that must not have been sent."""
         self.early_size = 0
         self.is_closing = False
@@ -107,10 +107,17 @@ class ClientSocket:
                 self._loop.add_writer(self.descriptor, self._send_unsent)
             self.unsent += data
 
-    def call_if_never_sent(self, size: int, callback: Callable[[], None]) -> None:
-        """Call back at the close, if the kernel has taken none of the last size bytes written so far."""
+    def call_if_never_sent(
+        self, size: int, callback: Callable[[], None], on_sent: Callable[[], None] = lambda: None
+    ) -> None:
+        """Call back at the close, if the kernel has taken none of the last size bytes written so far.
+
+        on_sent is called instead once it has taken any. Neither is called if TLS leaves that unknown.
+        """
         if len(self.unsent) >= size:
-            self._unsent_callbacks += ((len(self.unsent) - size, callback),)
+            self._unsent_callbacks += ((len(self.unsent) - size, callback, on_sent),)
+        else:
+            on_sent()
 
     def send_early(self, next_byte: bytes) -> None:
         """Send one more byte of the next write() now, and omit it from that write."""
@@ -173,7 +180,7 @@ class ClientSocket:
         callbacks, self._unsent_callbacks = self._unsent_callbacks, ()
         has_several_records = self._tls and len(self.unsent) > _TLS_RECORD_BYTES
         uncertain_size = _MAX_RECORDS_PER_WRITE * _TLS_RECORD_BYTES if has_several_records else 0
-        for offset, callback in callbacks:
+        for offset, callback, _ in callbacks:
             if offset >= uncertain_size:
                 callback()
 
@@ -227,11 +234,12 @@ class ClientSocket:
             self.close()
             return
         del self.unsent[:sent_size]
-        self._unsent_callbacks = tuple(
-            (offset - sent_size, callback)
-            for offset, callback in self._unsent_callbacks
-            if offset >= sent_size
-        )
+        callbacks, self._unsent_callbacks = self._unsent_callbacks, ()
+        for offset, callback, on_sent in callbacks:
+            if offset >= sent_size:
+                self._unsent_callbacks += ((offset - sent_size, callback, on_sent),)
+            else:
+                on_sent()
         if not self.unsent:
             self._loop.remove_writer(self.descriptor)
             if self.is_closing:

@@ -42,7 +42,7 @@ def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
 
 
 def format_error_headers(error: ApiError, *, is_retryable: bool = True) -> bytes:
-    if error.status in (429, 503, 504) or error.code == "request_in_progress":
+    if error.status in (429, 503, 504) or error.code in ("request_in_progress", "request_unconfirmed"):
         advice = b"x-should-retry: true\r\n" if is_retryable else b"x-should-retry: false\r\n"
         return _RETRY_HEADERS[int(random.random() * len(_RETRY_HEADERS))] + advice
     if error.status == 401:

@@ -27,6 +27,8 @@ from spotmesh.router.telemetry.request_log import Outcome
 
 CLAIM_TIMEOUT_S = 0.4
 """Output waits this long after admission for the claim, so that a duplicate gets a 409, not an event."""
+REFUSAL_TIMEOUT_S = 0.15
+"""A refusal this long after admission still meets the promise of 200 ms."""
 TRANSCRIPT_BYTES_PER_TOKEN = 8
 KEEP_ALIVE_CHUNK = format_chunk(b": keep-alive\n\n")
 
@@ -192,6 +194,15 @@ class Stream:
         if not self.request.is_streaming:
             self._connection.set_probing(True)
         self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
+
+    def handle_ledger_outage(self) -> None:
+        """Refuse a request that was admitted after its ledger failed, but before this worker knew."""
+        is_recent = time.monotonic() - self.admitted_at < REFUSAL_TIMEOUT_S
+        is_unanswered = is_recent and self._is_claim_pending and not self._has_head
+        if is_unanswered and self._key and not self._owner.ledger.is_available_for(self._key):
+            self.count_event("duplicates")
+            self.count_event("refused")
+            self.fail(errors.LEDGER_UNAVAILABLE)
 
     def attach(self, link: StreamLink, stream_id: int) -> None:
         self.link, self.stream_id, self.slot_id, self.revision = link, stream_id, link.slot_id, link.revision
@@ -411,7 +422,11 @@ class Stream:
             # Any part of a stream's end may show the finish reason. A whole reply needs its closing brace.
             is_streaming = self.request.is_streaming
             size = len(format_chunk(end) + LAST_CHUNK) if is_streaming else len(end) - len(end.rstrip()) + 1
-            self._connection.call_if_never_sent(size, partial(self._owner.ledger.revoke, key, self._token))
+            ledger = self._owner.ledger
+            ledger.defer_confirmation(key, self._token)
+            self._connection.call_if_never_sent(
+                size, partial(ledger.revoke, key, self._token), partial(ledger.confirm, key, self._token)
+            )
 
     def _handle_hang_up(self) -> None:
         self._end("cancelled")
@@ -420,7 +435,7 @@ class Stream:
         self.fail(errors.CLIENT_TOO_SLOW)
 
     def _end_with_error(self, error: ApiError) -> None:
-        is_refusal = error is errors.OVER_CAPACITY or error is errors.CURRENT_ID_REFUSED
+        is_refusal = error in (errors.OVER_CAPACITY, errors.CURRENT_ID_REFUSED, errors.LEDGER_UNAVAILABLE)
         self.log_event("refused" if is_refusal else "failed", error.code)
         self._end_as_failed()
 

@@ -1,0 +1,88 @@
+"""The commits whose completion marker is not known to have left the router.
+
+A commit precedes its marker, so the log alone cannot show that a client was answered. The worker settles each
+commit afterwards, with a confirmation or a revocation. A duplicate is told COMPLETED only after a
+confirmation.
+
+The log records this in *bitmap rows*, which follow a batch's records. One row names a *chunk*, which is 64
+consecutive records of a batch, and has a bit set for each of them that is still unconfirmed. A record that no
+row has named counts as confirmed. Release 0.3.0 writes no bitmap rows, and reads them as unrelated IDs.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.ledger.format import DIGEST_HIGH, DIGEST_LOW, MAX_BATCH_RECORDS, TOKEN, Records
+
+BITMAP_TOKEN = np.uint64(1 << 63)
+"""Marks a bitmap row. Tokens of attempts and of revocations are below it."""
+CHUNK_RECORDS = 64
+
+_BITMAP, _CHUNK = DIGEST_HIGH, DIGEST_LOW
+"""The index of 0.3.0 hashes DIGEST_LOW, so that column holds the value that rarely repeats."""
+
+Tokens = NDArray[np.uint64]
+NO_TOKENS: Tokens = np.empty(0, np.uint64)
+
+
+def split_bitmap_rows(rows: Records) -> tuple[Records, Records]:
+    """Return a batch's records and its bitmap rows."""
+    record_count = np.count_nonzero(rows[:, TOKEN] != BITMAP_TOKEN)
+    return rows[:record_count], rows[record_count:]
+
+
+def _get_bits(offsets: NDArray[np.int64]) -> NDArray[np.uint64]:
+    return np.uint64(1) << (offsets % CHUNK_RECORDS).astype(np.uint64)
+
+
+class UnconfirmedCommits:
+    """A record's *offset* is its batch's position times MAX_BATCH_RECORDS, plus its row."""
+
+    def __init__(self) -> None:
+        self._offsets: NDArray[np.int64] = np.empty(0, np.int64)
+        """In ascending order."""
+        self._tokens = NO_TOKENS
+
+    def __len__(self) -> int:
+        return len(self._tokens)
+
+    def contains(self, tokens: Tokens, first_position: int = 0) -> NDArray[np.bool_]:
+        """Return for each token whether it has an unconfirmed record at first_position or later."""
+        return np.isin(tokens, self._tokens[self._offsets.searchsorted(first_position * MAX_BATCH_RECORDS) :])
+
+    def build_bitmap_rows(
+        self, position: int, new_rows: NDArray[np.int64], settled_tokens: Tokens
+    ) -> Records:
+        """Return the rows that add new_rows of the batch at position, and remove settled_tokens."""
+        is_settled = np.isin(self._tokens, settled_tokens)
+        new_offsets = position * MAX_BATCH_RECORDS + new_rows
+        # The limit bounds the transaction's size. Tokens beyond it stay unconfirmed until the next batch.
+        settled_chunks = np.unique(self._offsets[is_settled] // CHUNK_RECORDS)[:MAX_BATCH_RECORDS]
+        chunks = np.concatenate([settled_chunks, np.unique(new_offsets // CHUNK_RECORDS)])
+        offsets = np.concatenate([self._offsets[~is_settled], new_offsets])
+        offsets = offsets[np.isin(offsets // CHUNK_RECORDS, chunks)]
+        bitmaps = np.zeros(len(chunks), np.uint64)
+        np.bitwise_or.at(bitmaps, chunks.searchsorted(offsets // CHUNK_RECORDS), _get_bits(offsets))
+        rows = np.empty((len(chunks), TOKEN + 1), np.uint64)
+        rows[:, _BITMAP], rows[:, _CHUNK], rows[:, TOKEN] = bitmaps, chunks, BITMAP_TOKEN
+        return rows
+
+    def apply_batch(self, position: int, records: Records, bitmap_rows: Records) -> None:
+        if not len(bitmap_rows):
+            return
+        chunks, first_offset = bitmap_rows[:, _CHUNK].astype(np.int64), position * MAX_BATCH_RECORDS
+        start = self._offsets.searchsorted(chunks[0] * CHUNK_RECORDS)
+        offsets = np.concatenate([self._offsets[start:], first_offset + np.arange(len(records))])
+        tokens = np.concatenate([self._tokens[start:], records[:, TOKEN]])
+        rows = np.minimum(chunks.searchsorted(offsets // CHUNK_RECORDS), len(chunks) - 1)
+        is_unconfirmed = np.where(
+            chunks[rows] == offsets // CHUNK_RECORDS,
+            bitmap_rows[rows, _BITMAP] & _get_bits(offsets) != 0,
+            offsets < first_offset,
+        )
+        self._offsets = np.concatenate([self._offsets[:start], offsets[is_unconfirmed]])
+        self._tokens = np.concatenate([self._tokens[:start], tokens[is_unconfirmed]])
+
+    def drop_before(self, position: int) -> None:
+        start = self._offsets.searchsorted(position * MAX_BATCH_RECORDS)
+        self._offsets, self._tokens = self._offsets[start:], self._tokens[start:]
