@@ -26,6 +26,7 @@ class MarketFixture:
         self.config = load_test_config(directory, changes, has_tls=has_tls)
         self.credentials = load_credentials(self.config.security)
         self.load_times_s = {}
+        self.slot_credentials = {}
         """By the machine ID of each running process."""
         self.start_error = None
         self.providers = []
@@ -38,10 +39,11 @@ class MarketFixture:
     def start_events(self):
         self.time_zero.set_result(time.time() - 0.01)
 
-    def start_machine(self, identity, load_time_s):
+    def start_machine(self, identity, load_time_s, slot_credential):
         if self.start_error:
             raise self.start_error
         self.load_times_s[identity.machine_id] = load_time_s
+        self.slot_credentials[identity.machine_id] = slot_credential
         return 1000 + len(self.load_times_s)
 
     def read_audit_events(self, event):

@@ -15,6 +15,7 @@ import aiohttp
 import yaml
 
 from spotmesh.config.loader import load_config
+from spotmesh.protocol.slot_credentials import SLOT_CREDENTIAL_VARIABLE
 from spotmesh.providers.market import MACHINE_ID_VARIABLE
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.sim.market.service import serve_market
@@ -192,12 +193,15 @@ class Service:
                 process_group=0,
             )
 
-    def _start_machine(self, identity, load_time_s):
+    def _start_machine(self, identity, load_time_s, slot_credential):
         machine_id, release = identity.machine_id, self.image
         arguments = ["spotmesh.sim.market.sleeping_replica", self.write_config(release)]
         arguments += [identity.offering.region, str(self.directory), str(load_time_s)]
         self.machines[machine_id] = self._spawn(
-            release, machine_id, arguments, {MACHINE_ID_VARIABLE: machine_id}
+            release,
+            machine_id,
+            arguments,
+            {MACHINE_ID_VARIABLE: machine_id, SLOT_CREDENTIAL_VARIABLE: slot_credential},
         )
         self.release_by_machine[machine_id] = release
         return self.machines[machine_id].pid

@@ -57,6 +57,7 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     """Open links from routers' workers."""
     uptime_s: float = 0.0
     """Since the agent's start."""
+    slot_credential: str = ""
 
 
 class DemandReport(msgspec.Struct, frozen=True, tag=True):

@@ -8,6 +8,7 @@ import msgspec
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import MachineIdentity
+from spotmesh.protocol.slot_credentials import SLOT_CREDENTIAL_VARIABLE as SLOT_CREDENTIAL_VARIABLE
 from spotmesh.protocol.slots import Offering
 
 ENTRY_POINT_GROUP = "spotmesh.providers"
@@ -57,6 +58,8 @@ class LaunchRequest(msgspec.Struct, frozen=True):
     Of all calls for a slot without this flag, only the last can have an effect. So a provider that only looks
     the machine up on a replay never launches a slot twice, even if its cloud has no idempotency token.
     """
+    slot_credential: str = ""
+    """Unless it is empty, the agent needs it in SLOT_CREDENTIAL_VARIABLE. No other machine may read it."""
 
 
 class Machine(msgspec.Struct, frozen=True):

@@ -14,10 +14,12 @@ NOTICE_POLL_S = 20.0
 """A notice request without a notice is answered with status 204 after this time."""
 
 
-class LaunchRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class LaunchRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     token: Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
     offering: Offering
     tags: dict[str, str]
+    slot_credential: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]*$")] = ""
+    """Like user data, it reaches the machine and no listing."""
 
 
 class MachineDescription(msgspec.Struct, frozen=True):

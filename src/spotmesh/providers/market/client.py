@@ -53,7 +53,9 @@ class MarketProvider:
 
     async def launch_machine(self, request: LaunchRequest) -> Machine:
         tags = create_tags(self._service_name, request.slot_id, request.revision)
-        body = msgspec.json.encode(LaunchBody(request.slot_id, request.offering, tags))
+        body = msgspec.json.encode(
+            LaunchBody(request.slot_id, request.offering, tags, request.slot_credential)
+        )
         description = await self._call("POST", "", MachineDescription, body=body)
         return description.to_machine()
 

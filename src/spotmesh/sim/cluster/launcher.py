@@ -69,12 +69,18 @@ class ReplicaLauncher:
         self._context.set_forkserver_preload([ReplicaProcessSpec.__module__, entry_module])
         multiprocessing.forkserver.ensure_running()
 
-    def start_machine(self, identity: MachineIdentity, load_time_s: float) -> int:
+    def start_machine(self, identity: MachineIdentity, load_time_s: float, slot_credential: str) -> int:
         endpoint = Endpoint("replica", self._select_address(), self._spec.endpoint.region)
         self._address_log.write(ReplicaAddress(time.time(), endpoint.name, identity.machine_id))
         fields = asdict(replace(self._spec, endpoint=endpoint))
         machine = _Machine(
-            ReplicaProcessSpec(**fields, identity=identity, replica=self._replica, load_time_s=load_time_s)
+            ReplicaProcessSpec(
+                **fields,
+                identity=identity,
+                replica=self._replica,
+                load_time_s=load_time_s,
+                slot_credential=slot_credential,
+            )
         )
         self._machines[identity.machine_id] = machine
         return self._start_process(machine)

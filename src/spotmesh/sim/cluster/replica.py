@@ -4,6 +4,7 @@ import os
 
 from spotmesh.agent.service import serve_agent
 from spotmesh.protocol.control import MachineIdentity
+from spotmesh.protocol.slot_credentials import SLOT_CREDENTIAL_VARIABLE
 from spotmesh.providers.market import MarketMachine
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.sim.cluster.spec import ProcessSpec
@@ -16,9 +17,12 @@ class ReplicaProcessSpec(ProcessSpec, frozen=True, kw_only=True):
     identity: MachineIdentity
     replica: ReplicaSpec
     load_time_s: float
+    slot_credential: str = ""
 
 
 def create_machine(spec: ReplicaProcessSpec) -> MarketMachine:
+    """Make this process the machine of `spec`, including the environment that a cloud would give it."""
+    os.environ[SLOT_CREDENTIAL_VARIABLE] = spec.slot_credential
     market_address = spec.config.regions[spec.endpoint.region].provider_options["address"]
     return MarketMachine(
         market_address, spec.identity, spec.endpoint.name, load_credentials(spec.config.security)

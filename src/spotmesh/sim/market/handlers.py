@@ -93,6 +93,7 @@ class MarketApi:
 
         def apply_launch(now: float) -> MachineDescription:
             machine = self._model.launch_machine(now, launch.token, offering, launch.tags)
+            machine.slot_credential = launch.slot_credential
             return _describe_machine(machine, machine.terminated_at is not None)
 
         fields = {"slot_id": launch.token, "capacity_type": offering.capacity_type}

@@ -23,8 +23,8 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class ProcessControl:
-    start_machine: Callable[[MachineIdentity, float], int]
-    """Takes the identity and the load time in seconds (infinite: never ready). Returns the pid."""
+    start_machine: Callable[[MachineIdentity, float, str], int]
+    """Takes the identity, load time (infinite: never ready) and slot credential. Returns the pid."""
     stop_machine: Callable[[str], None]
     """Sends SIGKILL to the processes of a machine ID, if any remain."""
     has_machine_exited: Callable[[str], bool]
@@ -95,7 +95,9 @@ class LiveMarket:
             case "launch":
                 details["revision"] = identity.revision
                 try:
-                    self._pids[machine_id] = self._processes.start_machine(identity, machine.load_time_s)
+                    self._pids[machine_id] = self._processes.start_machine(
+                        identity, machine.load_time_s, machine.slot_credential
+                    )
                 except OSError:
                     logger.exception("cannot start the process of machine %s", machine_id)
                     self.model.end_machine(now, machine_id, "exit")

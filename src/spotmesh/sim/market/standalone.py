@@ -13,6 +13,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.loader import write_config
 from spotmesh.config.service import RegionConfig, ServiceConfig
 from spotmesh.protocol.control import MachineIdentity
+from spotmesh.protocol.slot_credentials import SLOT_CREDENTIAL_VARIABLE
 from spotmesh.providers.market import MACHINE_ID_VARIABLE, read_options
 from spotmesh.sim.cluster.processes import ProcessTable
 from spotmesh.sim.market.service import serve_market
@@ -89,14 +90,15 @@ class MachineProcesses:
         self._config_file = str(run_directory / "agent.json")
         write_config(msgspec.structs.replace(config, agent_admin_port=None), self._config_file)
 
-    def start_machine(self, identity: MachineIdentity, load_time_s: float) -> int:
+    def start_machine(self, identity: MachineIdentity, load_time_s: float, slot_credential: str = "") -> int:
         machine_id, region, config_file = identity.machine_id, identity.offering.region, self._config_file
         if self._is_sleeping:
             module = "spotmesh.sim.market.sleeping_replica"
             arguments = [module, config_file, region, str(self._run_directory), str(load_time_s)]
         else:
             arguments = ["spotmesh", "agent", "--config", config_file, "--region", region]
-        command = ["env", f"{MACHINE_ID_VARIABLE}={machine_id}", sys.executable, "-m", *arguments]
+        variables = [f"{MACHINE_ID_VARIABLE}={machine_id}", f"{SLOT_CREDENTIAL_VARIABLE}={slot_credential}"]
+        command = ["env", *variables, sys.executable, "-m", *arguments]
         self._table.start_process(machine_id, command)
         logger.info("launched machine %s", machine_id, extra={"slot_id": identity.slot_id})
         return self._table.get_pids()[machine_id]

@@ -57,6 +57,7 @@ class MarketMachine:
     noticed_at: float | None = None
     terminated_at: float | None = None
     termination_cause: TerminationCause | None = None
+    slot_credential: str = ""
 
     @property
     def ready_at(self) -> float:
