@@ -81,17 +81,21 @@ class SimulatedDataPlane:
         self.replicas, self.workers = [], []
         self._directory = directory
         self._links = {}
+        self._tasks = []
         self._serial_numbers = itertools.count()
 
-    def add_replicas(self, count, **rated_figures):
+    def add_replicas(self, count, kv_tokens=None, **rated_figures):
         """Call before add_worker(). rated_figures replace the configured ones for these agents only."""
         replace = msgspec.structs.replace
         config = replace(self.config, replica=replace(self.config.replica, **rated_figures))
         for index in range(len(self.replicas), len(self.replicas) + count):
             identity = MachineIdentity(f"slot-{index}", f"machine-{index}", Offering("r", "a", "spot"), "1")
-            engine = SleepingEngine(config.replica, self._directory / identity.slot_id, 0, CACHE_TOKENS)
+            engine = SleepingEngine(
+                config.replica, self._directory / identity.slot_id, 0, CACHE_TOKENS, kv_tokens=kv_tokens
+            )
             replica = Replica(config, identity, engine)
             self.loop.create_task(engine.wait_until_ready())
+            self._tasks.append(self.loop.create_task(replica.watch_memory()))
             replica.is_engine_ready = True
             self.replicas.append(replica)
             self._links[replica] = []
@@ -216,6 +220,8 @@ def simulate_data_plane(directory, replica_count, *, longest_round_trip_s=0.0, s
             plane = SimulatedDataPlane(config, directory, loop)
             plane.add_replicas(replica_count)
             yield plane
+            for task in plane._tasks:
+                task.cancel()
             for each in plane.replicas:
                 loop.create_task(each.engine.close())
             loop.run_for(0)

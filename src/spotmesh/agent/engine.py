@@ -89,6 +89,18 @@ class Engine(Protocol):
 
 
 @runtime_checkable
+class MemoryLimitedEngine(Protocol):
+    """An Engine that may tell about its KV memory."""
+
+    @property
+    def kv_capacity_tokens(self) -> int | None:
+        """What the prompts and outputs of all running streams may add up to, if that is known."""
+
+    async def fetch_kv_share(self) -> float | None:
+        """Return the part of the memory that running streams hold, if that is known."""
+
+
+@runtime_checkable
 class MonitoredEngine(Protocol):
     """An Engine that can tell more about itself than its streams show."""
 

@@ -10,10 +10,16 @@ from spotmesh.agent.replica import Replica
 
 def collect_agent_metrics(replica: Replica) -> Iterator[Metric]:
     wait_s = replica.capacity.prefill.get_wait_s(time.monotonic())
+    memory_ratio = replica.capacity.memory.used_tokens / replica.capacity.memory.capacity_tokens
     for name, description, value in (
         ("streams", "Open streams.", replica.stream_count),
         ("flex_streams", "Open streams of flex requests.", replica.capacity.flex_stream_count),
         ("prefill_tokens_per_second", "Observed prefill rate.", replica.capacity.prefill.tokens_per_s),
+        (
+            "kv_memory_ratio",
+            "Estimated use of the engine's KV memory. 0 if its size is unknown.",
+            memory_ratio,
+        ),
         ("links", "Linked router workers.", len(replica.sessions)),
         ("speed_ratio", "Token rate over the rated figure.", replica.meter.speed),
         ("prefill_wait_seconds", "Estimated wait in the prefill queue.", wait_s),

@@ -174,7 +174,10 @@ class ProgressMeter:
         progress.read_token_count, progress.stepped_at = read_token_count, now
 
     def is_silent(self, key: Hashable) -> bool:
-        return self._progresses[key].is_silent
+        return key in self._progresses and self._progresses[key].is_silent
+
+    def get_token_count(self, key: Hashable) -> int:
+        return self._progresses[key].token_count
 
     def may_be_silent(self, key: Hashable) -> bool:
         return self._progresses[key].may_be_silent

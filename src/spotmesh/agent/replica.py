@@ -11,7 +11,7 @@ from typing import Literal, cast
 
 from spotmesh.agent.admission.capacity import Capacity
 from spotmesh.agent.answer.errors import end_with_error
-from spotmesh.agent.engine import Engine, MonitoredEngine
+from spotmesh.agent.engine import Engine, MemoryLimitedEngine, MonitoredEngine
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.agent.streams.generation import ForwardedGeneration, NonStreamingGeneration
 from spotmesh.agent.streams.outbox import Outbox
@@ -22,6 +22,7 @@ from spotmesh.protocol.load import Status, Warm
 from spotmesh.protocol.openai import parse_segments
 
 WARM_REQUEST_ID = "warm"
+MEMORY_POLL_INTERVAL_S = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -127,6 +128,33 @@ class Replica:
         for generation in self.capacity.list_blocked_streams(now):
             if not self.meter.may_be_silent(generation):
                 cast(ForwardedGeneration, generation).report_stall(0.0)
+
+    async def watch_memory(self) -> None:
+        engine, memory = self.engine, self.capacity.memory
+        while isinstance(engine, MemoryLimitedEngine):
+            used_share = await engine.fetch_kv_share() if memory.used_tokens else None
+            if used_share or engine.kv_capacity_tokens:
+                memory.update_outputs(self.meter.get_token_count)
+                memory.update_capacity(engine.kv_capacity_tokens, used_share)
+                self.start_waiting_streams()
+            await asyncio.sleep(MEMORY_POLL_INTERVAL_S)
+
+    def start_generation(self, generation: ForwardedGeneration) -> None:
+        """Give an admitted stream to the engine."""
+        request, monitored = generation.request, self.monitored_engine
+        max_prompt_tokens = monitored.estimate_max_prompt_tokens(request) if monitored else 0
+        generation.record_start(time.monotonic(), max_prompt_tokens)
+        self.evict_flex_streams()
+        try:
+            self.engine.start(generation)
+        except Exception as error:
+            logger.exception("cannot start a stream", extra={"request_id": request.request_id})
+            self.engine.cancel(generation)
+            end_with_error(generation, error)
+
+    def start_waiting_streams(self) -> None:
+        while generation := self.capacity.take_waiting_stream(time.monotonic()):
+            self.start_generation(cast(ForwardedGeneration, generation))
 
     def evict_flex_streams(self) -> None:
         while generation := cast(ForwardedGeneration | None, self.capacity.choose_eviction()):
@@ -250,6 +278,9 @@ class WorkerSession:
         previous_wait_s = replica.capacity.prefill.get_wait_s(now)
         if (counts := generation.counts) is not None:
             replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
+            replica.capacity.memory.record_answer(
+                generation.request.workload.prompt_token_count, counts.prompt_tokens, counts.completion_tokens
+            )
         replica.capacity.release_stream(generation, now)
         replica.meter.record_end(generation, now)
         if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
@@ -270,14 +301,12 @@ class WorkerSession:
         ):
             return False
         self.generations[request.stream_id] = generation
-        replica.evict_flex_streams()
-        monitored = replica.monitored_engine
-        generation.record_start(now, monitored.estimate_max_prompt_tokens(request) if monitored else 0)
-        try:
-            replica.engine.start(generation)
-        except Exception as error:
-            logger.exception("cannot start a stream", extra={"request_id": request.request_id})
-            self._fail_stream(request.stream_id, error)
+        if capacity.is_waiting(generation):
+            # It can be cut, but is not measured until the engine has it.
+            generation.record_start(now)
+            replica.meter.record_end(generation, now)
+        else:
+            replica.start_generation(generation)
         if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.prefill.get_wait_s(now):
             # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
             replica.schedule_statuses()

@@ -76,6 +76,11 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
         return self.cache_group_id or self.api_key_id
 
     @property
+    def is_resume(self) -> bool:
+        """The stream has begun, so it must finish however long it waits."""
+        return self.kind == "committed" and self.max_wait_s == math.inf
+
+    @property
     def has_share(self) -> bool:
         """Whether it counts toward its client's share in a shortage."""
         return not self.is_flex and self.kind != "warm"
@@ -83,6 +88,18 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     @property
     def charged_token_count(self) -> int:
         return 0 if self.is_cached else self.prompt_token_count
+
+
+class MemoryLoad(msgspec.Struct, array_like=True, gc=False):
+    """A replica's KV memory, in routers' estimated tokens."""
+
+    capacity_tokens: int
+    used_tokens: int
+    """With the reserve for outputs and the resumes that wait, and without evictable_tokens."""
+    evictable_tokens: int
+    """Of the flex streams that give way to standard ones."""
+    received_token_count: int
+    """The link's running total of prompts, cached or not."""
 
 
 class Load(msgspec.Struct, array_like=True, gc=False):
@@ -104,6 +121,8 @@ class Load(msgspec.Struct, array_like=True, gc=False):
     """Of flex_stream_count, the requests whose client has no output yet."""
     client_shares: ClientShares | None = None
     """None leaves the previous report in force."""
+    memory: MemoryLoad | None = None
+    """None while the agent knows of no limit."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False):

@@ -124,6 +124,9 @@ class SleepingEngine:
         """Requests that wait for KV memory."""
         return len(self._waiting)
 
+    async def fetch_kv_share(self) -> float | None:
+        return self.kv_used_tokens / self.kv_capacity_tokens if self.kv_capacity_tokens else None
+
     def set_speed(self, speed: float) -> None:
         """Run at speed times the normal rate. 0 hangs the engine."""
         if not 0 <= speed < math.inf:

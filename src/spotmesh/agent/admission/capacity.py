@@ -7,12 +7,13 @@ from typing import NamedTuple
 
 from spotmesh.agent.admission.client_shares import ShareAccount, ShareMeter
 from spotmesh.agent.admission.credit import CreditAccount, CreditPool
+from spotmesh.agent.admission.memory import KvMemory
 from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.cache.conversations import HeldConversations
 from spotmesh.agent.cache.prefix_index import PrefixIndex, PrefixMatch
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.bounds import derive_replica_bounds
-from spotmesh.protocol.load import Load, Workload
+from spotmesh.protocol.load import Load, MemoryLoad, Workload
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 
@@ -21,12 +22,14 @@ class WorkerAccount:
     streams: CreditAccount
     prompt_tokens: CreditAccount
     shares: ShareAccount = field(default_factory=ShareAccount)
+    received_token_count: int = 0
 
 
 @dataclass(slots=True)
 class _Admission:
     workload: Workload
     match: PrefixMatch
+    uncached_token_count: int
     account: WorkerAccount
 
 
@@ -40,6 +43,7 @@ class Capacity:
     def __init__(self, config: FleetConfig) -> None:
         self.bounds = derive_replica_bounds(config)
         self.prefill = PrefillQueue(config.replica)
+        self.memory = KvMemory()
         self.index = PrefixIndex()
         self.conversations = HeldConversations(config.replica.rated_streams)
         self.stream_count = 0
@@ -49,6 +53,8 @@ class Capacity:
         self._prompt_credit = CreditPool()
         self._shares = ShareMeter()
         self._admissions: dict[Hashable, _Admission] = {}
+        self._waiting: dict[Hashable, _Admission] = {}
+        """Admitted resumes that the engine has no memory for yet, oldest first."""
         self._evictable: dict[Hashable, None] = {}
         """Flex streams whose client has output, oldest first. Cutting any other would be a late refusal."""
         self._evictable_count = 0
@@ -86,6 +92,7 @@ class Capacity:
             token_count > max_token_count
             and self.prefill.get_wait_s(now) <= max_wait_s
             and self._has_stream_room(workload, account)
+            and self._has_memory_room(workload)
             and self._has_prefill_room(workload, token_count, account, now)
         ):
             self._reservation = _Reservation(token_count, max_wait_s)
@@ -106,25 +113,41 @@ class Capacity:
     ) -> bool:
         """Charge the account, and return whether the stream was admitted."""
         match, token_count = self._match_prompt(workload, prompt)
-        has_room = self._has_stream_room(workload, account) and (
-            was_reserved or self._has_prefill_room(workload, token_count, account, now)
+        has_memory = self._has_memory_room(workload)
+        has_room = (
+            (has_memory or workload.is_resume)
+            and self._has_stream_room(workload, account)
+            and (was_reserved or self._has_prefill_room(workload, token_count, account, now))
         )
         self.charge_account(account, workload)
         if has_room:
-            self._admissions[key] = _Admission(workload, match, account)
+            admission = self._admissions[key] = _Admission(workload, match, token_count, account)
             self._shares.add_stream(account.shares, workload, token_count / self.prefill.tokens_per_s)
             self.stream_count += workload.stream_count
             self.flex_stream_count += workload.stream_count * workload.is_flex
-            self.prefill.add_prompt(
-                key,
-                token_count,
-                now,
-                cached_token_count=workload.prompt_token_count - token_count,
-                is_sampled=not self.index.is_uncertain(match),
-            )
+            if has_memory:
+                self._start_stream(key, admission, now)
+            else:
+                self._waiting[key] = admission
             if workload.conversation_key and workload.kind != "warm":
                 self.conversations.record_use(workload.conversation_key, is_known=workload.is_cached)
         return has_room
+
+    def is_waiting(self, key: Hashable) -> bool:
+        """Return whether the engine may not be given the stream until take_waiting_stream() returns it."""
+        return key in self._waiting
+
+    def take_waiting_stream(self, now: float) -> Hashable | None:
+        """Return the oldest waiting stream, if the engine now has the memory for it."""
+        for key, admission in self._waiting.items():
+            memory = self.memory
+            held_count = memory.used_tokens - memory.evictable_tokens
+            required_count = held_count + memory.growth_tokens + admission.workload.prompt_token_count
+            if held_count and required_count > memory.capacity_tokens:
+                return None
+            self._start_stream(key, self._waiting.pop(key), now)
+            return key
+        return None
 
     def has_stream(self, key: Hashable) -> bool:
         return key in self._admissions
@@ -134,6 +157,7 @@ class Capacity:
         if workload.kind != "warm":
             account.streams.used += workload.stream_count
         account.prompt_tokens.used += workload.charged_token_count
+        account.received_token_count += workload.prompt_token_count
 
     def record_first_token(self, key: Hashable, now: float) -> None:
         """Call once per generation."""
@@ -148,6 +172,7 @@ class Capacity:
         """Call at most once per generation, when a token goes to its client."""
         if (admission := self._admissions.get(key)) and admission.workload.is_flex:
             self._evictable[key] = None
+            self.memory.mark_evictable(key)
             self._evictable_count += admission.workload.stream_count
 
     def record_usage(self, key: Hashable, prompt_token_count: int, cached_token_count: int | None) -> None:
@@ -158,6 +183,8 @@ class Capacity:
 
     def release_stream(self, key: Hashable, now: float) -> None:
         self.prefill.remove_prompt(key, now)
+        self.memory.remove_stream(key)
+        self._waiting.pop(key, None)
         admission = self._admissions.pop(key)
         workload = admission.workload
         self._shares.remove_stream(admission.account.shares, workload)
@@ -168,8 +195,9 @@ class Capacity:
             self._evictable_count -= workload.stream_count
 
     def choose_eviction(self) -> Hashable | None:
-        """Return the newest flex stream while flex streams slow the standard ones."""
-        if self.stream_count <= self.bounds.eviction_streams or len(self._admissions) == 1:
+        """Return the newest flex stream while flex streams slow the standard ones, or take their memory."""
+        has_memory = self.memory.used_tokens <= self.memory.capacity_tokens
+        if (has_memory and self.stream_count <= self.bounds.eviction_streams) or len(self._admissions) == 1:
             return None
         return next(reversed(self._evictable), None)
 
@@ -198,6 +226,47 @@ class Capacity:
             queued_stream_count=self.prefill.count_queued_prompts(now),
             unevictable_stream_count=self.flex_stream_count - self._evictable_count,
             client_shares=self._shares.take_report(account.shares, now),
+            memory=self._report_memory(account),
+        )
+
+    def _report_memory(self, account: WorkerAccount) -> MemoryLoad | None:
+        memory = self.memory
+        if memory.capacity_tokens == math.inf:
+            return None
+        return MemoryLoad(
+            max(1, int(memory.capacity_tokens)),
+            self._count_committed_tokens(),
+            memory.evictable_tokens,
+            account.received_token_count,
+        )
+
+    def _count_committed_tokens(self) -> int:
+        memory = self.memory
+        held_count = memory.used_tokens - memory.evictable_tokens
+        waiting_count = sum([each.workload.prompt_token_count for each in self._waiting.values()])
+        return held_count + waiting_count + (memory.growth_tokens if held_count else 0)
+
+    def _has_memory_room(self, workload: Workload) -> bool:
+        """A request whose rejection would come late may use the reserve for outputs."""
+        memory = self.memory
+        if memory.capacity_tokens == math.inf:
+            return True
+        used_count = self._count_committed_tokens()
+        if not workload.has_share:
+            used_count += memory.evictable_tokens
+        elif (workload.is_far or workload.kind == "committed") and not workload.is_resume and used_count:
+            used_count -= memory.growth_tokens
+        return not used_count or used_count + workload.prompt_token_count <= memory.capacity_tokens
+
+    def _start_stream(self, key: Hashable, admission: _Admission, now: float) -> None:
+        prompt_token_count = admission.workload.prompt_token_count
+        self.memory.add_stream(key, prompt_token_count)
+        self.prefill.add_prompt(
+            key,
+            admission.uncached_token_count,
+            now,
+            cached_token_count=prompt_token_count - admission.uncached_token_count,
+            is_sampled=not self.index.is_uncertain(admission.match),
         )
 
     def _match_prompt(self, workload: Workload, prompt: bytes) -> tuple[PrefixMatch, int]:

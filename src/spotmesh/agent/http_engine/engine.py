@@ -26,6 +26,7 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.exchange import Exchange
+from spotmesh.agent.http_engine.kv_monitor import KvMonitor
 from spotmesh.agent.http_engine.probe import (
     fetch_max_model_len,
     generate_plain_answer,
@@ -83,6 +84,7 @@ class HttpEngine:
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = ServerClient(self._url, model, api_key)
         self._unsalted_cache = UnsaltedCache()
+        self._kv_monitor = KvMonitor(self._client)
         self._monitor = WorkMonitor(self._client, config.health_path)
 
     @property
@@ -92,6 +94,13 @@ class HttpEngine:
     @property
     def reports_work(self) -> bool:
         return self._monitor.has_source
+
+    @property
+    def kv_capacity_tokens(self) -> int | None:
+        return self._kv_monitor.capacity_tokens
+
+    async def fetch_kv_share(self) -> float | None:
+        return await self._kv_monitor.fetch_used_share()
 
     async def detect_work(self, is_full: bool) -> bool:
         return await self._monitor.detect_work(is_full)
@@ -139,6 +148,7 @@ class HttpEngine:
                     self.max_model_len = await fetch_max_model_len(self._client)
                     self.prefill_tokens_per_s = await measure_prefill_rate(self._client)
                     await self._monitor.find_source()
+                    await self._kv_monitor.find_source()
             except (EngineError, RequestRejectedError, TimeoutError) as error:
                 cause = str(error) or type(error).__name__
             else:
@@ -263,6 +273,9 @@ class HttpEngine:
         error = None if task.cancelled() else task.exception()
         self._has_finished_generation |= not (task.cancelled() or error)
         if self._tasks.pop(generation, None) is None or not isinstance(error, Exception):
+            return
+        if self._kv_monitor.record_error(generation, error, self._tasks, self.max_model_len):
+            generation.cut("handover")
             return
         self._has_failed_generation |= isinstance(error, EngineError | RequestRejectedError)
         if isinstance(error, EngineUnreachableError):

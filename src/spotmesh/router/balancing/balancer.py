@@ -103,7 +103,7 @@ class Balancer:
     def count_free_and_total_streams(self) -> tuple[int, int]:
         """Count up to the target, as a new request does."""
         loads = [link.load for link in self.links]
-        free_count = sum([max(0, load.bounds.target_streams - load.stream_count) for load in loads])
+        free_count = sum([load.count_free_streams() for load in loads])
         return free_count, sum([load.bounds.target_streams for load in loads])
 
     def list_client_shares(self) -> list[ClientShares]:
@@ -172,6 +172,7 @@ class Balancer:
                 link
                 for link in links
                 if link.load.has_spare_streams(1)
+                and link.load.has_spare_memory(stream.request.prompt_token_count)
                 and link.load.prefill_wait_s <= self._bounds.spare_prefill_wait_s
             ]
         return self._choose_from_reserve(stream, links)
@@ -328,11 +329,13 @@ class Balancer:
         request, bounds = stream.request, self._bounds
         output_count = self._estimate_output_tokens(request, stream.token_count)
         max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else math.inf
+        token_count = request.prompt_token_count + stream.token_count
 
         def is_candidate(link: ReplicaLink) -> bool:
             return (
                 link.load.has_stream_room(request.choice_count, link.load.bounds.max_streams)
                 and link.load.prefill_wait_s <= max_wait_s
+                and (stream.is_resume or link.load.has_memory_room(token_count))
                 and self._can_finish(link, request, output_count)
                 and (link.revision == stream.revision or not stream.token_count)
             )
@@ -351,14 +354,16 @@ class Balancer:
         # for the cell's own share must not outweigh that.
         lost_region_cost_s = self._first_token_s + OVERFLOW_COST_S * self.keys.has_reuse
 
-        def get_rank(link: ReplicaLink) -> tuple[bool, bool, float]:
+        def get_rank(link: ReplicaLink) -> tuple[bool, bool, bool, float]:
             # A request without a first token has used its time for round trips. Only its delay counts.
             delay_s = (1 + STALE_REPORT_WEIGHT) * link.round_trip_s + link.load.prefill_wait_s
             would_move_again = link.load.relative_speed < 1 or (
                 request.affinity_key != 0 and link.load.remaining_s != NO_NOTICE
             )
             cost = link.load.cost + lost_region_cost_s * (link.entry.region == stream.lost_region)
-            return stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
+            # Without memory, a resume waits at the agent, ahead of new requests.
+            would_wait = not link.load.has_memory_room(token_count)
+            return would_wait, stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
 
         return min(filter(is_candidate, links), key=get_rank, default=None)
 
@@ -393,7 +398,11 @@ class Balancer:
         if not self._can_finish(link, request, output_count):
             return False
         if request.is_flex:
-            return load.has_flex_room(request.choice_count)
+            return load.has_flex_room(request.choice_count) and load.has_spare_memory(
+                request.prompt_token_count
+            )
+        if not load.has_memory_room(request.prompt_token_count):
+            return False
         max_count = load.bounds.credit_streams if uses_slack else load.bounds.target_streams
         if request.affinity_key:
             max_count = max(max_count, load.bounds.target_streams + load.queued_stream_count)
@@ -405,8 +414,10 @@ class Balancer:
     def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
         """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
         max_count = math.ceil(link.load.relative_speed * link.load.bounds.target_streams)
-        return self._can_finish(link, request, output_count) and link.load.has_stream_room(
-            request.choice_count, max_count
+        return (
+            self._can_finish(link, request, output_count)
+            and link.load.has_stream_room(request.choice_count, max_count)
+            and link.load.has_memory_room(request.prompt_token_count)
         )
 
     def _passes_credit_check(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:

@@ -94,7 +94,8 @@ class CacheWarmer:
         if link is None or link.load.prefill_wait_s >= max_wait_s:
             return None
         load = link.load
-        return link if load.has_stream_room(request.choice_count, load.bounds.target_streams) else None
+        has_streams = load.has_stream_room(request.choice_count, load.bounds.target_streams)
+        return link if has_streams and load.has_spare_memory(request.prompt_token_count) else None
 
     def _discard_request(self, key: int) -> None:
         if retained := self._retained.pop(key, None):

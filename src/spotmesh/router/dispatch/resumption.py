@@ -170,6 +170,9 @@ class Resumer:
         target = self._choose_working_link(stream, failures) or self._balancer.choose_for_resume(stream)
         if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
             return False
+        token_count = stream.request.prompt_token_count + stream.token_count
+        if not link.health.stalled_s and not target.load.has_memory_room(token_count):
+            return False
         link.cancel_stream(stream)
         failures.add_failure()
         self._resume_stream(stream, cause, is_charged=True)

@@ -36,13 +36,16 @@ def has_uncounted_streams(load: ReplicaLoad) -> bool:
 
 
 def compute_stream_utilization(loads: list[ReplicaLoad]) -> float:
-    """Return standard streams over rated streams. A slow replica counts in proportion to its speed."""
+    """Return standard streams over rated streams.
+
+    A slow replica counts in proportion to its speed, and full KV memory as the target number of streams.
+    """
     stream_count = usable_count = 0.0
     for load in [load for load in loads if load.remaining_s > MIN_REMAINING_LIFETIME_S] or loads:
         # What a slow replica or a request with many choices adds beyond this takes no room from the others.
         bounds, is_slow = load.bounds, load.relative_speed < 1
         stream_count += min(
-            load.stream_count,
+            max(load.stream_count, min(1.0, load.memory_utilization) * bounds.target_streams),
             bounds.target_streams * load.relative_speed if is_slow else bounds.credit_streams,
         )
         usable_count += bounds.rated_streams * load.relative_speed

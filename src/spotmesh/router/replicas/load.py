@@ -36,6 +36,9 @@ class ReplicaLoad:
         """Streams that wait for prefill. They are gone from the count as soon as the queue is."""
         self.stream_credit = 0
         self.prompt_credit = 0
+        self.memory_tokens = 0
+        """The KV memory that a standard request cannot have."""
+        self.memory_capacity_tokens = math.inf
         self.total_stream_count = 0.0
         """With flex streams."""
         self.congestion_s = 0.0
@@ -47,6 +50,8 @@ class ReplicaLoad:
         self._prefill_tokens_per_s = bounds.prefill_tokens_per_s
         self._sent_stream_count = 0
         self._sent_token_count = 0
+        self._sent_memory_tokens = 0
+        self._evictable_tokens = 0
         self._link_count = 1
         self._busy_at = time.monotonic()
         self._contender_count = 1
@@ -58,6 +63,17 @@ class ReplicaLoad:
     def loss_s(self) -> float:
         """`cost` without the distance."""
         return self.prefill_wait_s + self.congestion_s
+
+    @property
+    def memory_utilization(self) -> float:
+        return self.memory_tokens / self.memory_capacity_tokens
+
+    def count_free_streams(self) -> int:
+        """Return how many more streams of the present size fit, up to the target."""
+        max_count = self.bounds.target_streams
+        if self.stream_count and (utilization := self.memory_utilization) > 0:
+            max_count = min(max_count, int(self.stream_count / utilization))
+        return max(0, max_count - self.stream_count)
 
     def record_start(self, stream: "Stream", is_cached: bool) -> Workload:
         request = stream.request
@@ -83,6 +99,8 @@ class ReplicaLoad:
         )
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
+        self._sent_memory_tokens += token_count
+        self.memory_tokens += token_count
         self._unreported_count += request.choice_count
         self.stream_count += request.choice_count
         self.stream_credit -= request.choice_count
@@ -93,6 +111,8 @@ class ReplicaLoad:
 
     def record_warming(self, request: CompletionRequest) -> Workload:
         self._sent_token_count += request.prompt_token_count
+        self._sent_memory_tokens += request.prompt_token_count
+        self.memory_tokens += request.prompt_token_count
         self.prefill_wait_s += request.prompt_token_count / self._prefill_tokens_per_s
         self._update_cost()
         return Workload(
@@ -123,6 +143,12 @@ class ReplicaLoad:
         self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s
         self.stream_credit = load.stream_limit - self._sent_stream_count
         self.prompt_credit = load.token_limit - self._sent_token_count
+        if memory := load.memory:
+            self.memory_capacity_tokens, self._evictable_tokens = (
+                memory.capacity_tokens,
+                memory.evictable_tokens,
+            )
+            self.memory_tokens = memory.used_tokens + self._sent_memory_tokens - memory.received_token_count
         self._update_cost()
 
     def estimate_prefill_s(self, token_count: int) -> float:
@@ -137,6 +163,16 @@ class ReplicaLoad:
     def has_stream_room(self, stream_count: int, max_count: float) -> bool:
         """An empty replica takes a request with any number of choices."""
         return self.stream_count + stream_count <= max_count or not self.stream_count
+
+    def has_memory_room(self, token_count: int) -> bool:
+        """An empty replica takes any prompt. Only its engine can tell that one is too long."""
+        return self.memory_tokens + token_count <= self.memory_capacity_tokens or not self.memory_tokens
+
+    def has_spare_memory(self, token_count: int) -> bool:
+        """Return whether a flex or warming prompt would leave the share free that it does of the streams."""
+        used_count, bounds = self.memory_tokens + self._evictable_tokens, self.bounds
+        max_count = self.memory_capacity_tokens * bounds.flex_streams / bounds.rated_streams
+        return used_count + token_count <= max_count or not used_count
 
     def has_spare_streams(self, stream_count: int) -> bool:
         """Return whether stream_count flex streams would slow no other stream."""
@@ -190,7 +226,7 @@ class ReplicaLoad:
             self._busy_at, self._backoff_s = time.monotonic(), None
             self._contender_count = self._link_count if self.client_shares.streams.by_key else 1
         rated_streams = self.bounds.rated_streams
-        utilization = (stream_count + self._unevictable_count) / rated_streams
+        utilization = max((stream_count + self._unevictable_count) / rated_streams, self.memory_utilization)
         self.total_stream_count = stream_count + self.flex_stream_count
         self.congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
         if self.flex_stream_count and self.total_stream_count >= rated_streams:

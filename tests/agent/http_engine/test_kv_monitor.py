@@ -1,0 +1,51 @@
+"""What an agent learns about a server's KV memory."""
+
+import asyncio
+
+import pytest
+
+from spotmesh.agent.http_engine.kv_monitor import parse_kv_capacity, parse_kv_share
+from tests.agent.http_engine.harness import CHAT_BODY, open_engine, run_generation
+from tests.support.model_server import format_events
+
+VLLM_METRICS = b"""# TYPE vllm:kv_cache_usage_perc gauge
+vllm:kv_cache_usage_perc{engine="0",model_name="a} 7"} 0.25
+vllm:kv_cache_usage_perc{engine="1",model_name="a} 7"} 7.5e-01
+vllm:cache_config_info{block_size="16",engine="0",num_cpu_blocks="None",num_gpu_blocks="100"} 1.0
+vllm:cache_config_info{block_size="16",engine="1",kv_cache_size_tokens="900",num_gpu_blocks="100"} 1.0
+"""
+SGLANG_METRICS = b"""sglang:token_usage{tp_rank="0"} 0.5
+sglang:max_total_num_tokens{tp_rank="0"} 2500.0
+sglang:max_total_num_tokens{tp_rank="1"} 2500.0
+sglang:max_total_num_tokens_swa{tp_rank="0"} 9000.0
+"""
+OVERFLOW = {"error": {"code": 500, "message": "Context size has been exceeded.", "type": "server_error"}}
+
+
+@pytest.mark.parametrize(
+    ("metrics", "expected"),
+    [
+        (VLLM_METRICS, (0.5, 2500)),
+        (SGLANG_METRICS, (0.5, 2500)),
+        (b"vllm:kv_cache_usage_perc 0.5", (0.5, None)),
+        (b"vllm:kv_cache_usage_perc NaN\nsglang:max_total_num_tokens 1e999\n", (None, None)),
+        (b"<html>\xff", (None, None)),
+    ],
+)
+def test_metrics_give_the_used_share_and_the_size(metrics, expected):
+    assert (parse_kv_share(metrics), parse_kv_capacity(metrics)) == expected
+
+
+@pytest.mark.parametrize(
+    ("stream_count", "expected_cause", "expected_capacity"),
+    [(3, "handover", 1024), (1, "engine_failure", None)],
+)
+async def test_overflow_of_a_shared_context_is_no_failure_and_shows_its_size(
+    stream_count, expected_cause, expected_capacity
+):
+    async with open_engine() as (server, engine):
+        engine.max_model_len = 1024
+        server.scripted_reply = (200, format_events([OVERFLOW]))
+        results = await asyncio.gather(*[run_generation(engine, CHAT_BODY) for _ in range(stream_count)])
+        assert [outcome for _, outcome in results] == [expected_cause] * stream_count
+        assert engine.kv_capacity_tokens == expected_capacity
