@@ -2,6 +2,7 @@ import base64
 import uuid
 
 import pytest
+from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from spotmesh.config.base import ConfigError
@@ -18,10 +19,15 @@ from spotmesh.providers.base import (
 )
 from spotmesh.providers.ec2 import create_cloud_provider
 from spotmesh.providers.ec2.client import CONSISTENCY_TIMEOUT_S
-from tests.support.documents import CLUSTER_TOKEN
-from tests.support.ec2 import ZONE, load_ec2_config
+from tests.support.documents import CLUSTER_TOKEN, create_config_document
+from tests.support.ec2 import ZONE, load_ec2_config, serve_on_loopback
 
 SPOT = Offering("east", ZONE, "spot")
+RESERVATION_KEY = "CapacityReservationSpecification.CapacityReservationTarget.CapacityReservationId"
+
+
+async def launch_instance(provider, offering=SPOT):
+    return await provider.launch_machine(LaunchRequest(uuid.uuid4().hex, offering, "1"))
 
 
 async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_settings(ec2):
@@ -52,6 +58,8 @@ async def test_launch_request_has_token_tags_and_safe_shutdown_and_metadata_sett
         (500, "InsufficientInstanceCapacity", InsufficientCapacityError),
         (500, "InsufficientVolumeCapacity", InsufficientCapacityError),
         (400, "UnfulfillableCapacity", InsufficientCapacityError),
+        (400, "ReservationCapacityExceeded", InsufficientCapacityError),
+        (400, "InvalidCapacityReservationState.Unavailable", InsufficientCapacityError),
         (400, "MaxSpotInstanceCountExceeded", QuotaExceededError),
         (400, "VcpuLimitExceeded", QuotaExceededError),
         (503, "RequestLimitExceeded", ThrottledError),
@@ -139,11 +147,107 @@ async def test_instance_that_is_shutting_down_is_gone_with_ec2s_reason(ec2, code
     assert code in machine.failure if "KMS" in code else machine.failure is None
 
 
-async def test_outage_of_one_zone_leaves_the_others_listed(ec2):
+async def test_stockout_after_pending_is_a_refusal_and_no_boot_failure(ec2):
+    provider = ec2.create_provider()
+    await provider.terminate_machine((await launch_instance(provider)).identity.machine_id)
+    ec2.body_replacements = {b"Client.UserInitiatedShutdown": b"Server.InsufficientInstanceCapacity"}
+    [machine] = await provider.list_machines()
+    assert machine.is_terminated and machine.failure is None
+    assert isinstance(machine.refusal, InsufficientCapacityError)
+
+
+async def test_stopped_instance_is_not_gone(ec2):
+    provider = ec2.create_provider()
+    await launch_instance(provider)
+    ec2.body_replacements = {b">running<": b">stopped<"}
+    [machine] = await provider.list_machines()
+    assert machine.is_stopped and not machine.is_terminated
+
+
+async def test_client_recovers_from_a_failed_credential_lookup(ec2):
+    provider = ec2.create_provider()
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(UnknownOutcomeError, match="credentials"):
+        patch.setattr("botocore.credentials.CredentialResolver.load_credentials", lambda _: None)
+        await provider.list_machines()
+    assert await provider.list_machines() == []
+
+
+@pytest.mark.parametrize("cause", ["removed zone", "deregistered image"])
+async def test_replay_with_parameters_that_became_invalid_is_not_a_refusal(ec2, cause):
+    request = LaunchRequest(uuid.uuid4().hex, SPOT, "1")
+    await ec2.create_provider().launch_machine(request)
+    if cause == "removed zone":
+        ec2.options = replace(ec2.options, subnet_ids={"us-east-1b": "subnet-2"})
+    else:
+        ec2.errors["RunInstances"] = 400, "InvalidAMIID.NotFound"
+    with pytest.raises(RequestDeniedError):
+        await ec2.create_provider().launch_machine(replace(request, is_replay=True))
+
+
+@pytest.mark.parametrize(
+    ("reservation_id", "expected"),
+    [
+        ("", {"CapacityReservationSpecification.CapacityReservationPreference": "none"}),
+        ("cr-1", {RESERVATION_KEY: "cr-1"}),
+        ("cr-block", {RESERVATION_KEY: "cr-block", "InstanceMarketOptions.MarketType": "capacity-block"}),
+    ],
+)
+async def test_on_demand_launch_takes_only_the_reservation_of_its_offering(ec2, reservation_id, expected):
+    ec2.options = replace(ec2.options, capacity_block_ids=("cr-block",))
+    ec2.errors["RunInstances"] = 400, "ReservationCapacityExceeded"
+    with pytest.raises(InsufficientCapacityError):
+        await launch_instance(
+            ec2.create_provider(), Offering("east", ZONE, "on-demand", "large", reservation_id)
+        )
+    [request] = ec2.requests
+    assert request["InstanceType"] == "p4d.24xlarge"
+    assert {
+        key: request[key] for key in request if key.startswith(("Capacity", "InstanceMarket"))
+    } == expected
+
+
+async def test_spot_prices_are_the_latest_of_every_page(tmp_path):
+    async def handle_request(request):
+        is_first = "NextToken" not in await request.post()
+        item = (
+            f"<instanceType>g5.xlarge</instanceType><availabilityZone>{ZONE}</availabilityZone>"
+            f"<spotPrice>{0.5 if is_first else 0.7}</spotPrice>"
+            f"<timestamp>2026-01-0{1 if is_first else 2}T00:00:00Z</timestamp>"
+        )
+        history = f"<spotPriceHistorySet><item>{item}</item></spotPriceHistorySet>"
+        return web.Response(text=f"<Response>{history}<nextToken>{'2' * is_first}</nextToken></Response>")
+
+    async with serve_on_loopback(handle_request) as address:
+        provider = create_cloud_provider(load_ec2_config(tmp_path, endpoint_url=f"http://{address}"), "east")
+        offerings = [SPOT, replace(SPOT, zone="us-east-1b"), replace(SPOT, capacity_type="on-demand")]
+        assert await provider.fetch_prices(offerings) == {SPOT: 0.7}
+        await provider.close()
+
+
+def test_regions_that_share_an_aws_region_do_not_satisfy_min_regions(tmp_path):
+    config = load_ec2_config(tmp_path)
+    regions = dict.fromkeys(("east", "other"), config.regions["east"])
+    with pytest.raises(ConfigError, match="east and other are both in us-east-1"):
+        create_cloud_provider(replace(config, regions=regions, min_regions=2), "east")
+
+
+def test_machine_type_may_not_move_to_another_aws_region(tmp_path):
+    regional_type = {"spot_price": 1, "on_demand_price": 2, "provider_options": {"aws_region": "us-west-2"}}
+    changes = {
+        "machine_types": {"large": {"replica": create_config_document()["replica"]}},
+        "regions.east.machine_types": {"large": regional_type},
+    }
+    with pytest.raises(ConfigError, match=r"machine_types\.large\.provider_options sets aws_region"):
+        create_cloud_provider(load_ec2_config(tmp_path, changes), "east")
+
+
+@pytest.mark.parametrize("can_filter_zones", [True, False])
+async def test_outage_of_one_zone_leaves_the_others_listed(ec2, can_filter_zones):
     ec2.options = replace(ec2.options, subnet_ids=ec2.options.subnet_ids | {"us-east-1b": "subnet-2"})
     provider = ec2.create_provider()
     identity = (await provider.launch_machine(LaunchRequest(uuid.uuid4().hex, SPOT, "1"))).identity
-    ec2.failing_zone = "us-east-1b"
+    await provider.list_machines()
+    ec2.failing_zone, ec2.can_filter_zones = "us-east-1b", can_filter_zones
     with pytest.raises(IncompleteListingError, match="cannot list us-east-1b") as caught:
         await provider.list_machines()
     assert [machine.identity for machine in caught.value.machines] == [identity]

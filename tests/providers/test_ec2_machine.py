@@ -49,7 +49,9 @@ class MetadataStub:
             return web.Response(text=self.token)
         if request.headers.get("X-aws-ec2-metadata-token") != self.token:
             return web.Response(status=401)
-        value = self.items.get(request.path.removeprefix("/latest/meta-data/"))
+        tag_names = [key.removeprefix("tags/instance/") for key in self.items if key.startswith("tags/")]
+        items = self.items | {"tags/instance": "\n".join(tag_names)}
+        value = items.get(request.path.removeprefix("/latest/meta-data/"))
         return web.Response(status=200 if value else 404, text=value)
 
     async def wait_for_requests(self):
@@ -70,6 +72,14 @@ async def test_identity_and_address_come_from_imdsv2(metadata):
     machine = await discover_local_machine(metadata.config, "east")
     assert machine.identity == MachineIdentity("slot-1", "i-1", Offering("east", ZONE, "spot"), "r2")
     assert machine.address == "127.0.0.5:7100"
+
+
+async def test_machine_type_and_reservation_come_from_tags(metadata):
+    metadata.items["instance-life-cycle"] = "capacity-block"
+    metadata.items["tags/instance/spotmesh-machine-type"] = "large"
+    metadata.items["tags/instance/spotmesh-reservation"] = "cr-1"
+    machine = await discover_local_machine(metadata.config, "east")
+    assert machine.identity.offering == Offering("east", ZONE, "on-demand", "large", "cr-1")
 
 
 async def test_missing_slot_tag_is_named(metadata):
@@ -104,18 +114,32 @@ async def test_rebalance_recommendation_marks_the_machine_and_is_no_notice(metad
 
 
 def run_user_data(directory, options, systemd_exit_code):
-    """Run the script with a PATH that has only stand-ins, and return the arguments that each received."""
-    for name, exit_code in ("systemd-run", systemd_exit_code), ("poweroff", 0):
-        (directory / name).write_text(f'#!/bin/sh\nprintf "%s\\n" "$@" > "$0.calls"\nexit {exit_code}\n')
+    """Run the script with a PATH that has only stand-ins, and return each one's arguments and input."""
+    for name, exit_code in ("install", 0), ("systemctl", systemd_exit_code), ("poweroff", 0):
+        script = f'#!/bin/sh\n{{ printf "%s\\n" "$@"; /bin/cat; }} > "$0.calls"\nexit {exit_code}\n'
+        (directory / name).write_text(script)
         (directory / name).chmod(0o755)
     subprocess.run(
-        ["/bin/sh", "-c", create_user_data("east", options)], env={"PATH": str(directory)}, check=True
+        ["/bin/sh", "-c", create_user_data("east", options, "c0ffee")],
+        env={"PATH": str(directory)},
+        stdin=subprocess.DEVNULL,
+        check=True,
     )
     return {path.stem: path.read_text().split() for path in directory.glob("*.calls")}
 
 
 def test_user_data_powers_off_if_the_agent_cannot_be_started(tmp_path):
     assert "poweroff" in run_user_data(tmp_path, read_options(load_ec2_config(tmp_path), "east"), 1)
+
+
+@pytest.mark.external
+def test_systemd_accepts_the_agents_unit(tmp_path):
+    options = read_options(load_ec2_config(tmp_path, python_executable="/bin/true"), "east")
+    run_user_data(tmp_path, options, 0)
+    unit_file = tmp_path / "spotmesh-agent.service"
+    unit_file.write_text("[Unit]" + (tmp_path / "install.calls").read_text().partition("[Unit]")[2])
+    result = subprocess.run(["systemd-analyze", "verify", unit_file], capture_output=True, text=True)
+    assert result.returncode == 0 and unit_file.name not in result.stderr
 
 
 def store_parameters(moto_url, directory, omitted_name=None):
@@ -133,10 +157,17 @@ def store_parameters(moto_url, directory, omitted_name=None):
 def test_user_data_bootstraps_an_agent_with_secrets_from_ssm(tmp_path, moto_url, monkeypatch):
     calls = run_user_data(tmp_path, store_parameters(moto_url, tmp_path), 0)
     assert "poweroff" not in calls
-    arguments = calls["systemd-run"]
-    assert {"--property=SuccessAction=poweroff", "--property=FailureAction=poweroff"} <= set(arguments)
+    assert calls["systemctl"] == ["enable", "--now", "spotmesh-agent.service"]
+    arguments = calls["install"]
+    assert {
+        "0600",
+        "SuccessAction=poweroff",
+        "FailureAction=poweroff",
+        "WantedBy=multi-user.target",
+        "Environment=SPOTMESH_SLOT_CREDENTIAL=c0ffee",
+    } <= set(arguments)
     runtime_directory, commands = tmp_path / "run", []
-    bootstrap_arguments = arguments[arguments.index(bootstrap.__name__) :]
+    bootstrap_arguments = [bootstrap.__name__, *(item for item in arguments if item.startswith("--"))]
     monkeypatch.setattr(sys, "argv", [*bootstrap_arguments, f"--directory={runtime_directory}"])
     monkeypatch.setattr("os.execv", lambda _, command: commands.append(command))
     bootstrap.main()

@@ -5,6 +5,7 @@ import uuid
 
 import aiohttp
 from aiohttp import web
+from msgspec.structs import replace
 
 from spotmesh.providers.ec2.client import Ec2Provider
 from spotmesh.providers.ec2.options import read_options
@@ -56,8 +57,12 @@ class Ec2Proxy:
         self.requests = []
         self.errors = {}
         """Maps an action to the (status, code) with which it fails."""
+        self.responses = {}
+        """Maps an action that moto lacks to the body of its response."""
         self.failing_zone = None
-        """Listings fail unless they are filtered to another zone."""
+        """Listings fail unless they are filtered to another zone, or name instances."""
+        self.can_filter_zones = True
+        """Whether that filter avoids the failure, which AWS does not document."""
         self.body_replacements = {}
         self.is_dropping_replies = False
         self.now = 0.0
@@ -67,7 +72,8 @@ class Ec2Proxy:
 
     def create_provider(self, service_name="chat"):
         name = f"{service_name}-{self.service_suffix}"
-        self.providers.append(Ec2Provider(name, "east", self.options, lambda: self.now))
+        options_by_type = {"": self.options, "large": replace(self.options, instance_type="p4d.24xlarge")}
+        self.providers.append(Ec2Provider(name, "east", options_by_type, lambda: self.now))
         return self.providers[-1]
 
     async def handle_request(self, request):
@@ -75,7 +81,10 @@ class Ec2Proxy:
         self.requests.append(dict(form))
         if form["Action"] in self.errors:
             return self._create_error(*self.errors[form["Action"]])
-        if self.failing_zone and form.get("Filter.2.Value.1", self.failing_zone) == self.failing_zone:
+        if form["Action"] in self.responses:
+            return web.Response(text=self.responses[form["Action"]])
+        filtered_zone = form.get("Filter.2.Value.1") if self.can_filter_zones else None
+        if self.failing_zone and "InstanceId.1" not in form and filtered_zone in (None, self.failing_zone):
             return self._create_error(503, "Unavailable")
         if form.get("Filter.1.Name") == "client-token":
             form["Filter.1.Name"] = f"tag:{SLOT_TAG}"
@@ -87,7 +96,7 @@ class Ec2Proxy:
             headers = {"Authorization": request.headers["Authorization"]}
             async with aiohttp.request("POST", self.moto_url, data=form, headers=headers) as response:
                 status, body = response.status, await response.read()
-            if form["Action"] == "RunInstances":
+            if "ClientToken" in form:
                 self._launches[form["ClientToken"]] = form, status, body
         if self.is_dropping_replies:
             request.transport.abort()

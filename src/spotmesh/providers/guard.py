@@ -14,19 +14,19 @@ class GuardedProvider:
         self._provider = provider
 
     async def launch_machine(self, request: LaunchRequest) -> Machine:
-        with _convert_errors():
+        with convert_errors():
             return await self._provider.launch_machine(request)
 
     async def list_machines(self) -> list[Machine]:
-        with _convert_errors():
+        with convert_errors():
             return await self._provider.list_machines()
 
     async def get_machine(self, identity: MachineIdentity) -> Machine:
-        with _convert_errors():
+        with convert_errors():
             return await self._provider.get_machine(identity)
 
     async def terminate_machine(self, machine_id: str) -> bool:
-        with _convert_errors():
+        with convert_errors():
             return await self._provider.terminate_machine(machine_id)
 
     async def close(self) -> None:
@@ -34,7 +34,7 @@ class GuardedProvider:
 
 
 @contextlib.contextmanager
-def _convert_errors() -> Iterator[None]:
+def convert_errors() -> Iterator[None]:
     try:
         yield
     except ProviderError:

@@ -4,7 +4,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.providers.base import CloudProvider
 from spotmesh.providers.ec2.machine import discover_local_machine
-from spotmesh.providers.ec2.options import read_options
+from spotmesh.providers.ec2.options import read_options, read_type_options
 
 __all__ = ["create_cloud_provider", "discover_local_machine"]
 
@@ -20,4 +20,11 @@ def create_cloud_provider(config: ServiceConfig, region: str) -> CloudProvider:
         for name, item in config.regions.items()
         if name != region and item.provider_options.get("aws_region") == options.aws_region
     }
-    return Ec2Provider(config.name, region, options, sibling_regions=sibling_regions)
+    if sibling_regions and config.min_regions > 1:
+        raise ConfigError(
+            f"regions {region} and {min(sibling_regions)} are both in {options.aws_region}, which alone "
+            f"could satisfy min_regions ({config.min_regions}); merge them into one region with machine_types"
+        )
+    return Ec2Provider(
+        config.name, region, read_type_options(config, region), sibling_regions=sibling_regions
+    )

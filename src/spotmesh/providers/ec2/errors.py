@@ -13,6 +13,8 @@ from spotmesh.providers.base import (
 _CODES_BY_ERROR_TYPE: dict[type[ProviderError], set[str]] = {
     InsufficientCapacityError: {
         "InsufficientFreeAddressesInSubnet",
+        "InvalidCapacityReservationState.Unavailable",
+        "ReservationCapacityExceeded",
         "SpotMaxPriceTooLow",
         "UnfulfillableCapacity",
         "Unsupported",

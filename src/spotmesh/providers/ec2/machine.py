@@ -15,7 +15,7 @@ from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
 from spotmesh.providers.ec2.options import read_options
 from spotmesh.providers.metadata import call_metadata_service
-from spotmesh.providers.tags import REVISION_TAG, SLOT_TAG, create_identity
+from spotmesh.providers.tags import OFFERING_TAGS, REVISION_TAG, SLOT_TAG, create_identity
 
 CALL_TIMEOUT_S = 2.0
 POLL_INTERVAL_S = 1.0
@@ -111,5 +111,7 @@ async def discover_local_machine(config: ServiceConfig, region: str) -> Ec2Machi
     zone, life_cycle = await read_item("placement/availability-zone"), await read_item("instance-life-cycle")
     offering = Offering(region, zone, "spot" if life_cycle == "spot" else "on-demand")
     tags = {name: await read_item(f"tags/instance/{name}") for name in (SLOT_TAG, REVISION_TAG)}
+    tag_names = (await read_item("tags/instance")).split()
+    tags |= {name: await read_item(f"tags/instance/{name}") for name in OFFERING_TAGS if name in tag_names}
     identity = create_identity(await read_item("instance-id"), offering, tags)
     return Ec2Machine(identity, f"{await read_item('local-ipv4')}:{options.agent_port}", metadata)

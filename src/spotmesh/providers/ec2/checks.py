@@ -1,0 +1,152 @@
+"""`spotmesh validate --cloud` for one EC2 region. Every call is a read or a dry run."""
+
+import contextlib
+import re
+from collections.abc import Awaitable, Mapping, Sequence
+
+from spotmesh.protocol.slots import Offering
+from spotmesh.providers.base import LaunchRequest, ProviderError, RequestDeniedError
+from spotmesh.providers.checks import CheckResult
+from spotmesh.providers.ec2.api import AwsApi, create_filters, get_error_code
+from spotmesh.providers.ec2.bootstrap import REQUIRED_PARAMETERS
+from spotmesh.providers.ec2.instances import create_run_parameters
+from spotmesh.providers.ec2.options import Ec2Options
+
+QUOTA_CODES = {
+    ("g", "spot"): "L-3819A6DF",
+    ("g", "on-demand"): "L-DB2E81BA",
+    ("p", "spot"): "L-7212CCBC",
+    ("p", "on-demand"): "L-417A185B",
+}
+"""By the letters with which a GPU instance type starts. Each quota counts vCPUs."""
+
+
+async def check_region(
+    api: AwsApi, service_name: str, options_by_type: Mapping[str, Ec2Options], offerings: Sequence[Offering]
+) -> list[CheckResult]:
+    try:
+        await api.call("describe_instances", MaxResults=5)
+    except ProviderError as error:
+        remedy = "Provide credentials that boto3 finds, and allow them ec2:DescribeInstances."
+        return [CheckResult("failed", "credentials", str(error), remedy)]
+    results = [CheckResult("ok", "credentials")]
+
+    async def add_result(subject: str, action: str, check: Awaitable[CheckResult]) -> None:
+        """Controllers do not need `action`, so its denial is no failure."""
+        try:
+            results.append((await check)._replace(subject=subject))
+        except RequestDeniedError as error:
+            results.append(CheckResult("skipped", subject, str(error), f"Allow {action} to check this."))
+        except ProviderError as error:
+            results.append(CheckResult("failed", subject, str(error), "Correct the cause, or try again."))
+
+    region_options = next(iter(options_by_type.values()))
+    await add_result("SSM parameters", "ssm:DescribeParameters", _check_parameters(region_options))
+    for machine_type, options in options_by_type.items():
+        name = options.instance_type
+        own_offerings = [item for item in offerings if item.machine_type == machine_type]
+        await add_result(f"image {options.image_id}", "ec2:DescribeImages", _check_image(api, options))
+        zone_check = _check_zones(api, name, {item.zone for item in own_offerings})
+        await add_result(f"zones of {name}", "ec2:DescribeInstanceTypeOfferings", zone_check)
+        for capacity_type in sorted({item.capacity_type for item in own_offerings}):
+            actions = "servicequotas:GetServiceQuota and ec2:DescribeInstanceTypes"
+            await add_result(
+                f"{capacity_type} quota of {name}", actions, _check_quota(api, options, capacity_type)
+            )
+        for offering in own_offerings:
+            if offering.reservation_id:
+                subject, action = f"reservation {offering.reservation_id}", "ec2:DescribeCapacityReservations"
+                await add_result(subject, action, _check_reservation(api, options, offering))
+            results.append(await _check_launch(api, service_name, options, offering))
+    return results
+
+
+def _create_result(is_ok: bool, detail: str, remedy: str) -> CheckResult:
+    return CheckResult("ok", "", detail) if is_ok else CheckResult("failed", "", detail, remedy)
+
+
+async def _check_launch(
+    api: AwsApi, service_name: str, options: Ec2Options, offering: Offering
+) -> CheckResult:
+    capacity = offering.reservation_id or offering.capacity_type
+    subject = f"launch of {options.instance_type} in {offering.zone}, {capacity}"
+    parameters = create_run_parameters(service_name, LaunchRequest("dry-run", offering, "1"), options)
+    del parameters["ClientToken"]
+    try:
+        await api.call("run_instances", **parameters, DryRun=True)
+    except ProviderError as error:
+        if get_error_code(error) == "UnauthorizedOperation":
+            remedy = "Allow ec2:RunInstances, ec2:CreateTags and iam:PassRole, as docs/ec2.md lists them."
+            return CheckResult("failed", subject, str(error), remedy)
+        if get_error_code(error) != "DryRunOperation":
+            return CheckResult("failed", subject, str(error), "Correct what it names in provider_options.")
+    return CheckResult("ok", subject)
+
+
+async def _check_parameters(options: Ec2Options) -> CheckResult:
+    path_filter = {"Key": "Path", "Values": [options.parameter_path]}
+    with contextlib.closing(
+        AwsApi("ssm", options.aws_region, options.ssm_endpoint_url, options.timeout_s)
+    ) as api:
+        parameters = await api.list_items("describe_parameters", "Parameters", ParameterFilters=[path_filter])
+    names = sorted(set(REQUIRED_PARAMETERS) - {item["Name"].rpartition("/")[2] for item in parameters})
+    detail = f"{options.parameter_path} lacks {', '.join(names)}" if names else ""
+    return _create_result(not names, detail, "Store them as docs/ec2.md shows under Secrets.")
+
+
+async def _check_image(api: AwsApi, options: Ec2Options) -> CheckResult:
+    images = (await api.call("describe_images", **create_filters({"image-id": options.image_id})))["Images"]
+    if not images or images[0]["State"] != "available":
+        detail = f"it is not available in {options.aws_region}"
+        return _create_result(False, detail, "Copy the image to this region, or share it with this account.")
+    kept_devices = [
+        item["DeviceName"]
+        for item in images[0]["BlockDeviceMappings"]
+        if item.get("Ebs", {}).get("DeleteOnTermination") is False
+    ]
+    detail = f"each instance would leave {', '.join(kept_devices)} behind" if kept_devices else ""
+    return _create_result(not kept_devices, detail, "Register the image with DeleteOnTermination set.")
+
+
+async def _check_zones(api: AwsApi, instance_type: str, zones: set[str]) -> CheckResult:
+    items = await api.list_items(
+        "describe_instance_type_offerings",
+        "InstanceTypeOfferings",
+        LocationType="availability-zone",
+        **create_filters({"instance-type": instance_type}),
+    )
+    missing_zones = sorted(zones - {item["Location"] for item in items})
+    detail = f"it is not offered in {', '.join(missing_zones)}" if missing_zones else ""
+    return _create_result(
+        not missing_zones, detail, "Remove those zones from the region or the machine type."
+    )
+
+
+async def _check_quota(api: AwsApi, options: Ec2Options, capacity_type: str) -> CheckResult:
+    code = QUOTA_CODES.get((re.split(r"r?\d", options.instance_type)[0], capacity_type))
+    if code is None:
+        return CheckResult("skipped", "", "only G and P types are checked", "See the Service Quotas console.")
+    with contextlib.closing(AwsApi("service-quotas", options.aws_region, None, options.timeout_s)) as quotas:
+        quota = (await quotas.call("get_service_quota", ServiceCode="ec2", QuotaCode=code))["Quota"]["Value"]
+    response = await api.call("describe_instance_types", InstanceTypes=[options.instance_type])
+    instance_count = int(quota // response["InstanceTypes"][0]["VCpuInfo"]["DefaultVCpus"])
+    detail = f"{quota:.0f} vCPUs allow {instance_count} instances"
+    return _create_result(instance_count > 0, detail, f"Request an increase of the quota {code}.")
+
+
+async def _check_reservation(api: AwsApi, options: Ec2Options, offering: Offering) -> CheckResult:
+    response = await api.call(
+        "describe_capacity_reservations", CapacityReservationIds=[offering.reservation_id]
+    )
+    [item] = response["CapacityReservations"]
+    is_block = item.get("ReservationType") == "capacity-block"
+    if is_block != (offering.reservation_id in options.capacity_block_ids):
+        detail = f"it is {'a' if is_block else 'no'} Capacity Block"
+        return _create_result(False, detail, "List exactly the Capacity Blocks in capacity_block_ids.")
+    is_matching = (item["InstanceType"], item["AvailabilityZone"]) == (options.instance_type, offering.zone)
+    return _create_result(
+        is_matching and item["State"] in ("active", "scheduled"),
+        f"{item['State']}, with {item['AvailableInstanceCount']} free {item['InstanceType']} "
+        f"in {item['AvailabilityZone']}",
+        "Name an active reservation of this type and zone.",
+    )
