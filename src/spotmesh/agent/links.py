@@ -6,7 +6,7 @@ import msgspec
 
 from spotmesh.agent.replica import Replica, WorkerSession
 from spotmesh.protocol.control import AgentReport, SlotDirective
-from spotmesh.protocol.frames import Cancel, RouterMessage, Start
+from spotmesh.protocol.frames import Abandon, Attach, Cancel, Detach, RequestRevocation, RouterMessage, Start
 from spotmesh.protocol.load import Warm
 from spotmesh.runtime.link import Link, TrackedLink
 
@@ -26,6 +26,14 @@ class WorkerLink(Link[RouterMessage]):
             self._session.start_stream(message)
         elif isinstance(message, Cancel):
             self._session.cancel_stream(message.stream_id)
+        elif isinstance(message, Attach):
+            self._session.attach_stream(message)
+        elif isinstance(message, Detach):
+            self._session.detach_stream(message.stream_id, is_worker_lost=False)
+        elif isinstance(message, Abandon):
+            self._replica.answers.abandon_answer(message.handle)
+        elif isinstance(message, RequestRevocation):
+            self._replica.answers.answer_revocation_request(message, self._session.outbox)
         elif isinstance(message, Warm):
             self._session.warm_cache(message)
         else:

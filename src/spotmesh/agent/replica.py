@@ -15,9 +15,10 @@ from spotmesh.agent.engine import Engine, MemoryLimitedEngine, MonitoredEngine
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.agent.streams.generation import ForwardedGeneration, NonStreamingGeneration
 from spotmesh.agent.streams.outbox import Outbox
+from spotmesh.agent.streams.retention import AnswerStore
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.control import AgentState, MachineIdentity
-from spotmesh.protocol.frames import AgentFrame, Cut, Start
+from spotmesh.protocol.frames import AgentFrame, Attach, Cut, Start
 from spotmesh.protocol.load import Status, Warm
 from spotmesh.protocol.openai import parse_segments
 
@@ -53,6 +54,9 @@ class Replica:
         self.bounds = self.capacity.bounds
         self.meter = ProgressMeter(config.replica, self.capacity.prefill, time.monotonic())
         self.sessions: list[WorkerSession] = []
+        self.answers = AnswerStore(
+            engine, lambda: self.stream_count >= self.bounds.target_streams, time.monotonic
+        )
         self.start_counts: Counter[str] = Counter()
         self.is_engine_ready = False
         self.is_draining = False
@@ -102,8 +106,8 @@ class Replica:
         return not token_count or token_count / self.tokens_per_s < self.handover_at - time.monotonic()
 
     def cut_streams(self, cause: Literal["handover", "engine_failure"]) -> None:
-        for session in self.sessions:
-            for generation in list(session.generations.values()):
+        for generations in [self.answers.generations, *(session.generations for session in self.sessions)]:
+            for generation in list(generations.values()):
                 self.engine.cancel(generation)
                 generation.cut(cause)
         if cause == "engine_failure":
@@ -252,12 +256,21 @@ class WorkerSession:
             self._replica.engine.cancel(generation)
             self.handle_end(generation)
 
+    def attach_stream(self, attach: Attach) -> None:
+        self._last_stream_id, self.outbox.accepts_fragments = attach.stream_id, True
+        self._replica.answers.attach_answer(attach, self)
+
+    def detach_stream(self, stream_id: int, *, is_worker_lost: bool) -> None:
+        generation, answers = self.generations.get(stream_id), self._replica.answers
+        if not (generation and answers.detach_answer(generation.request, is_worker_lost=is_worker_lost)):
+            self.cancel_stream(stream_id)
+
     def close(self) -> None:
         self._cancel_reservation()
         if any(stream_id >= 0 for stream_id in self.generations):
             self._replica.streams_lost_at = time.monotonic()
         for stream_id in list(self.generations):
-            self.cancel_stream(stream_id)
+            self.detach_stream(stream_id, is_worker_lost=True)
         self.outbox.close()
         self._warm_outbox.close()
         self._replica.sessions.remove(self)
@@ -274,7 +287,7 @@ class WorkerSession:
 
     def handle_end(self, generation: ForwardedGeneration) -> None:
         replica, now = self._replica, time.monotonic()
-        del self.generations[generation.request.stream_id]
+        generation.unregister()
         previous_wait_s = replica.capacity.prefill.get_wait_s(now)
         if (counts := generation.counts) is not None:
             replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
@@ -301,6 +314,8 @@ class WorkerSession:
         ):
             return False
         self.generations[request.stream_id] = generation
+        if request.handle:
+            replica.answers.add_answer(generation, outbox)
         if capacity.is_waiting(generation):
             # It can be cut, but is not measured until the engine has it.
             generation.record_start(now)
@@ -350,4 +365,5 @@ class WorkerSession:
             max_model_len=replica.engine.max_model_len,
             rated_streams=replica.bounds.rated_streams,
             tokens_per_s=replica.tokens_per_s,
+            retains_answers=True,
         )

@@ -16,6 +16,7 @@ from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.config.base import split_address
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import HUNG_SPEED, AgentReport, SettingsBackup, SlotDirective
+from spotmesh.protocol.frames import RECONNECT_GRACE_S
 from spotmesh.providers.base import LocalMachine, ReclaimForecast
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links, maintain_link
@@ -76,6 +77,7 @@ class Agent:
             if self._replica.monitored_engine:
                 tasks.create_task(self._watch_work(self._replica.monitored_engine))
             tasks.create_task(self._await_notice())
+            tasks.create_task(self._replica.watch_memory())
             tasks.create_task(self._report_periodically())
 
     def _serve_admin(self, address: str) -> contextlib.AbstractAsyncContextManager[None]:
@@ -98,11 +100,12 @@ class Agent:
         replica, deadline = self._replica, self._notice_deadline
         # Controllers terminate a draining machine without streams, on which a worker may still resume some.
         may_be_redialed = time.monotonic() - replica.streams_lost_at < self._config.limits.stall_timeout_s
+        is_needed = may_be_redialed or len(replica.answers) > 0
         return AgentReport(
             identity=replica.identity,
             address=self._address,
             state=replica.state,
-            stream_count=replica.stream_count or int(replica.is_draining and may_be_redialed),
+            stream_count=replica.stream_count or int(replica.is_draining and is_needed),
             speed=replica.meter.speed,
             notice_remaining_s=None if deadline is None else deadline - time.monotonic(),
             uptime_s=time.monotonic() - self._started_at,
@@ -185,7 +188,12 @@ class Agent:
         self._replica.is_draining = True
         self._announce_change()
         deadline = time.monotonic() + SHUTDOWN_TIMEOUT_S
-        while (self._replica.stream_count or self._replica.has_backlog) and time.monotonic() < deadline:
+        replica = self._replica
+        while time.monotonic() < deadline and (
+            replica.stream_count
+            or replica.has_backlog
+            or time.monotonic() < replica.answers.finished_at + RECONNECT_GRACE_S
+        ):
             await asyncio.sleep(SAMPLE_INTERVAL_S)
         self._hand_over_streams()
         for session in self._replica.sessions:

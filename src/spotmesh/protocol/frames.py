@@ -11,10 +11,25 @@ import msgspec
 from spotmesh.protocol.load import Endpoint as Endpoint
 from spotmesh.protocol.load import Status, Warm, Workload
 
-CutCause = Literal["rejected", "handover", "evicted", "unavailable", "engine_failure", "not_resumable"]
-"""`unavailable`: the engine did not take the request. `engine_failure`: it did, and then failed or died."""
+CutCause = Literal[
+    "rejected",
+    "handover",
+    "evicted",
+    "unavailable",
+    "engine_failure",
+    "not_resumable",
+    "not_retained",
+    "superseded",
+]
+"""`unavailable`: the engine did not take the request. `engine_failure`: it did, and then failed or died.
+
+`not_retained` refuses an Attach. `superseded`: the client has reconnected elsewhere, or has cancelled.
+Only a stream with a handle gets these two.
+"""
 STATUS_INTERVAL_S = 0.2
 """An idle agent repeats its Status after this time, so silence on a link is a failure."""
+RECONNECT_GRACE_S = 3.0
+"""An answer waits this long for a client whose connection has ended."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):
@@ -37,6 +52,10 @@ class Start(Message, tag=0):
     is_streaming: bool = True
     accepts_fragments: bool = False
     """The worker decodes Fragment, which those of 0.2.0 do not."""
+    handle: bytes = b""
+    """Random per Start. If set, the agent frames the output as records, and retains it for an Attach."""
+    client_transcript_size: int = 0
+    """This many bytes of transcript came from the client, so they are untrusted and billed as prompt."""
 
 
 class Cancel(Message, tag=1):
@@ -102,8 +121,55 @@ class Fragment(Message, tag=8):
     is_last: bool
 
 
-RouterMessage = Start | Cancel | SetFlushInterval | Warm
-StreamMessage = MarkNonResumable | Stall | Finish | Response | Cut | Fragment
+class Attach(Message, tag=9):
+    """Take over a retained answer. This and the next three messages need Status.retains_answers."""
+
+    stream_id: int
+    handle: bytes
+    offset: int
+    """The bytes of records that the client has."""
+    attach_number: int
+    """The client counts its reconnects, so a delayed Attach cannot displace a later one."""
+
+
+class Detach(Message, tag=10):
+    """The client's connection has ended, and the client may reconnect."""
+
+    stream_id: int
+
+
+class Abandon(Message, tag=11):
+    """The client has cancelled the answer, whichever worker owns it."""
+
+    handle: bytes
+
+
+class RequestRevocation(Message, tag=12):
+    """Ask for RevocationConsent. The agent refuses by not replying."""
+
+    handle: bytes
+    attach_number: int
+
+
+class Attached(Message, tag=13):
+    """The reply to Attach. After output, the client has exactly what transcript describes."""
+
+    stream_id: int
+    output: bytes
+    transcript: bytes
+    client_transcript_size: int
+
+
+class RevocationConsent(Message, tag=14):
+    """Only the asking worker has received the answer's Finish, and no other ever will."""
+
+    stream_id: int
+    """Always 0, which no stream has."""
+    handle: bytes
+
+
+RouterMessage = Start | Cancel | SetFlushInterval | Warm | Attach | Detach | Abandon | RequestRevocation
+StreamMessage = MarkNonResumable | Stall | Finish | Response | Cut | Fragment | Attached | RevocationConsent
 
 
 class AgentFrame(Message):

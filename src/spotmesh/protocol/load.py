@@ -145,6 +145,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     rated_streams: int = 0
     """Of this replica's machine type. 0, here and in tokens_per_s, stands for the configured figure."""
     tokens_per_s: float = 0.0
+    retains_answers: bool = False
+    """The agent honors Start.handle, and decodes Attach and the messages that follow it in frames.py."""
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

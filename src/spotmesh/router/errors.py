@@ -35,6 +35,11 @@ CURRENT_ID_REFUSED = ApiError(
     "request_id_expired",
     "The ledger refuses a UUIDv7 with this time, as it does for 60 s after a recovery.",
 )
+STREAM_LOST = ApiError(
+    410, "stream_lost", "This router reaches no replica that retains the answer or can continue it."
+)
+ROUTER_FAULTS = (ROUTER_STOPPED, CLIENT_TOO_SLOW)
+"""A client that can reconnect gets none of these, since another exchange may deliver its answer."""
 
 VERDICT_ERRORS = {
     Verdict.COMPLETED: ApiError(409, "request_completed", "A request with this ID has already completed."),
@@ -63,6 +68,7 @@ CLIENT_CAUSES = frozenset(
         "request_in_progress",
         "request_id_expired",
         "request_unconfirmed",
+        "stream_superseded",
     }
 )
 """An admitted request that ends with one of these shows no fault of the service."""
@@ -81,6 +87,10 @@ class _ErrorBody(msgspec.Struct):
 def create_engine_rejection(status: int, body: bytes) -> ApiError:
     """body is the JSON of a Response."""
     return ApiError(status, "engine_rejected", str(msgspec.json.decode(body, type=_ErrorBody).error.message))
+
+
+def create_superseded_error() -> ApiError:
+    return ApiError(410, "stream_superseded", "The client has cancelled this answer, or reconnected again.")
 
 
 def create_engine_failure(engine_message: str) -> ApiError:

@@ -1,11 +1,13 @@
 """Passes one answer from the engine to the outbox of the worker that asked for it."""
 
 import time
+from collections.abc import Callable
 from typing import Protocol
 
 from spotmesh.agent.engine import OutputSource, TokenCounts
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.agent.streams.outbox import Outbox
+from spotmesh.agent.streams.recorder import Recorder
 from spotmesh.protocol.frames import (
     Cut,
     CutCause,
@@ -22,13 +24,25 @@ NON_STREAMING_INTERVAL_S = 0.5
 """The router needs a non-streaming answer's transcript only to resume."""
 
 
-class GenerationOwner(Protocol):
+class StreamTable(Protocol):
+    """Where a generation is registered, and where its output goes."""
+
+    generations: dict[int, "ForwardedGeneration"]
+
+    @property
+    def outbox(self) -> Outbox: ...
+
+
+class GenerationOwner(StreamTable, Protocol):
+    """The table in which a generation starts. It keeps the accounts, also after a move to another table."""
+
     def handle_first_token(self, generation: "ForwardedGeneration", now: float) -> None: ...
 
     def handle_first_output(self, generation: "ForwardedGeneration") -> None:
         """A token is on its way to the client. Never called for a non-streaming request."""
 
-    def handle_end(self, generation: "ForwardedGeneration") -> None: ...
+    def handle_end(self, generation: "ForwardedGeneration") -> None:
+        """Must call generation.unregister()."""
 
 
 class ForwardedGeneration:
@@ -45,7 +59,10 @@ class ForwardedGeneration:
         "_owner",
         "_progress",
         "_stream_id",
+        "_table",
         "counts",
+        "on_end",
+        "recorder",
         "request",
     )
 
@@ -53,6 +70,9 @@ class ForwardedGeneration:
         self.request = request
         self.counts: TokenCounts | None = None
         """Set before handle_end() if the answer is whole."""
+        self.recorder: Recorder | None = None
+        self.on_end: Callable[[ForwardedGeneration], None] | None = None
+        self._table: StreamTable = owner
         self._stream_id = request.stream_id
         self._outbox = outbox
         self._meter = meter
@@ -66,6 +86,16 @@ class ForwardedGeneration:
     def flush_interval_s(self) -> float:
         return self._outbox.flush_interval_s
 
+    def move_to(self, table: StreamTable, stream_id: int) -> None:
+        table.generations[stream_id] = self._table.generations.pop(self._stream_id)
+        self._table, self._outbox = table, table.outbox
+        self._stream_id = self.request.stream_id = stream_id
+
+    def unregister(self) -> None:
+        del self._table.generations[self._stream_id]
+        if self.on_end is not None:
+            self.on_end(self)
+
     def record_start(self, now: float, max_prompt_tokens: int = 0) -> None:
         """Call before the engine starts it."""
         token_count = max(max_prompt_tokens, self.request.workload.prompt_token_count)
@@ -77,6 +107,8 @@ class ForwardedGeneration:
         progress.event_token_count = token_count
         if source is not None:
             self._output_token_count = progress.token_count
+            if (recorder := self.recorder) is not None:
+                recorder.source, source = source, recorder
         if not self._is_batched:
             self._record_early_tokens(token_count, source)
         elif source is not None:
@@ -128,12 +160,18 @@ class ForwardedGeneration:
         self._add_message(Stall(self._stream_id, duration_s), is_urgent=True)
 
     def seal(self, *, may_resume: bool = False) -> None:
-        self._add_message(MarkNonResumable(self._stream_id, may_resume), is_urgent=True)
+        message = MarkNonResumable(self._stream_id, may_resume)
+        if self.recorder is not None:
+            self.recorder.record_seal(message)
+        self._add_message(message, is_urgent=True)
 
     def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
         self.counts = counts
+        message = Finish(self._stream_id, end, *counts, last_events and format_chunk(last_events))
+        if self.recorder is not None:
+            self.recorder.record_finish(message)
         self._owner.handle_end(self)
-        self._add_message(Finish(self._stream_id, end, *counts, last_events and format_chunk(last_events)))
+        self._add_message(message)
 
     def respond(self, status: int, body: bytes) -> None:
         self._owner.handle_end(self)

@@ -13,6 +13,7 @@ from spotmesh.agent.streams.fragment_queue import Backlog
 from spotmesh.protocol.frames import (
     STATUS_INTERVAL_S,
     AgentFrame,
+    Attached,
     Finish,
     Response,
     StreamMessage,
@@ -35,6 +36,8 @@ def _get_flush_phase_s() -> float:
 def _get_message_size(message: StreamMessage) -> int:
     if isinstance(message, Finish):
         return len(message.end) + len(message.last_output)
+    if isinstance(message, Attached):
+        return len(message.output) + len(message.transcript)
     return len(message.body) if isinstance(message, Response) else 0
 
 
@@ -42,7 +45,7 @@ class Outbox:
     def __init__(
         self,
         send: Callable[[AgentFrame], None],
-        build_status: Callable[[], Status],
+        build_status: Callable[[], Status | None],
         fail_stream: Callable[[int, Exception], None] = lambda stream_id, error: None,
     ) -> None:
         self.accepts_fragments = False
@@ -83,6 +86,16 @@ class Outbox:
             self.flush_handle = self._loop.call_soon(self.flush)
         elif self.flush_handle is None:
             self.schedule_flush()
+
+    def send_messages(self, messages: list[StreamMessage]) -> None:
+        """Send them now, so that they precede all later output of their stream."""
+        self._send_frame({}, messages, None, is_urgent=True)
+
+    def discard_stream(self, stream_id: int) -> None:
+        self.sources.pop(stream_id, None)
+        self._urgent_sources.pop(stream_id, None)
+        self.backlog.discard_stream(stream_id)
+        self._messages = [message for message in self._messages if message.stream_id != stream_id]
 
     def schedule_status(self) -> None:
         if not self._is_urgent_frame_scheduled:

@@ -10,6 +10,7 @@ import msgspec
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import ID_SAMPLE_PERIOD, NO_REPLICA_REASON
+from spotmesh.protocol.envelope import NEW_RESPONSE, RESUME_HEADER
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.ledger import RequestKey, make_request_key
 from spotmesh.protocol.load import Tenant
@@ -22,11 +23,14 @@ from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.memory_budget import WorkerMemory
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.http.responses import CORS_HEADERS, format_options_headers
+from spotmesh.router.streams.cursor import CursorCodec, compute_binding
+from spotmesh.router.streams.resumable import ResumableStream
 from spotmesh.router.streams.stream import Stream
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.router.telemetry.request_log import Outcome
 from spotmesh.router.telemetry.summary import DRAINING_REASON
 
+_RESUME_HEADER, _NEW_RESPONSE = RESUME_HEADER.lower().encode(), NEW_RESPONSE.encode()
 _COMPLETION_ID_FORMATS = {
     "chat": "chatcmpl-%x",
     "completions": "cmpl-%x",
@@ -36,7 +40,7 @@ _COMPLETION_ID_FORMATS = {
 
 
 class Api:
-    def __init__(self, config: ServiceConfig, dispatcher: Dispatcher) -> None:
+    def __init__(self, config: ServiceConfig, dispatcher: Dispatcher, codec: CursorCodec) -> None:
         self.limits = config.limits
         self.memory = WorkerMemory(config.limits)
         self.connections: set[HttpConnection] = set()
@@ -54,6 +58,7 @@ class Api:
         self._withhold = config.engine.withhold
         self._started_at = int(time.time())
         self._dispatcher = dispatcher
+        self._codec = codec
         self._admission = dispatcher.admission
         self._counters = dispatcher.counters
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
@@ -146,7 +151,10 @@ class Api:
                 self._reject_request(connection, request, error)
             elif request.method == b"POST":
                 key = make_request_key(request.secret, client_id) if client_id else None
-                self._admit_request(connection, request, key, trace_id, serial_number)
+                if (resume_header := headers.get(_RESUME_HEADER, _NEW_RESPONSE).strip()) == _NEW_RESPONSE:
+                    self._admit_request(connection, request, key, trace_id, serial_number)
+                else:
+                    self._admit_reconnect(connection, request, key, resume_header)
             elif request.method == b"OPTIONS":
                 connection.respond(200, b"", format_options_headers(routes.get_allowed_methods(request.path)))
             else:
@@ -169,22 +177,8 @@ class Api:
                 self._counters.totals["prompt_tokens"] += len(request.body) // BYTES_PER_TOKEN
             self._reject_request(connection, request, errors.ROUTER_OVERLOADED, is_flex=is_flex)
             return
-        endpoint = cast(Endpoint, request.endpoint)
-        completion = parse_request(
-            endpoint,
-            request.body,
-            self._model,
-            self.limits.max_tokens,
-            request.api_key,
-            request.scanner,
-            self._withhold,
-        )
-        if completion.is_streaming and request.version != "1.1":
-            message = (
-                "Streaming requires HTTP/1.1: an older client cannot tell a cut answer from a whole one."
-            )
-            raise ApiError(400, "http_version_not_supported", message)
-        completion.trace_id = trace_id
+        is_resumable = _RESUME_HEADER in request.headers
+        completion = self._parse_request(request, trace_id, is_chunked=is_resumable)
         is_demand = not completion.is_flex and self._count_attempt(request, key)
         demand_token_count = completion.prompt_token_count if is_demand else 0
         tenant = Tenant(completion.api_key_id, completion.user)
@@ -195,10 +189,88 @@ class Api:
             self._reject_request(connection, request, link, completion, is_flex=completion.is_flex)
             return
         self._counters.totals["flex_admitted" if completion.is_flex else "admitted"] += 1
-        completion_id = _COMPLETION_ID_FORMATS[endpoint] % serial_number
-        stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
+        completion_id = _COMPLETION_ID_FORMATS[completion.endpoint] % serial_number
+        stream: Stream
+        if is_resumable:
+            binding = compute_binding(
+                request.secret, request.request_id if key else b"", request.endpoint, request.body
+            )
+            stream = self._create_resumable_stream(connection, request, completion, completion_id, binding)
+        else:
+            stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
         stream.demand_token_count = demand_token_count
         dispatcher.add_stream(stream, link, key)
+
+    def _admit_reconnect(
+        self, connection: HttpConnection, request: HttpRequest, key: RequestKey | None, header: bytes
+    ) -> None:
+        """The response was admitted once, so no overload refuses it. The resume budget bounds new work."""
+        dispatcher, reconnector = self._dispatcher, self._dispatcher.reconnector
+        client_id = request.request_id if key else b""
+        reconnect = self._codec.parse_reconnect(
+            header, request.secret, client_id, request.endpoint, request.body, time.time()
+        )
+        if reconnect.is_cancel:
+            reconnector.abandon_answer(reconnect)
+            connection.respond(200, b"{}", _format_id_header(request))
+            return
+        request.body, request.scanner = reconnect.body, None
+        completion = self._parse_request(request, routes.get_trace_id(request.headers), is_chunked=True)
+        if key is not None and not dispatcher.ledger.is_available_for(key):
+            self._reject_request(connection, request, errors.LEDGER_UNAVAILABLE, completion)
+            return
+        reconnector.supersede_stream(reconnect)
+        dispatcher.balancer.assign_key(completion)
+        completion_id = reconnect.cursor.completion_id
+        stream = self._create_resumable_stream(
+            connection, request, completion, completion_id, reconnect.binding
+        )
+        stream.restore_position(reconnect)
+        dispatcher.add_stream(stream, None, key)
+        self._counters.totals["reconnects"] += 1
+        reconnector.attach_stream(stream, reconnect.cursor.replica)
+
+    def _create_resumable_stream(
+        self,
+        connection: HttpConnection,
+        request: HttpRequest,
+        completion: CompletionRequest,
+        completion_id: str,
+        binding: bytes,
+    ) -> ResumableStream:
+        dispatcher, tenant = self._dispatcher, Tenant(completion.api_key_id, completion.user)
+        stream = ResumableStream(
+            dispatcher,
+            connection,
+            completion,
+            request.request_id,
+            tenant,
+            completion_id,
+            dispatcher.reconnector,
+            self._codec,
+            binding,
+        )
+        dispatcher.reconnector.streams.add(stream)
+        return stream
+
+    def _parse_request(self, request: HttpRequest, trace_id: bytes, *, is_chunked: bool) -> CompletionRequest:
+        endpoint = cast(Endpoint, request.endpoint)
+        completion = parse_request(
+            endpoint,
+            request.body,
+            self._model,
+            self.limits.max_tokens,
+            request.api_key,
+            request.scanner,
+            self._withhold,
+        )
+        if (completion.is_streaming or is_chunked) and request.version != "1.1":
+            message = (
+                "Streaming requires HTTP/1.1: an older client cannot tell a cut answer from a whole one."
+            )
+            raise ApiError(400, "http_version_not_supported", message)
+        completion.trace_id = trace_id
+        return completion
 
     def _reject_request(
         self,
@@ -237,11 +309,11 @@ class Api:
     def _count_attempt(self, request: HttpRequest, key: RequestKey | None) -> bool:
         """Return whether the request counts as demand."""
         counters = self._counters
-        if key is None:
-            # OpenAI's and Anthropic's SDKs send no request ID, but they number their retries.
-            if request.headers.get(b"x-stainless-retry-count", b"0") != b"0":
-                return False
-        elif (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
+        # OpenAI's and Anthropic's SDKs number their retries, which have no ID or a transport's new one.
+        is_sdk_retry = request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+        if is_sdk_retry and (key is None or _RESUME_HEADER in request.headers):
+            return False
+        if key is not None and (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
             counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))
         counters.totals["attempts"] += 1
         return True

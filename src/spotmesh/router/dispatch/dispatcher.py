@@ -12,6 +12,7 @@ from spotmesh.protocol.frames import Cut, SetFlushInterval
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.dispatch.reconnection import Reconnector
 from spotmesh.router.dispatch.resumption import Resumer
 from spotmesh.router.replicas import health
 from spotmesh.router.replicas.link import ReplicaLink
@@ -46,6 +47,7 @@ class Dispatcher:
         self.links: set[ReplicaLink] = set()
         self._batches = BatchQueue(self.admission.poller)
         self.resumer = Resumer(config, self.balancer, self.counters, self.links, self._batches)
+        self.reconnector = Reconnector(ledger, self.resumer, self.links)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
         self.flush_interval_s = 0.0
@@ -61,7 +63,8 @@ class Dispatcher:
         self._detached_streams: set[Stream] = set()
         """At the previous round of keep-alives. Most only waited for the ledger, for a few milliseconds."""
 
-    def add_stream(self, stream: Stream, link: ReplicaLink, key: RequestKey | None) -> None:
+    def add_stream(self, stream: Stream, link: ReplicaLink | None, key: RequestKey | None) -> None:
+        """Without a link, the caller attaches the stream."""
         self.streams.add(stream)
         if stream.request.is_streaming:
             self._streams_before_keep_alive[stream] = None
@@ -69,8 +72,9 @@ class Dispatcher:
         self.admission.shedder.add_stream(stream.tenant, _count_standard_sequences(stream))
         self.resumer.record_admission()
         self.balancer.handle_admission(stream)
-        link.start_stream(stream)
-        self.balancer.handle_start(stream, link)
+        if link is not None:
+            link.start_stream(stream)
+            self.balancer.handle_start(stream, link)
         if key is not None:
             stream.claim(key)
 
@@ -80,6 +84,7 @@ class Dispatcher:
         self.flex_stream_count -= stream.request.is_flex
         self.admission.shedder.remove_stream(stream.tenant, _count_standard_sequences(stream))
         self.resumer.discard_stream(stream)
+        self.reconnector.discard_stream(stream)
         self.balancer.handle_end(stream)
 
     def count_generating_streams(self) -> int:
@@ -95,6 +100,7 @@ class Dispatcher:
         self.links.add(link)
         link.send(SetFlushInterval(self.flush_interval_s))
         self._update_balancer()
+        self.reconnector.handle_dial_result(link.slot_id, link)
 
     def handle_link_closed(self, link: ReplicaLink) -> None:
         self.links.discard(link)
@@ -107,6 +113,9 @@ class Dispatcher:
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
         self.resumer.handle_stall(stream, link, duration_s)
+
+    def handle_consent(self, handle: bytes) -> None:
+        self.reconnector.handle_consent(handle)
 
     def check_pause(self) -> None:
         """Close all links if this process was paused for so long that the agents have closed them.
@@ -136,6 +145,7 @@ class Dispatcher:
         # A stream that still waits for its batch may yet fail with an HTTP status.
         is_moving_streams = not self._batches.is_idle
         self.resumer.run_tick(interval_s, len(self.streams))
+        self.reconnector.run_tick(now, interval_s)
         if not is_moving_streams:
             self._send_overdue_heads(now + interval_s - 2 * KEEP_ALIVE_INTERVAL_S)
         if now >= self._keep_alive_at:

@@ -72,6 +72,12 @@ class Resumer:
             self._batches.add_job(self._move_streams(elapsed_s))
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
+        if cut.cause == "not_retained":
+            self.continue_from_client(stream)
+            return
+        if cut.cause == "superseded":
+            stream.fail(errors.create_superseded_error())
+            return
         # A replica that has handed over returns every Start at once.
         is_returned = cut.cause == "handover" and not stream.is_served and stream.has_left(link)
         is_rejected = cut.cause == "rejected" or is_returned
@@ -98,6 +104,11 @@ class Resumer:
                 stream.fail(errors.create_engine_failure(cut.message))
             else:
                 self._resume_stream(stream, cut.cause, is_charged=True)
+
+    def continue_from_client(self, stream: Stream) -> None:
+        """Resume a reconnected stream whose answer no reachable replica retains."""
+        stream.failures = FailureHistory()
+        self._resume_stream(stream, "not_retained", is_charged=True)
 
     def handle_link_loss(self, link: ReplicaLink) -> None:
         if not link.is_retiring or link.streams:

@@ -9,6 +9,7 @@ While the traffic has conversations, the replicas of the worker's cell rank firs
 """
 
 import asyncio
+import math
 import random
 import time
 import zlib
@@ -39,6 +40,9 @@ MAX_PENDING_DIALS = 12
 finish together. First dials and retries have this many each, so that dead replicas delay no new one."""
 HALF_WEIGHT_ROUND_TRIP_S = 0.1
 RETRY_DELAY_RANGE_S = (0.25, 4.0)
+RECONNECT_DIAL_TIMEOUT_S = 1.0
+"""Beyond the handshakes' round trips. Afterwards, the client's text continues on another replica."""
+HANDSHAKE_ROUND_TRIPS = 3
 
 
 @dataclass(eq=False, slots=True)
@@ -55,8 +59,10 @@ class _Candidate:
     link: ReplicaLink | None = None
     failure_count: int = 0
     retry_at: float = 0.0
+    dialed_at: float = 0.0
     needed_until: float = 0.0
-    """A draining replica is not listed, but the streams that lost it may have nowhere else to resume."""
+    """A draining replica is not listed, but the streams that lost it may have nowhere else to resume.
+    Nor is one that only a cursor names."""
 
     def is_eligible(self) -> bool:
         """Return whether the replica takes new requests, or is expected to once it is linked."""
@@ -114,6 +120,23 @@ class LinkSubset:
         self._candidates: dict[str, _Candidate] = {}
         self._ranking: list[_Candidate] = []
         self._tasks: set[asyncio.Task[None]] = set()
+        dispatcher.reconnector.dial_replica = self.dial_replica
+
+    def dial_replica(self, entry: ReplicaEntry) -> float:
+        """Link to the replica that a cursor names, and return the time until which that is worth a wait."""
+        if (candidate := self._candidates.get(entry.slot_id)) is None:
+            candidate = self._add_candidate(entry)
+            candidate.is_listed, self._ranked_for_reuse = False, None
+        # One failure may be this worker's own pause.
+        if candidate.failure_count > 1:
+            return -math.inf
+        if candidate.link is None:
+            self._dial_candidate(candidate)
+        deadline = (
+            candidate.dialed_at + RECONNECT_DIAL_TIMEOUT_S + HANDSHAKE_ROUND_TRIPS * candidate.round_trip_s
+        )
+        candidate.needed_until = max(candidate.needed_until, deadline)
+        return deadline
 
     def apply_update(self, update: DirectoryUpdate) -> None:
         # A missing record closes no link: the store may have been lost, and the agent states its own state.
@@ -124,9 +147,7 @@ class LinkSubset:
             if candidate := self._candidates.get(entry.slot_id):
                 candidate.entry, candidate.is_listed = entry, True
             else:
-                round_trip_s = self._round_trips_s.get(entry.region, max(self._round_trips_s.values()))
-                rank = random.expovariate(1 / (1 + round_trip_s / HALF_WEIGHT_ROUND_TRIP_S))
-                self._candidates[entry.slot_id] = _Candidate(entry, round_trip_s, rank, self._is_home(entry))
+                self._add_candidate(entry)
         self._candidates = {
             slot_id: candidate
             for slot_id, candidate in self._candidates.items()
@@ -161,7 +182,7 @@ class LinkSubset:
             is_first_in_region = candidate.entry.region not in regions
             if link is not None:
                 link.is_retiring = eligible_count >= size * RETIREMENT_MARGIN and not is_first_in_region
-                if link.is_retiring and link.is_open and not link.streams:
+                if link.is_retiring and link.is_open and not link.streams and candidate.needed_until < now:
                     link.close()
             elif eligible_count >= size and not is_first_in_region:
                 continue
@@ -184,6 +205,14 @@ class LinkSubset:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _add_candidate(self, entry: ReplicaEntry) -> _Candidate:
+        round_trip_s = self._round_trips_s.get(entry.region, max(self._round_trips_s.values()))
+        rank = random.expovariate(1 / (1 + round_trip_s / HALF_WEIGHT_ROUND_TRIP_S))
+        candidate = self._candidates[entry.slot_id] = _Candidate(
+            entry, round_trip_s, rank, self._is_home(entry)
+        )
+        return candidate
 
     def _rank_candidates(self, has_reuse: bool) -> None:
         candidates = self._candidates.values()
@@ -238,6 +267,7 @@ class LinkSubset:
             self._dial_candidate(candidate)
 
     def _dial_candidate(self, candidate: _Candidate) -> None:
+        candidate.dialed_at = time.monotonic()
         candidate.link = ReplicaLink(self._dispatcher, candidate.entry, candidate.round_trip_s)
         task = asyncio.create_task(self._hold_link(candidate, candidate.link))
         self._tasks.add(task)
@@ -262,3 +292,4 @@ class LinkSubset:
             shortest_s, longest_s = RETRY_DELAY_RANGE_S
             delay_s = min(longest_s, shortest_s * 2 ** (candidate.failure_count - 1))
             candidate.retry_at = time.monotonic() + delay_s * random.uniform(0.5, 1.0)
+        self._dispatcher.reconnector.handle_dial_result(candidate.entry.slot_id, None)

@@ -24,6 +24,7 @@ from spotmesh.router.process.listener import Listener
 from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.replicas import health
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S, PollPacer
+from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.telemetry.messages import ApiKeys, SupervisorMessage, WorkerReport
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, attach_link
@@ -73,7 +74,7 @@ class Worker:
         # Polling in batches delays tokens too, and the setting bounds the sum.
         poll_delay_s = min(POLL_INTERVAL_S, router.max_flush_interval_s / 2)
         self._admission.capacity.smooth_interval_s = router.max_flush_interval_s - poll_delay_s
-        self._api = Api(config, self.dispatcher)
+        self._api = Api(config, self.dispatcher, CursorCodec(self._credentials.cluster_token))
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(self._api, self._subset)
         self._index = index

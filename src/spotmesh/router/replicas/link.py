@@ -6,19 +6,24 @@ objects that it touches. In the usual case it touches only the client's socket.
 
 import itertools
 import time
-from typing import Protocol
+from typing import Protocol, cast
 
 import msgspec
 
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.frames import (
     AgentFrame,
+    Attach,
+    Attached,
     Cancel,
     Cut,
+    Detach,
     Finish,
     Fragment,
     MarkNonResumable,
     Response,
+    RevocationConsent,
+    Stall,
     Start,
     StreamMessage,
     decode_entries,
@@ -30,6 +35,7 @@ from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.health import LinkHealth
 from spotmesh.router.replicas.load import ReplicaLoad
 from spotmesh.router.scheduling.send_queue import SendQueue
+from spotmesh.router.streams.resumable import ResumableStream
 from spotmesh.router.streams.stream import Send, State, Stream
 from spotmesh.runtime.link import Link
 
@@ -52,6 +58,8 @@ class LinkOwner(Protocol):
 
     def handle_stall(self, stream: Stream, link: "ReplicaLink", duration_s: float) -> None: ...
 
+    def handle_consent(self, handle: bytes) -> None: ...
+
 
 class ReplicaLink(Link[AgentFrame]):
     decoder = msgspec.msgpack.Decoder(AgentFrame)
@@ -66,6 +74,7 @@ class ReplicaLink(Link[AgentFrame]):
         self.streams: dict[int, Stream] = {}
         self.revision = ""
         self.max_model_len: int | None = None
+        self.retains_answers = False
         self.last_received_id = 0
         """The agent has confirmed the Starts up to this one."""
         self.is_ready = False
@@ -112,12 +121,24 @@ class ReplicaLink(Link[AgentFrame]):
                 bytes(stream.transcript),
                 request.is_streaming,
                 accepts_fragments=True,
+                handle=stream.handle,
+                client_transcript_size=stream.client_transcript_size,
             )
         )
 
-    def cancel_stream(self, stream: Stream) -> None:
+    def attach_stream(self, stream: ResumableStream) -> None:
+        stream_id = next(self._stream_ids)
+        reconnect = stream.attach_retained(self, stream_id)
+        self.streams[stream_id] = stream
+        self.send(Attach(stream_id, stream.handle, reconnect.offset, reconnect.attach_number))
+
+    def cancel_stream(self, stream: Stream, *, may_reconnect: bool = False) -> None:
         self._detach_stream(stream)
-        self.send(Cancel(stream.stream_id))
+        self.send(Detach(stream.stream_id) if may_reconnect else Cancel(stream.stream_id))
+
+    def discard_sender(self, stream: Stream) -> None:
+        """Call after a write that the stream's connection has buffered."""
+        self._senders.pop(stream.stream_id, None)
 
     def update_transcripts(self) -> None:
         """Give the streams the entries that this link holds."""
@@ -160,6 +181,8 @@ class ReplicaLink(Link[AgentFrame]):
             if stream := self.streams.get(stream_message.stream_id):
                 with stream.isolate_errors():
                     self._apply_stream_message(stream, stream_message)
+            elif isinstance(stream_message, RevocationConsent):
+                self._owner.handle_consent(stream_message.handle)
 
     def send_chunks(self) -> None:
         outputs, self._queued_outputs, self._is_queued = self._queued_outputs, {}, False
@@ -224,7 +247,9 @@ class ReplicaLink(Link[AgentFrame]):
             self._fragments.setdefault(message.stream_id, bytearray()).extend(message.data)
             if message.is_last:
                 self.handle_message(self.decoder.decode(self._fragments.pop(message.stream_id)))
-        else:
+        elif isinstance(message, Attached):
+            cast(ResumableStream, stream).accept_replay(message)
+        elif isinstance(message, Stall):
             self._owner.handle_stall(stream, self, message.duration_s)
 
     def _detach_stream(self, stream: Stream, *, needs_transcript: bool = True) -> None:
@@ -247,7 +272,7 @@ class ReplicaLink(Link[AgentFrame]):
             self.close()
             return
         self.revision, self.max_model_len = status.revision, status.max_model_len
-        self.last_received_id = status.last_stream_id
+        self.last_received_id, self.retains_answers = status.last_stream_id, status.retains_answers
         self.load.apply_status(status)
         if status.conversation_changes:
             self._owner.placements.apply_changes(self, status.conversation_changes)

@@ -10,18 +10,20 @@ import contextlib
 import enum
 import time
 from collections.abc import Callable, Iterator
-from functools import partial
 from typing import Protocol
 
 from spotmesh.ledger.client import LedgerClient
+from spotmesh.protocol.envelope import BLOCK_END, KEEP_ALIVE_COMMENT
 from spotmesh.protocol.frames import Finish, Response, format_chunk
-from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RequestKey, Verdict
+from spotmesh.protocol.ledger import RequestKey, Verdict
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
+from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.http.connection import HttpConnection
-from spotmesh.router.http.responses import LAST_CHUNK, STREAM_HEAD
+from spotmesh.router.streams.attempt import Attempt
 from spotmesh.router.streams.failure_history import FailureHistory
+from spotmesh.router.streams.responder import Responder
 from spotmesh.router.telemetry.counters import Counters
 from spotmesh.router.telemetry.request_log import Outcome
 
@@ -30,7 +32,7 @@ CLAIM_TIMEOUT_S = 0.4
 REFUSAL_TIMEOUT_S = 0.15
 """A refusal this long after admission still meets the promise of 200 ms."""
 TRANSCRIPT_BYTES_PER_TOKEN = 8
-KEEP_ALIVE_CHUNK = format_chunk(b": keep-alive\n\n")
+KEEP_ALIVE_CHUNK = format_chunk(KEEP_ALIVE_COMMENT + BLOCK_END)
 
 Send = Callable[[bytes], int]
 
@@ -64,36 +66,43 @@ class StreamOwner(Protocol):
 
 
 class StreamLink(Protocol):
+    entry: ReplicaEntry
     revision: str
+    retains_answers: bool
 
     @property
     def slot_id(self) -> str: ...
 
-    def cancel_stream(self, stream: "Stream") -> None: ...
+    def cancel_stream(self, stream: "Stream", *, may_reconnect: bool = False) -> None: ...
+
+    def discard_sender(self, stream: "Stream") -> None: ...
 
 
 class Stream:
     __slots__ = (
+        "_attempt",
         "_claim_timer",
         "_connection",
         "_finish",
+        "_has_client_output",
         "_has_head",
         "_has_output",
         "_held_output",
         "_is_claim_pending",
         "_is_sealed",
-        "_key",
         "_owner",
-        "_token",
+        "_responder",
         "_ttft_s",
         "admitted_at",
         "attached_at",
+        "client_transcript_size",
         "completion_id",
         "created",
         "demand_token_count",
         "entry_count",
         "failed_link",
         "failures",
+        "handle",
         "is_pinned",
         "is_resume",
         "link",
@@ -108,6 +117,7 @@ class Stream:
         "tenant",
         "transcript",
     )
+    responder_type = Responder
 
     def __init__(
         self,
@@ -129,6 +139,8 @@ class Stream:
         self.state = State.WAITING
         self.transcript = bytearray()
         """The stream's link appends to it in batches, and at the latest when the stream leaves."""
+        self.handle, self.client_transcript_size = b"", 0
+        """For Start. Only a ResumableStream sets them."""
         self.link: StreamLink | None = None
         self.failed_link: StreamLink | None = None
         self.failures: FailureHistory | None = None
@@ -143,14 +155,16 @@ class Stream:
         self.slot_id = self.revision = ""
         self._owner = owner
         self._connection = connection
+        self._responder = self.responder_type(connection, request_id)
         self._has_head = self._has_output = self._is_sealed = self._is_claim_pending = False
+        self._has_client_output = False
+        """The client has the head, or output from an earlier exchange, so the answer cannot start again."""
         self.is_pinned = False
         """A resume may fail, so the stream leaves only a replica that has stopped serving it."""
         self._held_output = b""
         self._ttft_s: float | None = None
         self._finish: Finish | None = None
-        self._key: RequestKey | None = None
-        self._token = 0
+        self._attempt: Attempt | None = None
         self._claim_timer: asyncio.TimerHandle | None = None
         connection.on_hang_up = self._handle_hang_up
         connection.on_stalled = self._handle_stalled_reader
@@ -175,7 +189,7 @@ class Stream:
 
     @property
     def is_resumable(self) -> bool:
-        return not (self._is_sealed and self._has_head)
+        return not (self._is_sealed and self._has_client_output)
 
     @property
     def is_evictable(self) -> bool:
@@ -189,17 +203,14 @@ class Stream:
         )
 
     def claim(self, key: RequestKey) -> None:
-        self._key = key
-        self._is_claim_pending = True
-        if not self.request.is_streaming:
-            self._connection.set_probing(True)
-        self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
+        self._create_attempt(key)
+        self._send_claim()
 
     def handle_ledger_outage(self) -> None:
         """Refuse a request that was admitted after its ledger failed, but before this worker knew."""
         is_recent = time.monotonic() - self.admitted_at < REFUSAL_TIMEOUT_S
         is_unanswered = is_recent and self._is_claim_pending and not self._has_head
-        if is_unanswered and self._key and not self._owner.ledger.is_available_for(self._key):
+        if is_unanswered and self._attempt and not self._owner.ledger.is_available_for(self._attempt.key):
             self.count_event("duplicates")
             self.count_event("refused")
             self.fail(errors.LEDGER_UNAVAILABLE)
@@ -235,7 +246,7 @@ class Stream:
 
     def discard_unseen_output(self) -> bool:
         """Return whether there was output that the client had not seen, so that the answer starts again."""
-        if self._has_head or not (self.transcript or self._is_sealed):
+        if self._has_client_output or not (self.transcript or self._is_sealed):
             return False
         self.transcript.clear()
         self._held_output, self._has_output, self._is_sealed = b"", False, False
@@ -288,15 +299,10 @@ class Stream:
             # Controllers apply this hit rate to the demand, which excludes flex.
             totals["engine_prompt_tokens"] += finish.prompt_tokens
             totals["cached_prompt_tokens"] += finish.cached_tokens or 0
-        if self._key is None:
+        if self._attempt is None:
             self._handle_commit_verdict(Verdict.GRANTED)
-        elif self._connection.is_behind():
-            # A commit uses up the ID, so it waits for the client, whose retry may meanwhile go elsewhere.
-            if is_released := self._connection.is_unreachable():
-                self._owner.ledger.release(self._key, self._token)
-            self._connection.call_when_caught_up(partial(self._request_grant, self._key, is_released))
         else:
-            self._request_grant(self._key)
+            self._attempt.commit_id(self._handle_claim_verdict, self._handle_commit_verdict)
 
     def reject(self, response: Response) -> None:
         """Pass on the error with which the engine blamed the request."""
@@ -306,18 +312,16 @@ class Stream:
             self.fail(error)
         else:
             self._end_with_error(error)
-            self._owner.counters.errors[error.code] += 1
-            self._connection.respond(response.status, response.body, self._format_id_header())
+            self._responder.send_reply(response.status, response.body)
 
     def fail(self, error: ApiError) -> None:
         if self.state is State.ENDED:
             return
         self._end_with_error(error)
         if self._has_head:
-            self._owner.counters.errors[error.code] += 1
-            self._connection.abort_response(format_chunk(error.format_event(self.request.endpoint)))
+            self._responder.abort_stream(error.format_event(self.request.endpoint))
         else:
-            self._connection.respond_error(error, self._format_id_header())
+            self._responder.send_error(error, self.request.endpoint)
 
     @contextlib.contextmanager
     def isolate_errors(self) -> Iterator[None]:
@@ -377,56 +381,46 @@ class Stream:
     def _send_head(self) -> None:
         if self.state is not State.COMMITTING:
             self._move_to(State.STREAMING)
-        head = STREAM_HEAD % (self.request_id, self._connection.announce_last_stream())
-        self._connection.write(head + self._held_output)
-        self._has_head, self._held_output = True, b""
+        self._responder.send_head(self._held_output)
+        self._has_head, self._has_client_output, self._held_output = True, True, b""
+
+    def _create_attempt(self, key: RequestKey) -> None:
+        self._attempt = Attempt(self._owner.ledger, key, self._connection, self.request.is_streaming)
+
+    def _send_claim(self) -> None:
+        assert self._attempt is not None
+        self._is_claim_pending = True
+        self._attempt.claim_id(self._handle_claim_verdict)
 
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
         if verdict is Verdict.GRANTED:
             self._stop_holding()
         else:
             self.count_event("duplicates")
-            if verdict is Verdict.EXPIRED and self._has_current_id():
+            assert self._attempt is not None
+            if verdict is Verdict.EXPIRED and self._attempt.has_current_id(
+                time.time(), self._owner.id_retention_s
+            ):
                 # A recovery has raised the ledger's watermark. The request is valid, so it counts as demand.
                 self.count_event("refused")
                 self.fail(errors.CURRENT_ID_REFUSED)
             else:
                 self.fail(errors.VERDICT_ERRORS[verdict])
 
-    def _has_current_id(self) -> bool:
-        """Whether the UUIDv7 is neither older than the retention nor too far ahead, by this host's clock."""
-        assert self._key is not None
-        return -MAX_ID_LEAD_MS / 1000 < time.time() - self._key.time_ms / 1000 < self._owner.id_retention_s
-
-    def _request_grant(self, key: RequestKey, is_released: bool = False) -> None:
-        if is_released:
-            self._token = self._owner.ledger.claim(key, self._handle_claim_verdict)
-        if not self.request.is_streaming:
-            self._connection.set_probing(False)
-        self._owner.ledger.commit(key, self._token, self._handle_commit_verdict)
-
     def _handle_commit_verdict(self, verdict: Verdict) -> None:
         if verdict is not Verdict.GRANTED:
             self.fail(errors.VERDICT_ERRORS[verdict])
             return
         assert self._finish is not None
-        end, key, self._key = self._finish.end, self._key, None
         if self.request.is_streaming and not self._has_head:
             self._send_head()
         self._end("completed")
         if self.request.is_streaming:
-            self._connection.end_response(format_chunk(end) + LAST_CHUNK)
+            marker_size = self._responder.end_stream(self._finish.end)
         else:
-            self._connection.respond(200, end, self._format_id_header())
-        if key is not None and self._connection.unsent:
-            # Any part of a stream's end may show the finish reason. A whole reply needs its closing brace.
-            is_streaming = self.request.is_streaming
-            size = len(format_chunk(end) + LAST_CHUNK) if is_streaming else len(end) - len(end.rstrip()) + 1
-            ledger = self._owner.ledger
-            ledger.defer_confirmation(key, self._token)
-            self._connection.call_if_never_sent(
-                size, partial(ledger.revoke, key, self._token), partial(ledger.confirm, key, self._token)
-            )
+            marker_size = self._responder.send_reply(200, self._finish.end)
+        if self._attempt is not None:
+            self._attempt.track_marker(marker_size)
 
     def _handle_hang_up(self) -> None:
         self._end("cancelled")
@@ -437,6 +431,7 @@ class Stream:
     def _end_with_error(self, error: ApiError) -> None:
         is_refusal = error in (errors.OVER_CAPACITY, errors.CURRENT_ID_REFUSED, errors.LEDGER_UNAVAILABLE)
         self.log_event("refused" if is_refusal else "failed", error.code)
+        self._owner.counters.errors[error.code] += 1
         self._end_as_failed()
 
     def _end_as_failed(self) -> None:
@@ -448,11 +443,8 @@ class Stream:
         self._count_demand()
         if self._claim_timer is not None:
             self._claim_timer.cancel()
-        if self._key is not None:
-            self._owner.ledger.release(self._key, self._token)
+        if self._attempt is not None:
+            self._attempt.release_id()
         if self.link is not None:
             self.link.cancel_stream(self)
         self._owner.remove_stream(self)
-
-    def _format_id_header(self) -> bytes:
-        return b"x-request-id: %b\r\n" % self.request_id

@@ -19,6 +19,8 @@ _TOTALS = {
     "duplicates": "Admitted requests that the ledger's claim stopped.",
     "resumes": "Streams that left a failed or slow replica.",
     "handovers": "Streams that left a replica before its reclaim or shutdown.",
+    "reconnects": "Requests with a valid cursor, from clients that lost a router.",
+    "replays": "Reconnects that a replica served from a retained answer.",
     "rejections": "New requests that an agent rejected.",
     "tokens": "Tokens of the streams that have ended.",
     "engine_prompt_tokens": "Prompt tokens of finished answers without flex, as the engines counted them.",

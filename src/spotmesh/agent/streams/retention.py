@@ -1,0 +1,188 @@
+"""Keeps answers in memory, so that another worker can deliver the rest of one after its router has failed."""
+
+import asyncio
+import itertools
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from spotmesh.agent.engine import Engine
+from spotmesh.agent.streams.generation import ForwardedGeneration, StreamTable
+from spotmesh.agent.streams.outbox import Outbox
+from spotmesh.agent.streams.recorder import Recorder
+from spotmesh.protocol.frames import (
+    RECONNECT_GRACE_S,
+    Attach,
+    Cut,
+    RequestRevocation,
+    RevocationConsent,
+    Start,
+)
+
+RETENTION_S = 30.0
+"""For a finished answer. It covers the ledger's commit timeout and then a client's reconnect timeout."""
+IDLE_RECONNECT_GRACE_S = 10.0
+"""Replaces RECONNECT_GRACE_S after the loss of a worker, while no other request needs the capacity."""
+MAX_RETAINED_BYTES = 256 << 20
+ANSWER_OVERHEAD_BYTES = 1024
+SWEEP_INTERVAL_S = 0.25
+
+
+@dataclass(eq=False, slots=True)
+class _Answer:
+    recorder: Recorder
+    generation: ForwardedGeneration | None
+    """None once the answer is finished."""
+    outbox: Outbox
+    stream_id: int
+    attach_number: int = 0
+    finish_holder_count: int = 0
+    """The workers that may have received its Finish."""
+    is_replayable: bool = True
+    busy_deadline: float = math.inf
+    """It applies while the replica is busy."""
+    deadline: float = math.inf
+    charged_size: int = 0
+
+
+class AnswerStore:
+    """Implements StreamTable for the generations that have no worker."""
+
+    def __init__(
+        self,
+        engine: Engine,
+        is_busy: Callable[[], bool],
+        get_time: Callable[[], float],
+        max_bytes: int = MAX_RETAINED_BYTES,
+    ) -> None:
+        self.generations: dict[int, ForwardedGeneration] = {}
+        self.size = 0
+        """Exact for finished answers. For the others, as of the last sweep."""
+        self.finished_at = -math.inf
+        self._outbox: Outbox | None = None
+        self._engine = engine
+        self._is_busy = is_busy
+        self._get_time = get_time
+        self._max_bytes = max_bytes
+        self._running: dict[bytes, _Answer] = {}
+        self._finished: OrderedDict[bytes, _Answer] = OrderedDict()
+        """In order of expiry."""
+        self._stream_ids = itertools.count(1)
+        self._is_sweep_scheduled = False
+
+    def __len__(self) -> int:
+        return len(self._running) + len(self._finished)
+
+    @property
+    def outbox(self) -> Outbox:
+        """Its flushes record the output, and discard the frames."""
+        if self._outbox is None:
+            self._outbox = Outbox(lambda frame: None, lambda: None)
+            self._outbox.flush_interval_s = SWEEP_INTERVAL_S
+        return self._outbox
+
+    def add_answer(self, generation: ForwardedGeneration, outbox: Outbox) -> None:
+        """Call before the engine starts a generation whose request has a handle."""
+        request = generation.request
+        generation.recorder, generation.on_end = Recorder(request), self._handle_end
+        self._running[request.handle] = _Answer(generation.recorder, generation, outbox, request.stream_id)
+        self._schedule_sweep()
+
+    def attach_answer(self, attach: Attach, table: StreamTable) -> None:
+        answer = self._running.get(attach.handle) or self._finished.get(attach.handle)
+        if answer is not None and attach.attach_number <= answer.attach_number:
+            table.outbox.add_message(Cut(attach.stream_id, "superseded"), is_urgent=True)
+        elif answer is None or not answer.is_replayable or attach.offset > answer.recorder.record_size:
+            table.outbox.add_message(Cut(attach.stream_id, "not_retained"), is_urgent=True)
+        else:
+            previous_outbox, previous_id = answer.outbox, answer.stream_id
+            self._move_answer(answer, table, attach.stream_id)
+            previous_outbox.add_message(Cut(previous_id, "superseded"), is_urgent=True)
+            answer.attach_number = attach.attach_number
+            if answer.generation is None:
+                answer.finish_holder_count += 1
+            else:
+                answer.busy_deadline = answer.deadline = math.inf
+            table.outbox.send_messages(answer.recorder.build_replay(attach.stream_id, attach.offset))
+
+    def detach_answer(self, request: Start, *, is_worker_lost: bool) -> bool:
+        """Let the generation run without a worker. Return False if no client can reconnect to it."""
+        if (answer := self._running.get(request.handle)) is None or not answer.is_replayable:
+            return False
+        self._move_answer(answer, self, next(self._stream_ids))
+        now = self._get_time()
+        answer.busy_deadline = now + RECONNECT_GRACE_S
+        answer.deadline = now + IDLE_RECONNECT_GRACE_S if is_worker_lost else answer.busy_deadline
+        return True
+
+    def abandon_answer(self, handle: bytes) -> None:
+        """A finished answer stays, since its worker may need consent to a revocation."""
+        if (answer := self._running.get(handle)) and answer.generation:
+            self._engine.cancel(answer.generation)
+            answer.generation.cut("superseded")
+
+    def answer_revocation_request(self, request: RequestRevocation, outbox: Outbox) -> None:
+        """Consent only if no other worker can send the completion marker, now or later."""
+        answer = self._finished.get(request.handle)
+        if answer and answer.attach_number == request.attach_number and answer.finish_holder_count == 1:
+            self.size -= self._finished.pop(request.handle).charged_size
+            outbox.add_message(RevocationConsent(0, request.handle), is_urgent=True)
+
+    def _move_answer(self, answer: _Answer, table: StreamTable, stream_id: int) -> None:
+        # The recorder keeps the output that the previous outbox has not taken.
+        answer.outbox.discard_stream(answer.stream_id)
+        answer.outbox, answer.stream_id = table.outbox, stream_id
+        if answer.generation is not None:
+            answer.generation.move_to(table, stream_id)
+
+    def _handle_end(self, generation: ForwardedGeneration) -> None:
+        answer = self._running.pop(generation.request.handle)
+        answer.generation = None
+        if answer.recorder.finish is None or not answer.is_replayable:
+            self.size -= answer.charged_size
+            return
+        answer.finish_holder_count = int(answer.outbox is not self._outbox)
+        self.finished_at = self._get_time()
+        answer.deadline = self.finished_at + RETENTION_S
+        self._finished[generation.request.handle] = answer
+        self._update_size(answer)
+        self._evict_finished_answers(self.finished_at)
+
+    def _update_size(self, answer: _Answer) -> None:
+        size = answer.recorder.size + ANSWER_OVERHEAD_BYTES
+        self.size += size - answer.charged_size
+        answer.charged_size = size
+
+    def _evict_finished_answers(self, now: float) -> None:
+        finished = self._finished
+        while finished and (self.size > self._max_bytes or next(iter(finished.values())).deadline <= now):
+            self.size -= finished.popitem(last=False)[1].charged_size
+
+    def _schedule_sweep(self) -> None:
+        if not self._is_sweep_scheduled and len(self):
+            self._is_sweep_scheduled = True
+            asyncio.get_running_loop().call_later(SWEEP_INTERVAL_S, self._sweep_answers)
+
+    def _sweep_answers(self) -> None:
+        now = self._get_time()
+        for handle, answer in list(self._running.items()):
+            if not answer.is_replayable:
+                answer.recorder.clear()
+            self._update_size(answer)
+            if answer.deadline <= now or (answer.busy_deadline <= now and self._is_busy()):
+                self.abandon_answer(handle)
+        self._evict_finished_answers(now)
+        if self.size > self._max_bytes:
+            self._clear_largest_answers()
+        self._is_sweep_scheduled = False
+        self._schedule_sweep()
+
+    def _clear_largest_answers(self) -> None:
+        """They go on generating, and a client that reconnects continues from its own text."""
+        for answer in sorted(self._running.values(), key=lambda answer: -answer.charged_size):
+            if self.size <= self._max_bytes:
+                return
+            answer.is_replayable = False
+            answer.recorder.clear()
+            self._update_size(answer)

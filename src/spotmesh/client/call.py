@@ -1,0 +1,109 @@
+"""Decides where and when one request is sent again. Performs no I/O.
+
+A driver repeats begin_exchange(), the HTTP exchange and end_exchange(), until the last returns False.
+"""
+
+import math
+import random
+from typing import NamedTuple
+
+from spotmesh.client.response import Reply, ResumableResponse
+from spotmesh.client.routers import RouterPool
+from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
+
+MIN_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 1.0
+MAX_SILENCE_FACTOR = 4
+MIN_UPLOAD_BYTES_PER_S = 256 << 10
+"""The kernel accepts a body long before the router has it, so the wait for the head grows with its size."""
+ROUTER_FAULT_STATUSES = (502, 503)
+MAX_ASKED_ROUTERS = 3
+"""A refusal by this many routers is the service's, and asking all would multiply its load."""
+
+
+class Exchange(NamedTuple):
+    delay_s: float
+    router_url: str
+    resume_header: str
+    body: bytes
+    head_timeout_s: float
+    read_timeout_s: float
+
+
+class ResumableCall:
+    def __init__(
+        self,
+        body: bytes,
+        routers: RouterPool,
+        rng: random.Random,
+        silence_timeout_s: float = SILENCE_TIMEOUT_S,
+        reconnect_timeout_s: float = RECONNECT_TIMEOUT_S,
+    ) -> None:
+        self.response = ResumableResponse(body)
+        self.router_url = ""
+        self._routers = routers
+        self._rng = rng
+        self._silence_timeout_s = silence_timeout_s
+        self._reconnect_timeout_s = reconnect_timeout_s
+        self._tried_urls: list[str] = []
+        """Of the exchanges since the last one that made progress."""
+        self._deadline = math.inf
+        self._started_at = 0.0
+        self._has_progress = self._was_cut = False
+
+    def begin_exchange(self, now: float) -> Exchange:
+        tried_urls = self._tried_urls
+        self.router_url = self._routers.choose_router(now, tried_urls)
+        max_delay_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 2 ** (len(tried_urls) // len(self._routers)))
+        delay_s = self._rng.uniform(0, max_delay_s) if tried_urls else 0.0
+        # A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
+        factor = min(MAX_SILENCE_FACTOR, 1 + tried_urls.count(self.router_url))
+        header, body = self.response.begin_exchange()
+        self._started_at, self._has_progress = now + delay_s, False
+        head_timeout_s = factor * (self._silence_timeout_s + len(body) / MIN_UPLOAD_BYTES_PER_S)
+        return Exchange(
+            delay_s, self.router_url, header, body, head_timeout_s, factor * self._silence_timeout_s
+        )
+
+    def feed_data(self, data: bytes, now: float) -> bytes:
+        """Call for the body of a response with the Spotmesh-Resume header. Return the caller's events."""
+        events = self.response.feed_data(data)
+        if not self._has_progress and (events or now - self._started_at > self._silence_timeout_s):
+            self._has_progress = True
+            self._routers.record_success(self.router_url)
+        return events
+
+    def end_exchange(self, now: float) -> bool:
+        """Return whether another exchange follows. Pass any other response to response.set_reply() first."""
+        response, reply = self.response, self.response.reply
+        if not response.has_ended or (reply and reply.status in ROUTER_FAULT_STATUSES):
+            self._routers.record_failure(self.router_url, now)
+        else:
+            self._routers.record_success(self.router_url)
+        if self._has_progress and not response.has_ended:
+            self._tried_urls.clear()
+            self._deadline = math.inf
+        self._tried_urls.append(self.router_url)
+        self._deadline = min(self._deadline, now + self._reconnect_timeout_s)
+        if now >= self._deadline or not response.can_reconnect:
+            return False
+        if reply is not None:
+            return self._should_retry_reply(reply)
+        self._was_cut = True
+        # Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
+        return not response.has_ended and (
+            bool(response.cursor) or len(self._tried_urls) <= len(self._routers)
+        )
+
+    def _should_retry_reply(self, reply: Reply) -> bool:
+        is_retryable = reply.headers.get("x-should-retry") != "false"
+        has_untried_router = len(set(self._tried_urls)) < min(len(self._routers), MAX_ASKED_ROUTERS)
+        if reply.status == 409 and is_retryable:
+            # The claim of an exchange that was cut lasts until the ledger notices its router's failure.
+            return self._was_cut
+        if not self.response.cursor:
+            return reply.status in ROUTER_FAULT_STATUSES and is_retryable and has_untried_router
+        if reply.status in (409, 410):
+            # Another router may still reach the replica that retains the answer.
+            return has_untried_router
+        return is_retryable and (reply.status == 429 or reply.status >= 500)

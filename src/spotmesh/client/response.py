@@ -1,0 +1,116 @@
+"""Joins a chain of HTTP exchanges into one response. Performs no I/O."""
+
+import json
+from typing import NamedTuple
+
+from spotmesh.protocol.envelope import (
+    BLOCK_END,
+    CANCEL_SUFFIX,
+    CHECKPOINT_PREFIX,
+    CURSOR_PREFIX,
+    END_COMMENT,
+    ERROR_COMMENT,
+    KEEP_ALIVE_COMMENT,
+    NEW_RESPONSE,
+    REPLY_BODY_PREFIX,
+    REPLY_PREFIX,
+)
+
+
+class Reply(NamedTuple):
+    """A whole HTTP response: an error, or the answer to a non-streaming request."""
+
+    status: int
+    headers: dict[str, str]
+    """Names are in lower case."""
+    body: bytes
+
+
+class ResumableResponse:
+    """The caller receives only whole records, so the cursor and the transcript describe exactly its text."""
+
+    def __init__(self, request_body: bytes) -> None:
+        self.cursor = ""
+        self.offset = 0
+        """The bytes of the records since the cursor."""
+        self.has_output = False
+        """feed_data() has returned something, so the caller's response is a stream with status 200."""
+        self.is_complete = False
+        self.has_error_event = False
+        self.reply: Reply | None = None
+        """The current exchange ended with it."""
+        self._request_body = request_body
+        self._transcript = bytearray()
+        self._attach_number = 0
+        self._initial_position = ("", 0)
+        self._partial_block = bytearray()
+        self._pending_events = bytearray()
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether the current exchange has ended, as opposed to being open or cut."""
+        return self.is_complete or self.has_error_event or self.reply is not None
+
+    @property
+    def can_reconnect(self) -> bool:
+        return bool(self.cursor) or not self.has_output
+
+    def begin_exchange(self) -> tuple[str, bytes]:
+        """Return the Spotmesh-Resume header and the body of the next request."""
+        self.reply, self._initial_position = None, (self.cursor, self.offset)
+        self._partial_block.clear()
+        self._pending_events.clear()
+        if not self.cursor:
+            return NEW_RESPONSE, self._request_body
+        self._attach_number += 1
+        header = f"{self.cursor}.{self.offset}.{self._attach_number}.{len(self._transcript)}"
+        return header, self._request_body + self._transcript
+
+    def format_cancel_header(self) -> str:
+        """Send it with the original body."""
+        return self.cursor + CANCEL_SUFFIX
+
+    def set_reply(self, reply: Reply) -> None:
+        """An exchange that ends with a reply had no record, and its cursors name no answer."""
+        self.reply = reply
+        self.cursor, self.offset = self._initial_position
+
+    def feed_data(self, data: bytes) -> bytes:
+        """Take the next part of the exchange's body, and return the events that the caller may see."""
+        buffer = self._partial_block
+        search_start = max(0, len(buffer) - 1)
+        buffer += data
+        if self.has_ended or buffer.find(BLOCK_END, search_start) < 0:
+            return b""
+        *blocks, remainder = bytes(buffer).split(BLOCK_END)
+        buffer[:] = remainder
+        output = b"".join([self._read_block(block) for block in blocks])
+        self.has_output |= bool(output)
+        return output
+
+    def _read_block(self, block: bytes) -> bytes:
+        if not block.startswith(b":"):
+            if not self.cursor:
+                return block + BLOCK_END
+            self._pending_events += block + BLOCK_END
+        elif block.startswith(CHECKPOINT_PREFIX):
+            self.offset += len(self._pending_events) + len(block) + len(BLOCK_END)
+            self._transcript += block[len(CHECKPOINT_PREFIX) :]
+            return self._take_events()
+        elif block.startswith(CURSOR_PREFIX):
+            self.cursor, self.offset = block[len(CURSOR_PREFIX) :].decode(), 0
+        elif block in (END_COMMENT, ERROR_COMMENT):
+            self.is_complete, self.has_error_event = block == END_COMMENT, block == ERROR_COMMENT
+            return self._take_events()
+        elif block.startswith(REPLY_PREFIX):
+            head, _, body = block[len(REPLY_PREFIX) :].partition(REPLY_BODY_PREFIX)
+            status, headers = json.loads(head)
+            self.set_reply(Reply(status, headers, body))
+        elif block == KEEP_ALIVE_COMMENT:
+            return block + BLOCK_END
+        return b""
+
+    def _take_events(self) -> bytes:
+        events = bytes(self._pending_events)
+        self._pending_events.clear()
+        return events

@@ -1,0 +1,25 @@
+"""The SSE comments that make a response resumable. docs/resume-protocol.md specifies them.
+
+Clients import this module, so it uses only the standard library.
+"""
+
+RESUME_HEADER = "Spotmesh-Resume"
+NEW_RESPONSE = "new"
+CANCEL_SUFFIX = ".cancel"
+
+CURSOR_PREFIX = b": spotmesh-cursor "
+CHECKPOINT_PREFIX = b":+"
+"""Ends a record. Its text is the record's transcript entries, with ENTRY_SEPARATOR for each newline."""
+ENTRY_SEPARATOR = b"\t"
+"""Compact JSON contains no tab."""
+REPLY_PREFIX = b": spotmesh-reply "
+REPLY_BODY_PREFIX = b"\n: "
+END_COMMENT = b": spotmesh-end"
+ERROR_COMMENT = b": spotmesh-error"
+KEEP_ALIVE_COMMENT = b": keep-alive"
+BLOCK_END = b"\n\n"
+
+HEARTBEAT_INTERVAL_S = 0.4
+"""A response without output for one whole interval gets an empty comment, so no gap exceeds two intervals."""
+SILENCE_TIMEOUT_S = 1.75
+RECONNECT_TIMEOUT_S = 15.0

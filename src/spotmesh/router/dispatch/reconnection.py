@@ -1,0 +1,109 @@
+"""Serves the clients that come with a cursor, and keeps every resumable stream audible to its client."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from functools import partial
+
+from spotmesh.ledger.client import LedgerClient
+from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S
+from spotmesh.protocol.frames import Abandon, RequestRevocation
+from spotmesh.protocol.ledger import RequestKey, derive_token
+from spotmesh.protocol.replicas import ReplicaEntry
+from spotmesh.router import errors
+from spotmesh.router.dispatch.resumption import Resumer
+from spotmesh.router.replicas.health import SILENCE_TIMEOUT_S
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.streams.cursor import Reconnect
+from spotmesh.router.streams.resumable import ResumableStream
+from spotmesh.router.streams.stream import State, Stream
+
+CONSENT_TIMEOUT_S = 30.0
+
+LinkCallback = Callable[[ReplicaLink | None], None]
+
+
+class Reconnector:
+    """Implements ResumeRegistry."""
+
+    def __init__(self, ledger: LedgerClient, resumer: Resumer, links: set[ReplicaLink]) -> None:
+        self.streams: set[ResumableStream] = set()
+        self.streams_by_handle: dict[bytes, ResumableStream] = {}
+        """The ledger's client tracks commits by token, so a worker may have only one stream per handle."""
+        self.dial_replica: Callable[[ReplicaEntry], float] = lambda replica: -math.inf
+        """Returns the time until which the link is worth waiting for."""
+        self._ledger = ledger
+        self._resumer = resumer
+        self._links = links
+        self._dials: dict[str, tuple[float, list[LinkCallback]]] = {}
+        """By slot ID: the deadline, and the callers that wait."""
+        self._revocation_keys: dict[bytes, RequestKey] = {}
+        self._heartbeat_at = 0.0
+
+    def supersede_stream(self, reconnect: Reconnect) -> None:
+        """End this worker's earlier exchange with the same cursor. Raise ApiError if it has a later one."""
+        if (previous := self.streams_by_handle.get(reconnect.cursor.handle)) is None:
+            return
+        if previous.reconnect and previous.reconnect.attach_number >= reconnect.attach_number:
+            raise errors.create_superseded_error()
+        previous.release_client()
+
+    def attach_stream(self, stream: ResumableStream, replica: ReplicaEntry) -> None:
+        self._request_link(replica, partial(self._continue_attach, stream))
+
+    def abandon_answer(self, reconnect: Reconnect) -> None:
+        cursor = reconnect.cursor
+        if stream := self.streams_by_handle.get(cursor.handle):
+            stream.release_client()
+        self._send_message(cursor.replica, Abandon(stream.handle if stream else cursor.handle))
+
+    def request_revocation(
+        self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey, delay_s: float
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        self._revocation_keys[request.handle] = key
+        loop.call_later(delay_s, self._send_message, replica, request)
+        loop.call_later(CONSENT_TIMEOUT_S, self._revocation_keys.pop, request.handle, None)
+
+    def handle_consent(self, handle: bytes) -> None:
+        if key := self._revocation_keys.pop(handle, None):
+            self._ledger.revoke(key, derive_token(handle))
+
+    def handle_dial_result(self, slot_id: str, link: ReplicaLink | None) -> None:
+        for callback in self._dials.pop(slot_id, (0.0, []))[1]:
+            callback(link)
+
+    def discard_stream(self, stream: Stream) -> None:
+        if isinstance(stream, ResumableStream):
+            self.streams.discard(stream)
+
+    def run_tick(self, now: float, interval_s: float) -> None:
+        for slot_id in [slot_id for slot_id, (deadline, _) in self._dials.items() if deadline <= now]:
+            self.handle_dial_result(slot_id, None)
+        if self.streams and now >= self._heartbeat_at:
+            self._heartbeat_at = now + HEARTBEAT_INTERVAL_S - interval_s / 2
+            for link in self._links:
+                link.update_transcripts()
+            for stream in self.streams:
+                stream.send_heartbeat_if_silent()
+
+    def _continue_attach(self, stream: ResumableStream, link: ReplicaLink | None) -> None:
+        if stream.state is State.ENDED:
+            return
+        with stream.isolate_errors():
+            if link is None or link.health.silent_s > SILENCE_TIMEOUT_S:
+                self._resumer.continue_from_client(stream)
+            else:
+                link.attach_stream(stream)
+
+    def _send_message(self, replica: ReplicaEntry, message: Abandon | RequestRevocation) -> None:
+        self._request_link(replica, lambda link: link.send(message) if link else None)
+
+    def _request_link(self, replica: ReplicaEntry, callback: LinkCallback) -> None:
+        """Call back with the replica's link, or with None if it cannot be reached."""
+        link = next((link for link in self._links if link.entry.slot_id == replica.slot_id), None)
+        if link is None and (deadline := self.dial_replica(replica)) > time.monotonic():
+            self._dials.setdefault(replica.slot_id, (deadline, []))[1].append(callback)
+        else:
+            callback(link)

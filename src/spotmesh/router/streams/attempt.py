@@ -1,0 +1,85 @@
+"""One stream's dealings with the ledger: its claim, its commit, and then a confirmation or a revocation."""
+
+from collections.abc import Callable
+from functools import partial
+
+from spotmesh.ledger.client import LedgerClient
+from spotmesh.ledger.delivery import VerdictCallback
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RequestKey
+from spotmesh.router.http.connection import HttpConnection
+
+
+class Attempt:
+    __slots__ = (
+        "_claim_token",
+        "_connection",
+        "_is_streaming",
+        "_ledger",
+        "_request_revocation",
+        "_shared_token",
+        "key",
+    )
+
+    def __init__(
+        self, ledger: LedgerClient, key: RequestKey, connection: HttpConnection, is_streaming: bool
+    ) -> None:
+        self.key = key
+        self._ledger = ledger
+        self._connection = connection
+        self._is_streaming = is_streaming
+        self._claim_token = self._shared_token = 0
+        self._request_revocation: Callable[[], None] | None = None
+
+    @property
+    def has_claim(self) -> bool:
+        return self._claim_token != 0
+
+    def has_current_id(self, wall_time: float, retention_s: float) -> bool:
+        """Whether the UUIDv7 is neither older than retention_s nor too far ahead of wall_time."""
+        return -MAX_ID_LEAD_MS / 1000 < wall_time - self.key.time_ms / 1000 < retention_s
+
+    def claim_id(self, on_verdict: VerdictCallback) -> None:
+        if not self._is_streaming:
+            self._connection.set_probing(True)
+        self._claim_token = self._ledger.claim(self.key, on_verdict)
+
+    def share_token(self, token: int, request_revocation: Callable[[], None]) -> None:
+        """Commit with a token that other workers may commit too. This worker then never revokes it alone."""
+        self._shared_token, self._request_revocation = token, request_revocation
+
+    def commit_id(self, on_claim_verdict: VerdictCallback, on_verdict: VerdictCallback) -> None:
+        if not self._connection.is_behind():
+            self._send_commit(on_verdict)
+            return
+        # A commit uses up the ID, so it waits for the client, whose retry may meanwhile go elsewhere.
+        if self._connection.is_unreachable():
+            self._ledger.release(self.key, self._claim_token)
+            self._claim_token = 0
+
+        def continue_commit() -> None:
+            if not self.has_claim:
+                self.claim_id(on_claim_verdict)
+            self._send_commit(on_verdict)
+
+        self._connection.call_when_caught_up(continue_commit)
+
+    def release_id(self) -> None:
+        for token in (self._claim_token, self._shared_token):
+            if token:
+                self._ledger.release(self.key, token)
+
+    def track_marker(self, marker_size: int) -> None:
+        """Call from the grant's callback, after the marker was written. An unsent marker frees the ID."""
+        if self._connection.unsent:
+            ledger, key, token = self._ledger, self.key, self._shared_token or self._claim_token
+            ledger.defer_confirmation(key, token)
+            revoke = self._request_revocation or partial(ledger.revoke, key, token)
+            self._connection.call_if_never_sent(marker_size, revoke, partial(ledger.confirm, key, token))
+
+    def _send_commit(self, on_verdict: VerdictCallback) -> None:
+        if not self._is_streaming:
+            self._connection.set_probing(False)
+        if self._shared_token:
+            self._ledger.commit(self.key, self._shared_token, on_verdict, self._request_revocation)
+        else:
+            self._ledger.commit(self.key, self._claim_token, on_verdict)

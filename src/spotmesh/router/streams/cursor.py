@@ -1,0 +1,84 @@
+"""Issues and verifies the cursors of docs/resume-protocol.md. Performs no I/O.
+
+A cursor names a replica's slot and address, which a client must not learn, so it is encrypted as well as
+signed. Any router can then dial that replica, also one that is draining or missing from its directory.
+"""
+
+import base64
+import hashlib
+import hmac
+import re
+from typing import NamedTuple
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from spotmesh.protocol.envelope import CANCEL_SUFFIX, ENTRY_SEPARATOR
+from spotmesh.protocol.openai import ApiError
+from spotmesh.protocol.replicas import ReplicaEntry
+
+HANDLE_BYTES = 16
+CURSOR_LIFETIME_S = 3600
+INVALID_CURSOR = (410, "invalid_cursor", "The Spotmesh-Resume cursor has expired, or is not this request's.")
+
+_match_header = re.compile(
+    rb"([\w=-]+)(?:\.(\d{1,15})\.(\d{1,9})\.(\d{1,15})|%b)" % re.escape(CANCEL_SUFFIX.encode())
+).fullmatch
+
+
+class Cursor(msgspec.Struct, array_like=True, gc=False):
+    handle: bytes
+    replica: ReplicaEntry
+    revision: str
+    completion_id: str
+    created: int
+    expires_at: int
+
+
+class Reconnect(NamedTuple):
+    """A request with a verified cursor. The other fields are the client's word."""
+
+    cursor: Cursor
+    binding: bytes
+    body: bytes
+    """The JSON, without the transcript."""
+    transcript: bytes
+    offset: int
+    attach_number: int
+    is_cancel: bool
+
+
+def compute_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> bytes:
+    """Return the digest of the one request for which a cursor is valid."""
+    digest = hashlib.sha256(b"%b\n%b\n%b\n" % (secret, request_id, endpoint.encode()))
+    digest.update(body)
+    return digest.digest()
+
+
+class CursorCodec:
+    def __init__(self, cluster_token: bytes) -> None:
+        # SIV needs no nonce. Random ones would reach their collision bound in days at 25,000 requests/s.
+        self._cipher = AESSIV(hmac.digest(cluster_token, b"spotmesh cursor 1", "sha256"))
+
+    def encode_cursor(self, cursor: Cursor, binding: bytes) -> bytes:
+        return base64.urlsafe_b64encode(self._cipher.encrypt(msgspec.msgpack.encode(cursor), [binding]))
+
+    def parse_reconnect(
+        self, header: bytes, secret: bytes, request_id: bytes, endpoint: str, body: bytes, wall_time: float
+    ) -> Reconnect:
+        """Raise ApiError unless a router issued the header's cursor for this request, and it is current."""
+        if not (match := _match_header(header)):
+            raise ApiError(*INVALID_CURSOR)
+        offset, attach_number, transcript_size = map(int, match.groups(b"0")[1:])
+        json_size = max(0, len(body) - transcript_size)
+        body, transcript = body[:json_size], body[json_size:].replace(ENTRY_SEPARATOR, b"\n")
+        binding = compute_binding(secret, request_id, endpoint, body)
+        try:
+            plaintext = self._cipher.decrypt(base64.urlsafe_b64decode(match[1]), [binding])
+        except (InvalidTag, ValueError):
+            raise ApiError(*INVALID_CURSOR) from None
+        cursor = msgspec.msgpack.decode(plaintext, type=Cursor)
+        if wall_time >= cursor.expires_at:
+            raise ApiError(*INVALID_CURSOR)
+        return Reconnect(cursor, binding, body, transcript, offset, attach_number, match[2] is None)

@@ -1,0 +1,308 @@
+"""A client with a cursor gets the rest of its answer from another router."""
+
+import asyncio
+import copy
+import json
+import time
+from unittest.mock import patch
+
+import httpx2
+import pytest
+
+from spotmesh.agent.replica import WorkerSession
+from spotmesh.protocol.ledger import Verdict
+from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
+from spotmesh.router.streams.stream import State
+from tests.support.data_plane import OTHER_API_KEY, format_request, get_expected_text, wait_until
+from tests.support.router_pair import ManualClient, start_router_pair
+from tests.support.scripted_engine import ScriptedEngine
+
+FIELDS = {"prompt": "hello", "max_tokens": 100, "stream": True, "stream_options": {"include_usage": True}}
+EXPECTED_TEXT = get_expected_text("hello", 100)
+
+
+async def begin_answer(pair, engine, fields=FIELDS, **options):
+    """Return a client that has received "one " from the first router, its exchange, and the generation."""
+    client = ManualClient(fields, **options)
+    exchange = client.start_exchange(pair.first)
+    (generation,) = await wait_until(lambda: engine.generations)
+    generation.add_text("one ")
+    await wait_until(lambda: client.text or (client.response.cursor and not fields.get("stream")))
+    return client, exchange, generation
+
+
+async def kill_router(router, exchange):
+    router.kill()
+    await exchange
+
+
+def kill_after_grant(router):
+    """The ledger stores the commit, and the marker never leaves."""
+    commit = router.dispatcher.ledger.commit
+    router.dispatcher.ledger.commit = lambda key, token, _, __: commit(key, token, lambda _: router.kill())
+
+
+async def get_retry_status(pair):
+    client = ManualClient({"prompt": "a", "max_tokens": 1})
+    await client.run_exchange(pair.second)
+    return client.response.reply.status
+
+
+@pytest.mark.parametrize("is_directory_shared", [True, False])
+async def test_answer_survives_its_router_and_is_generated_once(tmp_path, is_directory_shared):
+    async with start_router_pair(tmp_path, is_directory_shared=is_directory_shared) as pair:
+        client = ManualClient(FIELDS)
+        exchange = client.start_exchange(pair.first)
+        await wait_until(lambda: client.text)
+        await kill_router(pair.first, exchange)
+        await client.run_exchange(pair.second)
+        assert (client.response.is_complete, client.text, pair.count_starts()) == (True, EXPECTED_TEXT, 1)
+        assert client.list_events()[-1]["usage"]["completion_tokens"] == 100
+        assert await get_retry_status(pair) == 409
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+async def test_router_that_dies_between_commit_and_marker_uses_up_no_id(tmp_path, is_streaming):
+    async with start_router_pair(tmp_path) as pair:
+        kill_after_grant(pair.first)
+        client = ManualClient(FIELDS | {"stream": is_streaming})
+        await client.run_exchange(pair.first)
+        assert not client.response.has_ended and b"length" not in client.events
+        await client.run_exchange(pair.second)
+        text = client.text if is_streaming else json.loads(client.response.reply.body)["choices"][0]["text"]
+        assert (text, client.response.is_complete, pair.count_starts()) == (EXPECTED_TEXT, is_streaming, 1)
+        assert await get_retry_status(pair) == 409
+
+
+async def test_answer_that_finishes_without_a_worker_is_delivered(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        await kill_router(pair.first, exchange)
+        await wait_until(lambda: pair.plane.replicas[0].replica.answers.generations)
+        generation.add_text("two")
+        generation.finish()
+        await client.run_exchange(pair.second)
+        assert (client.response.is_complete, client.text) == (True, "one two")
+
+
+async def test_reconnect_to_the_same_worker_ends_the_earlier_exchange(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        earlier, earlier_exchange, generation = await begin_answer(pair, engine)
+        later = copy.deepcopy(earlier)
+        later_exchange = later.start_exchange(pair.first)
+        await earlier_exchange
+        generation.add_text("two")
+        generation.finish()
+        await later_exchange
+        assert (earlier.response.has_ended, later.response.is_complete, later.text) == (
+            False,
+            True,
+            "one two",
+        )
+
+
+@pytest.mark.parametrize("router_name", ["first", "second"])
+async def test_delayed_reconnect_does_not_displace_a_later_one(tmp_path, router_name):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        delayed, live = copy.deepcopy(client), copy.deepcopy(client)
+        live.response.begin_exchange()
+        live_exchange = live.start_exchange(pair.second)
+        await exchange
+        await delayed.run_exchange(getattr(pair, router_name))
+        assert delayed.get_error() == (410, "stream_superseded")
+        generation.finish()
+        await live_exchange
+        assert live.response.is_complete
+
+
+async def test_reattached_stream_can_move_and_be_reattached_again(tmp_path):
+    async with start_router_pair(tmp_path, 2) as pair:
+        client = ManualClient(FIELDS | {"max_tokens": 300})
+        await client.run_exchange(pair.first, lambda: client.text)
+        first_cursor, first_offset = client.response.cursor, client.response.offset
+        exchange = client.start_exchange(pair.second)
+        await wait_until(lambda: client.response.offset > first_offset)
+        pair.plane.get_busy_replica().kill()
+        await wait_until(lambda: client.response.cursor != first_cursor and client.response.offset)
+        await kill_router(pair.second, exchange)
+        await client.run_exchange(pair.first)
+        assert (client.text, pair.count_starts()) == (get_expected_text("hello", 300), 2)
+        assert client.list_events()[-1]["usage"]["completion_tokens"] == 300
+
+
+async def test_large_replay_arrives_whole(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        await kill_router(pair.first, exchange)
+        generation.add_text("x" * (3 << 20))
+        exchange = client.start_exchange(pair.second)
+        await wait_until(lambda: pair.second.dispatcher.streams)
+        generation.add_text("end")
+        generation.finish()
+        await exchange
+        assert client.text == "one " + "x" * (3 << 20) + "end"
+
+
+async def test_continuation_of_a_committed_id_gets_409_and_revokes_nothing(tmp_path):
+    async with start_router_pair(tmp_path, 2) as pair:
+        kill_after_grant(pair.first)
+        client = ManualClient(FIELDS)
+        await client.run_exchange(pair.first)
+        next(each for each in pair.plane.replicas if len(each.replica.answers)).kill()
+        await client.run_exchange(pair.second)
+        assert client.response.reply.status == 409
+        assert await get_retry_status(pair) == 409
+
+
+async def test_answer_that_cannot_move_is_reattached_but_not_continued(tmp_path):
+    engines = [ScriptedEngine(withheld=()), ScriptedEngine(withheld=())]
+    async with start_router_pair(tmp_path, engines=engines) as pair:
+        client = ManualClient({"messages": [{"role": "user", "content": "a"}], "stream": True})
+        client.path = "/v1/chat/completions"
+        exchange = client.start_exchange(pair.first)
+        (generation,) = await wait_until(lambda: engines[0].generations or engines[1].generations)
+        generation.add_delta({"tool_calls": [{"index": 0, "function": {"name": "run", "arguments": "{"}}]})
+        await wait_until(lambda: client.events)
+        await kill_router(pair.first, exchange)
+        generation.add_delta({"tool_calls": [{"index": 0, "function": {"arguments": "second"}}]})
+        await client.run_exchange(pair.second, lambda: b"second" in client.events)
+        assert client.events.count(b"tool_calls") == 2
+        pair.plane.get_busy_replica().kill()
+        for engine in engines:
+            engine._script = lambda generation: generation.cut("not_resumable")
+        await client.run_exchange(pair.second)
+        assert client.get_error() == (410, "stream_lost")
+        assert b'"seal"' in max((engine.requests[-1].transcript for engine in engines), key=len)
+
+
+def change_cursor(client):
+    cursor = client.response.cursor
+    client.response.cursor = cursor[:30] + ("A" if cursor[30] != "A" else "B") + cursor[31:]
+
+
+INVALID_CHANGES = [
+    change_cursor,
+    lambda client: setattr(client.response, "cursor", client.response.cursor[:21]),
+    lambda client: setattr(client.response, "cursor", "AAAA"),
+    lambda client: setattr(client.response, "cursor", "not a cursor"),
+    lambda client: setattr(client.response, "offset", -1),
+    lambda client: setattr(client.response, "_request_body", client.body.replace(b"hello", b"other")),
+    lambda client: setattr(client, "path", "/v1/chat/completions"),
+    lambda client: client.headers.update({"Authorization": f"Bearer {OTHER_API_KEY}"}),
+    lambda client: client.headers.update({"Idempotency-Key": "other"}),
+    lambda client: client.headers.pop("Idempotency-Key"),
+]
+
+
+async def test_forged_foreign_or_expired_cursor_gets_410_and_disturbs_nothing(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        for change in INVALID_CHANGES:
+            change(other := copy.deepcopy(client))
+            await other.run_exchange(pair.second)
+            assert other.get_error() == (410, "invalid_cursor")
+        with patch("spotmesh.router.dispatch.api.time") as clock:
+            clock.time.return_value = time.time() + CURSOR_LIFETIME_S
+            await (other := copy.deepcopy(client)).run_exchange(pair.second)
+        assert other.get_error() == (410, "invalid_cursor")
+        generation.finish()
+        await exchange
+        assert client.response.is_complete
+
+
+async def test_cancel_stops_the_generation_through_another_router(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client, exchange, _ = await begin_answer(pair, engine)
+        headers = client.headers | {"Spotmesh-Resume": client.response.format_cancel_header()}
+        async with httpx2.AsyncClient() as http:
+            reply = await http.post(pair.second.url + client.path, headers=headers, content=client.body)
+        await exchange
+        assert (reply.status_code, engine.generations, client.response.has_error_event) == (200, [], True)
+
+
+@pytest.mark.parametrize("has_other_worker_attached", [False, True])
+async def test_commit_timeout_frees_the_id_only_with_the_agents_consent(tmp_path, has_other_worker_attached):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        ledger, pending = pair.first.dispatcher.ledger, []
+        commit = ledger.commit
+        ledger.commit = lambda key, token, *callbacks: commit(key, token, lambda _: pending.extend(callbacks))
+        client, exchange, generation = await begin_answer(pair, engine)
+        generation.finish()
+        on_verdict, request_revocation = await wait_until(lambda: pending)
+        if has_other_worker_attached:
+            await (other := copy.deepcopy(client)).run_exchange(pair.second)
+            assert other.response.is_complete
+        request_revocation()
+        on_verdict(Verdict.UNAVAILABLE)
+        await exchange
+        assert b"commit_timeout" in client.events and client.response.has_error_event
+        answers = pair.plane.replicas[0].replica.answers
+        await (asyncio.sleep(0.5) if has_other_worker_attached else wait_until(lambda: not len(answers)))
+        await asyncio.sleep(0.2)
+        await wait_until(lambda: not ledger.has_pending_revocations)
+        engine._script = lambda generation: generation.finish()
+        assert await get_retry_status(pair) == (409 if has_other_worker_attached else 200)
+
+
+async def test_overloaded_router_still_serves_a_reconnect(tmp_path):
+    async with start_router_pair(tmp_path) as pair:
+        client = ManualClient(FIELDS)
+        await client.run_exchange(pair.first, lambda: client.text)
+        pair.second.dispatcher.admission.is_overloaded = lambda: True
+        await client.run_exchange(pair.second)
+        assert client.text == EXPECTED_TEXT
+
+
+async def test_stopping_router_hands_its_streams_to_the_next(tmp_path):
+    async with start_router_pair(
+        tmp_path, engines=[engine := ScriptedEngine()], router={"drain_timeout_s": 0.1}
+    ) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        pair.first.task.cancel()
+        await exchange
+        generation.finish()
+        await client.run_exchange(pair.second)
+        assert client.response.is_complete and b"error" not in client.events
+
+
+async def test_agent_of_the_previous_release_gets_no_handle(tmp_path):
+    build_status = WorkerSession._build_status
+
+    def build_old_status(session):
+        status = build_status(session)
+        status.retains_answers = False
+        return status
+
+    with patch.object(WorkerSession, "_build_status", build_old_status):
+        async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+            client, exchange, generation = await begin_answer(pair, engine)
+            assert not (engine.requests[0].handle or client.response.can_reconnect)
+            generation.finish()
+            await exchange
+            assert (client.response.is_complete, client.text) == (True, "one ")
+
+
+async def test_client_without_the_header_sees_no_envelope_and_leaves_nothing_behind(tmp_path):
+    async with start_router_pair(tmp_path) as pair:
+        reply = await pair.plane.exchange(format_request(FIELDS | {"max_tokens": 5}))
+        assert b"spotmesh-resume" not in reply.lower() and b"\n:" not in reply and b"[DONE]" in reply
+        assert len(pair.plane.replicas[0].replica.answers) == 0
+
+
+@pytest.mark.parametrize("state", [State.WAITING, State.STREAMING, State.COMMITTING])
+async def test_silent_stream_gets_heartbeats_in_every_state(tmp_path, state):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        pair.first.dispatcher.ledger.commit = lambda *_: None
+        fields = FIELDS | {"stream": state is not State.WAITING}
+        client, exchange, generation = await begin_answer(pair, engine, fields)
+        generation.expect_silence()
+        if state is State.COMMITTING:
+            generation.finish()
+        (stream,) = pair.first.dispatcher.streams
+        await wait_until(lambda: client.raw_body.count(b"\n:\n\n") >= 2)
+        assert stream.state is state
+        await kill_router(pair.first, exchange)
+        await wait_until(lambda: not pair.first.dispatcher.streams)
+        reconnector = pair.first.dispatcher.reconnector
+        assert not (reconnector.streams or reconnector.streams_by_handle)
