@@ -29,23 +29,27 @@ A backoff lasts 20 to 60 s and a refusal can take 100 s, so the first offering i
 time with `AsynchronousMarket`: 24 replicas, 3 regions of 3 zones, a load time of 360 s, no spot capacity, seed 0. Each cell is the time
 until 24 replicas are ready, and the number of create calls.
 
-| On-demand sells in | Policy | Refusal after | Every launch counted | One uncounted probe |
-| --- | --- | --- | --- | --- |
-| 3 regions | risk | 8 s | 375 s, 621 | 375 s, 351 |
-| 3 regions | risk | 100 s | 469 s, 235 | 469 s, 129 |
-| 3 regions | spothedge | 8 s | 375 s, 345 | 375 s, 250 |
-| 3 regions | spothedge | 100 s | 467 s, 148 | 467 s, 125 |
-| 1 region | risk | 8 s | 439 s, 942 | 388 s, 308 |
-| 1 region | risk | 100 s | 15 ready after 1,800 s, 1,118 | 573 s, 223 |
-| 1 region | spothedge | 8 s | 752 s, 1,312 | 398 s, 239 |
-| 1 region | spothedge | 100 s | 828 s, 396 | 592 s, 183 |
+| On-demand sells in | Policy | Refusal after | Every launch counted | A probe within 20 s of a refusal | Always a probe (chosen) |
+| --- | --- | --- | --- | --- | --- |
+| 3 regions | risk | 8 s | 375 s, 621 | 375 s, 351 | 375 s, 188 |
+| 3 regions | risk | 100 s | 469 s, 235 | 469 s, 129 | 467 s, 96 |
+| 3 regions | spothedge | 8 s | 375 s, 345 | 375 s, 250 | 375 s, 147 |
+| 3 regions | spothedge | 100 s | 467 s, 148 | 467 s, 125 | 467 s, 75 |
+| 1 region | risk | 8 s | 439 s, 942 | 388 s, 308 | 386 s, 273 |
+| 1 region | risk | 100 s | 15 ready after 1,800 s, 1,118 | 573 s, 223 | 571 s, 137 |
+| 1 region | spothedge | 8 s | 752 s, 1,312 | 398 s, 239 | 388 s, 235 |
+| 1 region | spothedge | 100 s | 828 s, 396 | 592 s, 183 | 571 s, 119 |
 
 A wrong guess: spot stockouts alone were expected to starve the fleet. They do not, because both policies fall back to on-demand after a
 refusal. The cycle needs on-demand stockouts too, which are common for GPUs.
 
-Two variants were rejected on paper. Making every launch in a once-refused offering an uncounted probe buys a surplus machine for each
-offering that has recovered. Counting a probe for its first 10 s still cycles when four offerings refuse within 8 s each. So a probe is
-used only within 20 s of a late refusal, when the launch probably replaces the refused slot.
+A probe is one machine that the policy does not count, and its offering takes no other launch until its outcome. The first version used one only
+within 20 s of a late refusal, to avoid a surplus machine when an offering has recovered. Its test passed for one demand only: with five other
+values it missed the floor's deadline in 7 of 12 runs. A launch for growing demand went to an exhausted offering, was counted, and even made the policy
+cancel loading on-demand machines. Now every slot that provisions in an offering whose last outcome was a refusal is a probe. That needs no state of its own,
+survives a change of leader, and costs at most one surplus machine per recovered offering.
+
+Counting a probe for its first 10 s was rejected on paper: it still cycles when four offerings refuse within 8 s each.
 
 The first attempt in each offering still waits for its refusal. That adds one refusal delay per round of offerings to the floor's recovery.
 

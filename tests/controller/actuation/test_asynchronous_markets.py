@@ -26,14 +26,17 @@ def list_actions(world):
     return [decision.action for decision in world.leader.get_status().decisions]
 
 
-@pytest.mark.parametrize("stops_machines", [False, True])
-@pytest.mark.parametrize("refusal_delay_s", [3, 100])
+@pytest.mark.parametrize("demand_replicas", [6, 8, 9, 9.5, 10, 11])
+@pytest.mark.parametrize(("refusal_delay_s", "stops_machines"), [(3, False), (100, False), (100, True)])
 @pytest.mark.parametrize("policy", ["risk", "spothedge"])
-def test_late_stockouts_fall_back_to_on_demand(start_cloud, policy, refusal_delay_s, stops_machines):
+def test_late_stockouts_fall_back_to_on_demand(
+    start_cloud, policy, refusal_delay_s, stops_machines, demand_replicas
+):
     config = build_config(9, 3, load_time_s=LOAD_TIME_S, min_ready_replicas=9, policy=policy)
     world = start_cloud(
         config, is_converged=False, refusal_delay_s=refusal_delay_s, stops_machines=stops_machines
     )
+    world.demand_replicas = demand_replicas
     for market in world.markets.values():
         market.capacity["spot"] = 0
     world.run_until(lambda: len(world.list_ready_machines()) >= 9, LOAD_TIME_S + refusal_delay_s + 60)

@@ -14,7 +14,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from spotmesh.controller.actuation.call_pacer import CallPacer
-from spotmesh.controller.actuation.provisioning import ProvisioningSlots
 from spotmesh.controller.health.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
 from spotmesh.controller.observation.observer import Observer
@@ -91,7 +90,8 @@ class Launcher:
         self.backoff = OfferingBackoff()
         self.refusal_times: dict[Offering, float] = {}
         """The offerings whose last launch was refused."""
-        self.provisioning = ProvisioningSlots()
+        self.provisioning_since: dict[str, float] = {}
+        """By slot ID, the launches that the cloud has accepted and may still refuse. They are `loading`."""
         self._failures: dict[Offering, _Failure] = {}
         self._success_times: dict[Offering, float] = {}
         self._observer = observer
@@ -111,8 +111,7 @@ class Launcher:
             self._start_backoff(offering, min(refused_at, observer.get_time()))
 
     def launch_replicas(self, launch: Launch, revision: str) -> None:
-        is_probe = self.provisioning.needs_probe(launch.offering, self._observer.get_time())
-        for _ in range(1 if is_probe else launch.count):
+        for _ in range(launch.count):
             record = SlotRecord(
                 slot_id=self._observer.slot_ids.generate_id(self._rng),
                 offering=launch.offering,
@@ -120,8 +119,6 @@ class Launcher:
                 state="launching",
                 created_at=self._observer.get_time(),
             )
-            if is_probe:
-                self.provisioning.probes[record.slot_id] = record.offering
             self._start_task(
                 _PendingLaunch(self._table.create(record), record.created_at, None, launch.reason)
             )
@@ -141,14 +138,31 @@ class Launcher:
 
     def add_restrictions(self, restrictions: Restrictions) -> None:
         """The policy counts neither a probe nor a launch that is open only because listings may lag."""
-        self.provisioning.remove_ended_slots(self._table.records)
-        restrictions.closed_offerings.update(self.provisioning.probes.values())
-        restrictions.probe_slot_ids.update(self.provisioning.probes)
+        probes = self._list_probes()
+        restrictions.closed_offerings.update(record.offering for record in probes)
+        restrictions.probe_slot_ids.update(record.slot_id for record in probes)
         restrictions.probe_slot_ids.update(
             slot_id
             for slot_id, pending in self._pending.items()
             if self._is_unlisted(pending, MAX_LISTING_DELAY_S)
         )
+
+    def list_provisioning_slots(self) -> list[SlotRecord]:
+        records = self._table.records
+        self.provisioning_since = {
+            slot_id: started_at
+            for slot_id, started_at in self.provisioning_since.items()
+            if slot_id in records and records[slot_id].state == "loading"
+        }
+        return [records[slot_id] for slot_id in self.provisioning_since]
+
+    def _list_probes(self) -> list[SlotRecord]:
+        """Return the slots that are provisioning in an offering whose last outcome was a refusal.
+
+        The next refusal can take longer than a backoff lasts. Counted slots would alternate between exhausted
+        offerings for ever: see journal/decisions/asynchronous-refusals.md.
+        """
+        return [record for record in self.list_provisioning_slots() if record.offering in self.refusal_times]
 
     def list_warnings(self, now: float) -> list[str]:
         """Return one warning per region whose launches fail for another cause than a stockout."""
@@ -171,17 +185,15 @@ class Launcher:
             pending.task.cancel()
         if pending.reason is not None:
             self._decisions.record("launch", pending.reason, record.offering, slot_id=slot_id)
-        self.provisioning.start_times[slot_id] = min(pending.queued_at, record.created_at)
+        self.provisioning_since[slot_id] = min(pending.queued_at, record.created_at)
         return record
 
     def complete_provisioning(self, record: SlotRecord) -> None:
         """Count the launch as its offering's success, once."""
-        started_at = self.provisioning.start_times.get(record.slot_id)
+        started_at = self.provisioning_since.pop(record.slot_id, None)
         if started_at is None:
             return
-        self.provisioning.remove_slot(record.slot_id)
         if not self._was_refused_since(record.offering, started_at):
-            self.provisioning.record_success(record.offering)
             self.refusal_times.pop(record.offering, None)
             self._clear_failures(record.offering)
             self._success_times[record.offering] = self._observer.get_time()
@@ -194,7 +206,6 @@ class Launcher:
             self.complete_provisioning(record)
             self._boot_failures.record_end(record, machine.failure)
         else:
-            self.provisioning.record_refusal(record.offering, self._observer.get_time())
             self._record_refusal(record, machine.refusal, record.created_at)
 
     def _clear_failures(self, offering: Offering) -> None:
@@ -337,7 +348,10 @@ class Launcher:
         market = self._observer.markets[offering.region]
         is_refused = self._was_refused_since(offering, pending.queued_at)
         if pending.uncertain_at is None:
-            return market.is_reachable and not is_refused
+            is_probed = offering in self.refusal_times and any(
+                record.offering == offering for record in self._list_probes()
+            )
+            return market.is_reachable and not is_refused and not is_probed
         # A stockout answers a replay at once. Without complete listings, only a replay can resolve the slot.
         is_region_failing = is_refused and any(item.region == offering.region for item in self._failures)
         return not (pending.is_overdue or is_region_failing) or not market.has_complete_listing

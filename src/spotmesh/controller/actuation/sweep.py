@@ -71,10 +71,9 @@ class Sweeper:
                 # A machine stays gone, but an old listing is no evidence that one still runs.
                 if machine.is_terminated or (is_recent and not self._observer.is_foreign_machine(machine)):
                     self._apply_machine(machine)
-            self._lookups.start_lookups(region, listing, self._launcher.provisioning.start_times.keys())
-        for slot_id in self._launcher.provisioning.start_times:
-            if record := self._table.records.get(slot_id):
-                self._observer.markets[record.offering.region].request_listing()
+            self._lookups.start_lookups(region, listing, self._launcher.provisioning_since.keys())
+        for record in self._launcher.list_provisioning_slots():
+            self._observer.markets[record.offering.region].request_listing()
 
     def _apply_report(self, agent: Agent) -> None:
         report = agent.report
@@ -124,7 +123,7 @@ class Sweeper:
         elif not machine.is_provisioning:
             self._launcher.complete_provisioning(record)
         elif has_never_loaded(record) and self._observer.registry.get_agent(record) is None:
-            self._launcher.provisioning.start_times.setdefault(record.slot_id, record.created_at)
+            self._launcher.provisioning_since.setdefault(record.slot_id, record.created_at)
             timeout_s = max(self._observer.config.replica.load_time_s, MIN_PROVISIONING_TIMEOUT_S)
             if now - max(record.state_changed_at, self._observer.started_at) > timeout_s:
                 message = f"no machine was provisioned within {timeout_s:.0f} s; see replica.load_time_s"
