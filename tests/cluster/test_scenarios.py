@@ -51,7 +51,7 @@ def test_lost_region_is_silent_and_returns_without_its_machines(tmp_path):
     assert report["resume_delay_s"]["killed"]["count"] > 0
     samples = read_json_lines(tmp_path / "processes.jsonl")
     pids = [sample["pid"] for sample in samples if sample["name"] == "router-gcp-us-east-1"]
-    assert pids[-1] not in pids[: len(pids) // 3]
+    assert pids[-1] not in pids[:3] and pids[0] not in pids[-3:]
     assert report["attempts_by_outcome"]["timeout"] > 0
 
 

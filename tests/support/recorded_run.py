@@ -22,7 +22,14 @@ from spotmesh.sim.records import (
     write_json,
 )
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter
-from spotmesh.sim.records.history import AttemptRecord, Flag, HistoryWriter, Outcome, TrafficProgress
+from spotmesh.sim.records.history import (
+    AttemptRecord,
+    ExchangeRecord,
+    Flag,
+    HistoryWriter,
+    Outcome,
+    TrafficProgress,
+)
 from spotmesh.sim.records.types import SlotSummary
 from spotmesh.sim.scenario import Scenario, write_scenario
 
@@ -92,6 +99,7 @@ class RecordedRun:
         self.faults = []
         self.process_samples = []
         self.attempts = []
+        self.chains = {}
         self.addresses = []
         self.unanswered_requests = []
         self.prompt_counts = {}
@@ -172,6 +180,21 @@ class RecordedRun:
     def add_cut_stream(self, outcome, **fields):
         self.add_attempt(**{"outcome": outcome, "flag_bits": 0, "received_tokens": 10} | fields)
 
+    def add_chain(self, *exchange_fields, **fields):
+        """By default, each exchange lasts 0.6 s and goes to the next router."""
+        defaults = {"attempt_index": 0, "cursor_key": 1, "status": 200, "has_marker_bytes": False}
+        self.chains[len(self.attempts)] = [
+            ExchangeRecord(
+                **defaults
+                | {"router_index": index, "send_s": 0.6 * index, "end_s": 0.6 * (index + 1)}
+                | changes
+            )
+            for index, changes in enumerate(exchange_fields)
+        ]
+        self.add_attempt(
+            **fields | {"flag_bits": fields.get("flag_bits", Flag.MARKED_COMPLETE) | Flag.RESUMING}
+        )
+
     def add_refusal(self, **fields):
         defaults = {
             "status": 503,
@@ -220,7 +243,7 @@ class RecordedRun:
             log.add_tokens(self.token_counts.get(machine_id, 0))
             log.add_prompt_tokens(*self.prompt_counts.get(machine_id, (0, 0)))
             log.close()
-        write_history(directory, 0, self.attempts)
+        write_history(directory, 0, self.attempts, self.chains)
 
     def check(self):
         """Write the run, and return its report. The run must be valid."""
@@ -240,12 +263,13 @@ class RecordedRun:
         )
 
 
-def write_history(directory, generator_index, attempts, **progress_fields):
+def write_history(directory, generator_index, attempts, chains=None, **progress_fields):
     history = HistoryWriter(directory.get_history_file(generator_index))
-    for attempt in attempts:
-        history.write(attempt)
+    for index, attempt in enumerate(attempts):
+        history.write(attempt, (chains or {}).get(index, ()))
     history.close()
     counts = {"request_count": len({item.request_key for item in attempts}), "attempt_count": len(attempts)}
+    counts["exchange_count"] = history.exchange_count
     progress = TrafficProgress(**counts | {"is_finished": True} | progress_fields)
     write_json(directory.get_progress_file(generator_index), progress)
 

@@ -89,6 +89,7 @@ class Call:
     attempt_index: int
     body: dict
     writer: asyncio.StreamWriter
+    resume_header: str = ""
 
     @property
     def prompt(self):
@@ -149,8 +150,18 @@ class ScriptedRouter:
                     writer.write(b"HTTP/1.1 %d X\r\n\r\n" % (200 if self.is_ready else 503))
                     return
                 headers = dict(line.split(": ") for line in lines[1:-2])
-                body = json.loads(await reader.readexactly(int(headers["Content-Length"])))
+                content = await reader.readexactly(int(headers["Content-Length"]))
+                body = json.JSONDecoder().raw_decode(content.decode())[0]
                 request_id = headers["Idempotency-Key"]
                 attempt_index = sum(call.request_id == request_id for call in self.calls)
-                self.calls.append(Call(time.time(), request_id, attempt_index, body, writer))
+                self.calls.append(
+                    Call(
+                        time.time(),
+                        request_id,
+                        attempt_index,
+                        body,
+                        writer,
+                        headers.get("Spotmesh-Resume", ""),
+                    )
+                )
                 await self._respond(self.calls[-1])

@@ -7,13 +7,11 @@ from collections import Counter
 
 import pytest
 
-from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
-from spotmesh.sim.records.history import RECORD, AttemptRecord, Flag, Kind, Outcome
-from spotmesh.sim.scenario import write_scenario
-from spotmesh.sim.traffic import arrivals, clients, deferred, exchange, read_progress, run_generator
+from spotmesh.sim.records.history import Flag, Kind, Outcome
+from spotmesh.sim.traffic import arrivals, deferred, exchange, read_progress
 from spotmesh.sim.traffic.judge import judge_response
 from tests.support.data_plane import wait_until
-from tests.support.recorded_run import create_scenario
+from tests.support.played_traffic import get_endings, play_traffic
 from tests.support.scripted_router import (
     FINAL_CHUNK,
     STREAM_HEAD,
@@ -27,42 +25,10 @@ from tests.support.scripted_router import (
 
 
 @pytest.fixture
-def directory(tmp_path):
-    return RunDirectory(tmp_path / "run")
-
-
-@pytest.fixture
 def refusing_url():
     with socket.socket() as reserved:
         reserved.bind(("127.0.0.1", 0))
         yield f"http://127.0.0.1:{reserved.getsockname()[1]}"
-
-
-async def play_traffic(directory, urls, options=None, duration_s=0.5, **traffic):
-    """Send about 15 requests of 6 tokens to the routers of urls, by region, and return the history."""
-    routers = [RouterEndpoint(name=region, url=url, region=region) for region, url in urls.items()]
-    metadata = RunMetadata(
-        start_time=time.time() + 0.2,
-        api_key="k",
-        model="m",
-        routers=routers,
-        generator_hosts=["local"],
-        **options or {},
-    )
-    write_json(directory.metadata_file, metadata)
-    lengths_file = directory.path / "lengths.csv"
-    lengths_file.write_text("ContextTokens,GeneratedTokens\n50,6\n")
-    traffic = {"requests_per_s": [[0, 30]], "lengths": str(lengths_file), "mean_output_tokens": 6} | traffic
-    scenario = create_scenario(duration_s=duration_s, service={"ttft_target_s": 30}, **traffic)
-    write_scenario(scenario, directory.scenario_file)
-    await run_generator(directory, 0)
-    attempts = list(map(AttemptRecord._make, RECORD.iter_unpack(directory.get_history_file(0).read_bytes())))
-    assert len(attempts) == read_progress(directory).attempt_count > 5
-    return attempts
-
-
-def get_endings(attempts):
-    return {(attempt.outcome, attempt.flag_bits, attempt.received_tokens) for attempt in attempts}
 
 
 @pytest.mark.parametrize("reuses_connections", [True, False])
@@ -224,7 +190,7 @@ async def test_token_is_read_before_a_burst_of_answers_is_verified(directory, mo
         verified_counts_at_read.append(verified_count)
         record_body(self, data)
 
-    monkeypatch.setattr(clients, "judge_response", judge_slowly)
+    monkeypatch.setattr("spotmesh.sim.traffic.attempts.judge_response", judge_slowly)
     monkeypatch.setattr(exchange.Exchange, "on_body", record_read)
     async with ScriptedRouter(respond) as router:
         attempts = await play_traffic(directory, {"east": router.url})
@@ -279,7 +245,7 @@ async def test_client_stops_when_no_router_accepts(directory, refusing_url):
 
 
 async def test_silent_router_times_out_and_the_retry_goes_elsewhere(directory, monkeypatch):
-    monkeypatch.setattr(clients, "READ_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(exchange, "READ_TIMEOUT_S", 1.0)
     async with ScriptedRouter(lambda call: asyncio.sleep(0)) as silent, ScriptedRouter() as far:
         attempts = await play_traffic(directory, {"east": silent.url, "north": far.url}, max_retries=1)
     assert {(item.router_index, item.outcome) for item in attempts} == {
@@ -315,7 +281,7 @@ async def test_hang_up_in_merged_or_withheld_tokens_is_not_scored_or_retried(dir
 
 
 async def test_slow_reader_pauses_without_timing_out(directory, monkeypatch):
-    monkeypatch.setattr(clients, "READ_TIMEOUT_S", 1.5)
+    monkeypatch.setattr(exchange, "READ_TIMEOUT_S", 1.5)
     monkeypatch.setattr(exchange, "SLOW_READER_PAUSE_S", 2.0)
     async with ScriptedRouter(lambda call: call.stream_answer(token_interval_s=0.05)) as router:
         attempts = await play_traffic(directory, {"east": router.url}, slow_reader_share=1)

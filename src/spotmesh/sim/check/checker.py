@@ -1,14 +1,16 @@
 """Runs every check and score over one run, with one engine log or history in memory at a time."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 
 from spotmesh.config.base import ConfigError
 from spotmesh.sim.check.capacity import CapacityScores
+from spotmesh.sim.check.chain_promises import ChainPromises
 from spotmesh.sim.check.exposure import FaultIndex
-from spotmesh.sim.check.fleet import Machine, build_machines, read_engine_logs
+from spotmesh.sim.check.fault_scores import FaultScores
+from spotmesh.sim.check.fleet import EngineLog, Machine, build_machines, read_engine_logs
 from spotmesh.sim.check.fleet_scores import score_cost, score_launches, score_shortage
 from spotmesh.sim.check.floor_promise import check_replica_floor
 from spotmesh.sim.check.histories import read_histories
@@ -46,17 +48,20 @@ def check_run(directories: Sequence[Path], *, draws_timeline: bool = True) -> Re
 
 def _build_report(run: Run, machines: list[Machine]) -> Report:
     violations = Violations()
-    fault_index = FaultIndex(run, machines)
-    fields = _scan_engine_logs(run, machines, fault_index)
+    fault_index, fault_scores = FaultIndex(run, machines), FaultScores(run)
+    fields = _scan_engine_logs(run, machines, [fault_index.add_engine_log, fault_scores.add_engine_log])
+    chain_promises = ChainPromises(run, violations)
     scores, stream_promises = RequestScores(run), StreamPromises(run, violations)
     capacity = CapacityScores(run, machines)
     for history in read_histories(run):
-        exposure = fault_index.find_exposure(history.attempts)
-        scores.add_history(history, exposure)
+        exposure = fault_index.find_exposure(history.attempts, history.exchanges)
+        fault_scores.add_history(history, exposure, *scores.add_history(history, exposure))
+        chain_promises.add_history(history, exposure)
         stream_promises.add_history(history, exposure)
         capacity.add_history(history)
     load = compute_offered_load(run.scenario)
     fields |= scores.finish(capacity) | capacity.finish() | stream_promises.finish()
+    fields |= chain_promises.finish() | fault_scores.finish()
     fields |= check_replica_floor(run, machines, violations) | check_no_untracked(run, machines, violations)
     check_no_double_launch(machines, violations)
     fields |= score_cost(run, machines, load, scores.served_stream_s)
@@ -81,11 +86,14 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
     )
 
 
-def _scan_engine_logs(run: Run, machines: list[Machine], fault_index: FaultIndex) -> ReportFields:
+def _scan_engine_logs(
+    run: Run, machines: list[Machine], readers: Sequence[Callable[[EngineLog], None]]
+) -> ReportFields:
     token_count = prompt_tokens = cached_tokens = crash_count = health_failure_count = kv_wait_count = 0
     max_wait_s = 0.0
     for log in read_engine_logs(run, machines):
-        fault_index.add_engine_log(log)
+        for read_log in readers:
+            read_log(log)
         token_count += log.token_count
         prompt_tokens += log.prompt_tokens
         cached_tokens += log.cached_tokens

@@ -7,6 +7,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from spotmesh.sim.check.fleet import EngineLog, FaultKind, Machine
 from spotmesh.sim.check.run import RecordArray, Run
+from spotmesh.sim.records import FaultRecord
 from spotmesh.sim.records.engine_log import EngineEvent
 from spotmesh.sim.scenario import resolve_targets
 
@@ -29,6 +30,10 @@ class Exposure:
 
     is_router_down: Mask
     """Its router, or a worker of it, was killed, paused or lost with its region."""
+    is_router_affected: Mask
+    """Its router had any fault. Like is_router_down, this covers every router of a chain of exchanges."""
+    is_exchange_affected: Mask
+    """Like is_router_affected, with one entry per exchange."""
     is_fault_affected: Mask
     by_replica_fault: dict[FaultKind, Mask]
     """By its first fault: a stream that was handed over does not also count when that replica dies."""
@@ -36,6 +41,15 @@ class Exposure:
     """From its replica's fault until another engine continued it. Infinite if none did."""
     is_call_regenerated: Mask
     """It was resumed after an engine had begun its tool call."""
+
+
+def list_faulted_routers(run: Run, fault: FaultRecord) -> list[int]:
+    regions = {region for region, _ in resolve_targets(run.scenario, fault.targets)}
+    return [
+        index
+        for index, router in enumerate(run.metadata.routers)
+        if (fault.role == "router" and router.name in fault.names) or router.region in regions
+    ]
 
 
 class FaultIndex:
@@ -76,12 +90,22 @@ class FaultIndex:
             add_records(is_start, FAULT_KINDS.index(fault.kind), fault.start_s)
         add_records(is_cancel & (records.time >= machine.notice_s), FAULT_KINDS.index("handover"))
 
-    def find_exposure(self, attempts: RecordArray) -> Exposure:
+    def find_exposure(self, attempts: RecordArray, exchanges: RecordArray) -> Exposure:
         sent_s = attempts.due_s + attempts.send_s
         start_s = sent_s - CLOCK_TOLERANCE_S
         end_s = attempts.due_s + attempts.end_s + CLOCK_TOLERANCE_S
         # A router that has continued owes every new attempt its timing, so no tolerance follows its fault.
         is_router_down, is_router_affected = self._find_router_faults(attempts, sent_s, end_s)
+        due_s = attempts.due_s[exchanges.attempt_index]
+        is_exchange_down, is_exchange_affected = self._find_router_faults(
+            exchanges, due_s + exchanges.send_s, due_s + exchanges.end_s + CLOCK_TOLERANCE_S
+        )
+        for by_attempt, by_exchange in (
+            (is_router_down, is_exchange_down),
+            (is_router_affected, is_exchange_affected),
+        ):
+            by_attempt[exchanges.attempt_index] = False
+            by_attempt[exchanges.attempt_index[by_exchange]] = True
         indexes, kinds, times_s = self._match_visits(attempts, start_s, end_s)
         first_times_s = np.full((_CALL + 1, len(attempts)), np.inf)
         np.minimum.at(first_times_s, (kinds, indexes), times_s)
@@ -96,6 +120,8 @@ class FaultIndex:
         is_call_regenerated[indexes[times_s > first_times_s[_CALL, indexes]]] = True
         return Exposure(
             is_router_down,
+            is_router_affected,
+            is_exchange_affected,
             is_router_affected | np.isfinite(fault_times_s),
             dict(
                 zip(
@@ -112,13 +138,7 @@ class FaultIndex:
         """Return whether each attempt's router was down during it, and whether it had any fault."""
         is_down, is_affected = np.zeros((2, len(attempts)), bool)
         for fault in self._run.faults:
-            regions = {region for region, _ in resolve_targets(self._run.scenario, fault.targets)}
-            router_indexes = [
-                index
-                for index, router in enumerate(self._run.metadata.routers)
-                if (fault.role == "router" and router.name in fault.names) or router.region in regions
-            ]
-            if router_indexes:
+            if router_indexes := list_faulted_routers(self._run, fault):
                 overlaps = (fault.time <= end_s) & (start_s <= fault.end_time)
                 overlaps &= np.isin(attempts.router_index, router_indexes)
                 is_affected |= overlaps

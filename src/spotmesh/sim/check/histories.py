@@ -8,10 +8,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotmesh.sim.check.exposure import Mask
+from spotmesh.sim.check.report import MAX_EXAMPLES
 from spotmesh.sim.check.run import RecordArray, Run, parse_binary_records
 from spotmesh.sim.records import RecordError, RunDirectory, read_json
 from spotmesh.sim.records.files import read_bytes
-from spotmesh.sim.records.history import RECORD, RECORD_FIELDS, Flag, Outcome, TrafficProgress
+from spotmesh.sim.records.history import (
+    EXCHANGE_FIELDS,
+    RECORD,
+    RECORD_FIELDS,
+    AttemptRecord,
+    Flag,
+    Outcome,
+    TrafficProgress,
+    get_exchanges_file,
+)
 
 REFUSAL_STATUSES = (429, 503)
 MAX_STALLED_SHARE = 0.05
@@ -20,6 +30,8 @@ MAX_STALLED_SHARE = 0.05
 @dataclass(frozen=True)
 class History:
     attempts: RecordArray
+    exchanges: RecordArray
+    """Of the attempts that reconnected, in the order of the attempts and then of time."""
     request_keys: NDArray[np.uint64]
     """Sorted, each once."""
     request_indexes: NDArray[np.intp]
@@ -49,6 +61,10 @@ class History:
     def has_outcome(self, *outcomes: Outcome) -> Mask:
         return np.isin(self.attempts.outcome, outcomes)
 
+    def has_exchange(self, mask: Mask) -> Mask:
+        """Return whether each attempt has one of the exchanges in mask."""
+        return np.bincount(self.exchanges.attempt_index[mask], minlength=len(self.attempts)) > 0
+
     def count_by_request(self, mask: Mask) -> NDArray[np.intp]:
         return np.bincount(self.request_indexes[mask], minlength=len(self.request_keys))
 
@@ -62,6 +78,23 @@ class History:
     def choose_first_attempts(self, mask: Mask) -> NDArray[np.int64]:
         """Return, for each request, the index of its first attempt in mask, or of another if none is."""
         return self.choose_attempts(mask * np.arange(len(mask), 0, -1))
+
+
+def describe_attempts(run: Run, history: History, mask: Mask) -> list[str]:
+    rows = history.attempts[np.flatnonzero(mask)[:MAX_EXAMPLES]].tolist()
+    return [
+        f"request {attempt.request_key:016x}, sent at {attempt.due_s + attempt.send_s:.3f} s to "
+        f"{run.metadata.routers[attempt.router_index].name}: status {attempt.status}, "
+        f"{Outcome(attempt.outcome).name.lower()} after {attempt.end_s - attempt.send_s:.3f} s, "
+        f"{attempt.received_tokens} of {attempt.output_tokens} tokens"
+        + (_describe_tokens(attempt) if attempt.received_tokens else "")
+        for attempt in map(AttemptRecord._make, rows)
+    ]
+
+
+def _describe_tokens(attempt: AttemptRecord) -> str:
+    first_content_s = attempt.first_content_s - attempt.send_s
+    return f", first after {first_content_s:.3f} s, longest gap {attempt.max_gap_s:.3f} s"
 
 
 def read_histories(run: Run) -> Iterator[History]:
@@ -85,12 +118,17 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
     path = directory.get_history_file(index)
     data = read_bytes(path)
     attempts = parse_binary_records(data, RECORD_FIELDS)
+    exchanges_file = get_exchanges_file(path)
+    exchanges = parse_binary_records(
+        read_bytes(exchanges_file) if exchanges_file.exists() else b"", EXCHANGE_FIELDS
+    )
+    exchanges = exchanges[exchanges.attempt_index < len(attempts)]
     request_keys, request_indexes = np.unique(attempts.request_key, return_inverse=True)
     try:
         progress = read_json(directory.get_progress_file(index), TrafficProgress)
     except RecordError as error:
         run.problems.append(str(error))
-        return History(attempts, request_keys, request_indexes, 0.0)
+        return History(attempts, exchanges, request_keys, request_indexes, 0.0)
     if not progress.is_finished:
         run.problems.append(f"generator {index} did not finish")
     elif (len(data), len(request_keys)) != (progress.attempt_count * RECORD.size, progress.request_count):
@@ -98,6 +136,8 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
             f"{path} has {len(data) / RECORD.size:g} attempts of {len(request_keys)} requests; "
             f"the generator made {progress.attempt_count} of {progress.request_count}"
         )
+    elif len(exchanges) != progress.exchange_count:
+        run.problems.append(f"{exchanges_file} has {len(exchanges)} of {progress.exchange_count} exchanges")
     if progress.stalled_s > MAX_STALLED_SHARE * run.scenario.duration_s:
         run.problems.append(
             f"generator {index} was overloaded: its loop stalled for {progress.stalled_s:.1f} s"
@@ -106,4 +146,4 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
         run.problems.append(
             f"generator {index} lacked descriptors, ports or memory {progress.local_error_count} times"
         )
-    return History(attempts, request_keys, request_indexes, progress.cpu_s)
+    return History(attempts, exchanges, request_keys, request_indexes, progress.cpu_s)

@@ -96,6 +96,17 @@ class RouterFigures(msgspec.Struct):
     long_gap_share: float | None
 
 
+class LostRouter(msgspec.Struct):
+    """A router that was killed, paused or lost with its region."""
+
+    name: str
+    at_s: float
+    bad_requests: int
+    """That had an attempt at it meanwhile."""
+    arrivals_s: float | None
+    """bad_requests, in seconds of its arrivals just before the fault."""
+
+
 class ResourceTrend(msgspec.Struct):
     """The largest value among a role's processes, in the run's second and last quarters, and overall."""
 
@@ -130,6 +141,18 @@ class Report(msgspec.Struct, kw_only=True):
     """Leaves out the cause `regenerated_call`: right and complete, but with a late end."""
     regenerated_calls: int
     """Attempts that were resumed after an engine had begun their tool call, late or not."""
+    unavoidable_late_calls: int = 0
+    """Scored requests whose call could neither end before its replica's death nor start again in time."""
+    failed_streams: dict[str, int] = {}
+    """Attempts that had content and then failed, by cause, in the whole run."""
+    settled_bad_requests: int = 0
+    """Bad requests that were due over 10 s after an event's start, with a deadline before the next event."""
+    lost_routers: list[LostRouter] = []
+    reconnected_attempts: int = 0
+    reconnected_without_fault: int = 0
+    """No injected fault explains why the client left its router."""
+    reconnect_gap_s: Distribution = msgspec.field(default_factory=lambda: Distribution(0))
+    """The longest gap of each stream that completed after a reconnect."""
     incomplete_requests: int
     """Scored requests that had no complete response after all their retries."""
     refused_with_room_per_million: float | None

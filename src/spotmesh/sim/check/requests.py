@@ -71,7 +71,8 @@ class RequestScores:
         self.served_stream_s = 0.0
         """The rated duration of all right, complete responses, flex included."""
 
-    def add_history(self, history: History, exposure: Exposure) -> None:
+    def add_history(self, history: History, exposure: Exposure) -> tuple[Mask, Mask]:
+        """Return whether each request counts in bad_per_million, and whether it counts as bad."""
         attempts = history.attempts
         is_own = ~history.has_flag(Flag.DUPLICATE)
         is_complete = history.has_outcome(Outcome.COMPLETE)
@@ -101,6 +102,8 @@ class RequestScores:
         self.good_streams += self._compute_occupancy(last.compress(is_scored & (causes == _GOOD)))
         self.hang_up_streams += self._compute_occupancy(last[~is_scored & (last.received_tokens > 0)])
         self._add_served(last.compress(scores["is_complete"] & (causes != CAUSES.index("wrong"))))
+        is_counted = is_scored & ~is_flex & (last.due_s >= self._run.scenario.score_from_s)
+        return is_counted, is_counted & (causes != _GOOD)
 
     def finish(self, capacity: CapacityScores) -> ReportFields:
         lag_s = summarize_values(np.concatenate(self._lags_s))
@@ -161,7 +164,9 @@ class RequestScores:
         )
         is_wrong = history.count_by_request(history.has_flag(Flag.MARKED_COMPLETE)) > 1
         is_wrong |= history.has_flag(WRONG_FLAGS)[last_indexes]
-        is_cut = np.isin(first.outcome, [Outcome.ERROR_EVENT, Outcome.BROKEN, Outcome.CLEAN_END])
+        is_cut = np.isin(
+            first.outcome, [Outcome.ERROR_EVENT, Outcome.BROKEN, Outcome.CLEAN_END, Outcome.RECONNECT_FAILED]
+        )
         is_replica_affected = np.any([*exposure.by_replica_fault.values()], axis=0)[first_indexes]
         conditions = {
             "wrong": is_wrong,

@@ -6,9 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotmesh.sim.check.exposure import FAULT_KINDS, Exposure, Mask
-from spotmesh.sim.check.histories import History
+from spotmesh.sim.check.histories import History, describe_attempts
 from spotmesh.sim.check.report import (
-    MAX_EXAMPLES,
     ReportFields,
     RouterFigures,
     Violations,
@@ -16,7 +15,7 @@ from spotmesh.sim.check.report import (
     summarize_values,
 )
 from spotmesh.sim.check.run import Run
-from spotmesh.sim.records.history import AttemptRecord, Flag, Outcome
+from spotmesh.sim.records.history import Flag, Outcome
 
 MAX_REFUSAL_S = 0.2
 MAX_TOKEN_GAP_S = 0.25
@@ -99,6 +98,9 @@ class StreamPromises:
 
     def _check_explicit_error(self, history: History, exposure: Exposure) -> None:
         is_started = history.attempts.status == 200
+        # A transport leaves a silent router so soon that a throttle or a partition can cause it.
+        has_left = history.has_flag(Flag.RESUMING) & history.has_outcome(Outcome.TIMEOUT)
+        is_explained = exposure.is_router_down | (has_left & exposure.is_router_affected)
         self._add(
             history,
             is_started & history.has_outcome(Outcome.CLEAN_END, Outcome.MALFORMED),
@@ -107,7 +109,7 @@ class StreamPromises:
         )
         self._add(
             history,
-            is_started & history.has_outcome(Outcome.BROKEN, Outcome.TIMEOUT) & ~exposure.is_router_down,
+            is_started & history.has_outcome(Outcome.BROKEN, Outcome.TIMEOUT) & ~is_explained,
             "explicit_error",
             "a stream broke or timed out without an error event, though its router was running",
         )
@@ -157,7 +159,7 @@ class StreamPromises:
         has_long_gap = is_unaffected & (gaps_s > MAX_TOKEN_GAP_S)
         self._count_by_router("gaps", history, is_unaffected)
         self._count_by_router("long_gaps", history, has_long_gap)
-        self._long_gap_examples += self._describe_attempts(history, has_long_gap)
+        self._long_gap_examples += describe_attempts(self._run, history, has_long_gap)
         for kind, has_fault in exposure.by_replica_fault.items():
             is_resumed = has_fault & np.isfinite(exposure.resume_delay_s)
             self._samples[f"{kind} delay"].append(exposure.resume_delay_s[is_resumed].astype(np.float32))
@@ -165,21 +167,5 @@ class StreamPromises:
             self._samples[kind].append(gaps_s[is_measured & is_resumed & ~exposure.is_call_regenerated])
 
     def _add(self, history: History, mask: Mask, promise: str, clause: str) -> None:
-        examples = self._describe_attempts(history, mask)
+        examples = describe_attempts(self._run, history, mask)
         self._violations.add(promise, clause, examples, int(np.count_nonzero(mask)))
-
-    def _describe_attempts(self, history: History, mask: Mask) -> list[str]:
-        rows = history.attempts[np.flatnonzero(mask)[:MAX_EXAMPLES]].tolist()
-        return [
-            f"request {attempt.request_key:016x}, sent at {attempt.due_s + attempt.send_s:.3f} s to "
-            f"{self._run.metadata.routers[attempt.router_index].name}: status {attempt.status}, "
-            f"{Outcome(attempt.outcome).name.lower()} after {attempt.end_s - attempt.send_s:.3f} s, "
-            f"{attempt.received_tokens} of {attempt.output_tokens} tokens"
-            + (_describe_tokens(attempt) if attempt.received_tokens else "")
-            for attempt in map(AttemptRecord._make, rows)
-        ]
-
-
-def _describe_tokens(attempt: AttemptRecord) -> str:
-    first_content_s = attempt.first_content_s - attempt.send_s
-    return f", first after {first_content_s:.3f} s, longest gap {attempt.max_gap_s:.3f} s"

@@ -84,6 +84,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         "time to refusal": report.refusal_s,
         **{f"resume gap, {kind}": gaps for kind, gaps in report.resume_gap_s.items()},
         **{f"resume delay, {kind}": delays for kind, delays in report.resume_delay_s.items()},
+        "reconnect gap": report.reconnect_gap_s,
         "notice to launch": report.replacement_launch_s,
         "schedule lag": report.schedule_lag_s,
     }
@@ -98,7 +99,22 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         figures.append(("flex requests", _format_group(report.flex.requests, report.flex.bad_by_cause)))
     if report.regenerated_calls:
         others = _format(report.bad_without_regenerated_calls_per_million, ",.1f")
-        figures.append(("regenerated calls", f"{report.regenerated_calls:,}; other bad per million {others}"))
+        unavoidable_count = report.unavoidable_late_calls
+        late_count = report.bad_by_cause.get("regenerated_call", 0)
+        text = f"{report.regenerated_calls:,}, {late_count:,} late ({unavoidable_count:,} unavoidable)"
+        figures.append(("regenerated calls", f"{text}; other bad per million {others}"))
+    if report.failed_streams:
+        figures.append(("failed streams", _format_counts(report.failed_streams)))
+    if report.reconnected_attempts:
+        text = (
+            f"{report.reconnected_attempts:,} attempts, {report.reconnected_without_fault:,} without a fault"
+        )
+        figures.append(("reconnects", text))
+    for router in report.lost_routers[:MAX_EPISODES]:
+        cost = f"{router.bad_requests:,} bad, or {_format(router.arrivals_s, '.1f')} s of its arrivals"
+        figures.append(("lost router", f"{router.name} at {router.at_s:g} s: {cost}"))
+    if report.lost_routers:
+        figures.append(("between events", f"{report.settled_bad_requests:,} bad"))
     if report.cached_token_share:
         scored_share = _format(report.reported_cached_token_share, ".1%")
         figures.append(
@@ -124,8 +140,12 @@ def _list_episodes(report: Report) -> list[tuple[str, str]]:
 
 
 def _format_group(request_count: int, bad_by_cause: dict[str, int]) -> str:
-    causes = ", ".join(f"{cause} {count:,}" for cause, count in bad_by_cause.items())
+    causes = _format_counts(bad_by_cause)
     return f"{request_count:,} scored, {sum(bad_by_cause.values()):,} bad" + (causes and f" ({causes})")
+
+
+def _format_counts(counts: dict[str, int]) -> str:
+    return ", ".join(f"{name} {count:,}" for name, count in counts.items())
 
 
 def _format(value: float | None, format_spec: str = ".3f") -> str:

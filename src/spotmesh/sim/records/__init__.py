@@ -13,7 +13,7 @@
 | unanswered.jsonl          | network   | UnansweredRequest                      |
 | markets/REGION.jsonl      | market    | AuditEvent                             |
 | engines/MACHINE.PID.bin   | engine    | spotmesh.sim.records.engine_log        |
-| clients/INDEX.bin, .json  | generator | spotmesh.sim.records.history           |
+| clients/INDEX.*           | generator | spotmesh.sim.records.history           |
 """
 
 from spotmesh.sim.records.files import (

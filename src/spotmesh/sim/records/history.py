@@ -1,10 +1,12 @@
 """One generator's history: a fixed-width record per attempt, in the order in which attempts were judged.
 
 All attempts of a request ID, its duplicate included, are in one file. A retry follows its predecessor.
+An attempt that reconnected also has a record for each of its exchanges, in a second file.
 """
 
 import enum
 import struct
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,6 +26,8 @@ class Outcome(enum.IntEnum):
     CONNECT_FAILED = 8
     MALFORMED = 9
     """The bytes were not HTTP, or not events of the endpoint."""
+    RECONNECT_FAILED = 10
+    """A resuming client's transport gave up on a stream, and raised an error."""
 
 
 class Kind(enum.IntEnum):
@@ -47,6 +51,7 @@ class Flag(enum.IntEnum):
     WRONG_LABELS = 64
     """The role, the finish_reason, or a tool call's index, ID, type or name."""
     FLEX = 128
+    RESUMING = 256
 
 
 WRONG_FLAGS = Flag.WRONG_TEXT | Flag.WRONG_USAGE | Flag.WRONG_LABELS
@@ -79,9 +84,33 @@ class AttemptRecord(NamedTuple):
     """As the response's usage says."""
 
 
-_FIELD_CODES = "QdfffffIIIIIHHBBBI"
+_FIELD_CODES = "QdfffffIIIIIHHBHBI"
 RECORD = struct.Struct("<" + _FIELD_CODES)
 RECORD_FIELDS = [(name, "<" + code) for name, code in zip(AttemptRecord._fields, _FIELD_CODES, strict=True)]
+
+
+class ExchangeRecord(NamedTuple):
+    attempt_index: int
+    """In the history."""
+    send_s: float
+    """Like end_s, it counts from the attempt's due_s."""
+    end_s: float
+    cursor_key: int
+    """A checksum of the cursor at which the exchange ended."""
+    router_index: int
+    status: int
+    has_marker_bytes: bool
+
+
+_EXCHANGE_CODES = "IffIHH?"
+EXCHANGE_RECORD = struct.Struct("<" + _EXCHANGE_CODES)
+EXCHANGE_FIELDS = [
+    (name, "<" + code) for name, code in zip(ExchangeRecord._fields, _EXCHANGE_CODES, strict=True)
+]
+
+
+def get_exchanges_file(history_file: Path) -> Path:
+    return history_file.with_suffix(".exchanges")
 
 
 class TrafficProgress(Record, frozen=True, kw_only=True):
@@ -90,6 +119,7 @@ class TrafficProgress(Record, frozen=True, kw_only=True):
     request_count: int = 0
     attempt_count: int = 0
     """Attempts in the history."""
+    exchange_count: int = 0
     good_count: int = 0
     """Like bad_count, without flex requests."""
     bad_count: int = 0
@@ -106,14 +136,24 @@ class HistoryWriter:
     def __init__(self, path: Path) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._file = path.open("wb")
+        self._exchanges_file = get_exchanges_file(path).open("wb")
         self.record_count = 0
+        self.exchange_count = 0
 
-    def write(self, record: AttemptRecord) -> None:
+    def write(self, record: AttemptRecord, exchanges: Sequence[ExchangeRecord] = ()) -> None:
+        """exchanges is empty unless the attempt reconnected."""
+        for exchange in exchanges:
+            self._exchanges_file.write(
+                EXCHANGE_RECORD.pack(*exchange._replace(attempt_index=self.record_count))
+            )
+        self.exchange_count += len(exchanges)
         self._file.write(RECORD.pack(*record))
         self.record_count += 1
 
     def flush(self) -> None:
         self._file.flush()
+        self._exchanges_file.flush()
 
     def close(self) -> None:
         self._file.close()
+        self._exchanges_file.close()

@@ -156,6 +156,7 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
     duplicate_share: Share = 0.0
     disconnect_share: Share = 0.0
     slow_reader_share: Share = 0.0
+    resuming_share: Share = 0.0
 
     def __post_init__(self) -> None:
         curves = {f"origins.{name}": curve for name, curve in self.get_origin_curves().items()}

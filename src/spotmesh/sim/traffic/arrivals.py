@@ -55,6 +55,8 @@ class Arrival(NamedTuple):
     """The client hangs up after this many tokens. 0: never."""
     pause_tokens: int
     """The client stops reading for a while after this many tokens. 0: never."""
+    resumes: bool = False
+    """The client has the shipped transport."""
 
 
 class _Slice(NamedTuple):
@@ -151,6 +153,7 @@ class ArrivalSchedule:
             np.where(duplicate < traffic.duplicate_share, delay * MAX_DUPLICATE_DELAY_S, -1.0),
             position_tokens * hangs_up,
             position_tokens * (~hangs_up & (manner >= 1 - traffic.slow_reader_share)),
+            draw_for_users(own.users, 2) < traffic.resuming_share,
         )
         return list(map(Arrival._make, zip(*(column.tolist() for column in columns), strict=True)))
 

@@ -1,54 +1,36 @@
 """The clients of one generator: attempts, retries, failover, duplicates and timeouts."""
 
 import asyncio
-import math
 import random
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from ipaddress import IPv4Address
 from time import monotonic
 
+from spotmesh.client.call import Exchange as ExchangePlan
 from spotmesh.sim.records import RouterEndpoint, RunMetadata
-from spotmesh.sim.records.engine_log import compute_request_key
-from spotmesh.sim.records.history import WRONG_FLAGS, AttemptRecord, Flag, HistoryWriter, Outcome
+from spotmesh.sim.records.history import (
+    WRONG_FLAGS,
+    ExchangeRecord,
+    Flag,
+    HistoryWriter,
+    Outcome,
+)
 from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.traffic.arrivals import Arrival
+from spotmesh.sim.traffic.attempts import Attempt, Request, create_attempt_record
 from spotmesh.sim.traffic.deadlines import check_deadlines
 from spotmesh.sim.traffic.deferred import DeferredQueue
 from spotmesh.sim.traffic.exchange import Exchange
-from spotmesh.sim.traffic.judge import ExpectedAnswer, judge_response
 from spotmesh.sim.traffic.pacer import Pacer
 from spotmesh.sim.traffic.pool import ConnectionPool
 from spotmesh.sim.traffic.requests import RequestEncoder, create_request_id
-from spotmesh.sim.traffic.retries import compute_retry_delay, parse_retry_after
+from spotmesh.sim.traffic.resumption import ResumingClient, has_end_comment
+from spotmesh.sim.traffic.retries import compute_retry_delay
 from spotmesh.sim.traffic.routing import RouterSelector
 
-READ_TIMEOUT_S = 10.0
 FIRST_SOURCE_ADDRESS = IPv4Address("127.255.0.1")
 _ROUTER_FAILURES = (Outcome.BROKEN, Outcome.TIMEOUT, Outcome.CONNECT_FAILED)
-
-
-@dataclass(slots=True)
-class _Request:
-    arrival: Arrival
-    request_id: str
-    answer: ExpectedAnswer
-    open_count: int
-    """The chain of retries and the duplicate, while they have not ended."""
-    retry_count: int = 0
-    marked_count: int = 0
-    has_good_response: bool = False
-    failed_routers: list[int] = field(default_factory=list)
-
-
-@dataclass(slots=True)
-class _Attempt:
-    request: _Request
-    router_index: int
-    is_duplicate: bool
-    send_time: float
-    round_trip_s: float
 
 
 def _select_source_address(metadata: RunMetadata, router: RouterEndpoint, generator_index: int) -> str:
@@ -101,14 +83,21 @@ class Clients:
         return len(self._exchanges)
 
     @property
+    def is_idle(self) -> bool:
+        """A cancellation's exchange outlasts its request."""
+        return not (self.open_request_count or self._exchanges)
+
+    @property
     def local_error_count(self) -> int:
         return sum(pool.local_error_count for pool in self._pools)
 
     def expire_timeouts(self) -> None:
         """Call several times a second: one scan is far cheaper than a timer reset on each read."""
-        oldest_time = monotonic() - READ_TIMEOUT_S
-        for exchange in [exchange for exchange in self._exchanges if exchange.last_read_time < oldest_time]:
+        now = monotonic()
+        for exchange in [item for item in self._exchanges if now - item.last_read_time > item.timeout_s]:
             exchange.end(Outcome.TIMEOUT)
+
+    def close_idle_connections(self) -> None:
         for pool in self._pools:
             pool.close_idle()
 
@@ -123,123 +112,154 @@ class Clients:
 
     def _start_request(self, arrival: Arrival) -> None:
         has_duplicate = arrival.duplicate_delay_s >= 0
-        request = _Request(
+        request = Request(
             arrival,
             create_request_id(self._metadata.start_time + arrival.due_s, arrival.seed),
             self._encoder.create_expected_answer(arrival),
+            due_time=self._zero_time + arrival.due_s,
             open_count=1 + has_duplicate,
         )
         self.request_count += 1
         self.open_request_count += 1
-        due_time = self._zero_time + arrival.due_s
         self._start_attempt(request, arrival.router_index, False)
         if has_duplicate:
             router_index = random.Random(arrival.seed).randrange(len(self._pools))
-            self._schedule_attempt(request, router_index, due_time + arrival.duplicate_delay_s, True)
+            self._schedule_attempt(request, router_index, request.due_time + arrival.duplicate_delay_s, True)
 
-    def _schedule_attempt(
-        self, request: _Request, router_index: int, time: float, is_duplicate: bool
-    ) -> None:
+    def _schedule_attempt(self, request: Request, router_index: int, time: float, is_duplicate: bool) -> None:
         self._loop.call_later(
             max(0.0, time - monotonic()), self._start_attempt, request, router_index, is_duplicate
         )
 
-    def _start_attempt(self, request: _Request, router_index: int, is_duplicate: bool) -> None:
+    def _start_attempt(self, request: Request, router_index: int, is_duplicate: bool) -> None:
         if self._is_closed:
+            return
+        body = self._encoder.encode_body(request.arrival, request.answer.prompt)
+        if request.arrival.resumes:
+            self._plan_exchange(ResumingClient(self._routers, request, body, router_index, is_duplicate))
             return
         if not is_duplicate:
             router_index = self._routers.choose_router(request.arrival, router_index, request.failed_routers)
-        arrival, pool, now = request.arrival, self._pools[router_index], monotonic()
-        round_trip_s = self._routers.get_round_trip_s(arrival.geography, router_index)
-        attempt = _Attempt(request, router_index, is_duplicate, now, round_trip_s)
+        attempt = self._create_attempt(request, router_index, is_duplicate)
+        exchange = self._create_exchange(request, router_index, body, "", partial(self._end_attempt, attempt))
+        if not self._metadata.is_streaming:
+            exchange.last_read_time += request.arrival.output_tokens / self._scenario.replica.tokens_per_s
+        self._send_exchange(request, router_index, exchange)
+
+    def _create_attempt(self, request: Request, router_index: int, is_duplicate: bool) -> Attempt:
+        round_trip_s = self._routers.get_round_trip_s(request.arrival.geography, router_index)
+        return Attempt(request, router_index, is_duplicate, monotonic(), round_trip_s)
+
+    def _create_exchange(
+        self,
+        request: Request,
+        router_index: int,
+        body: bytes,
+        resume_header: str,
+        on_end: Callable[[Exchange], None],
+    ) -> Exchange:
+        arrival, pool = request.arrival, self._pools[router_index]
+
+        def release_exchange(exchange: Exchange) -> None:
+            self._exchanges.remove(exchange)
+            pool.release(exchange)
+            on_end(exchange)
+
         # A router may withhold a tool call, so a position inside one is reached by time.
         visible_count = max(1, request.answer.visible_token_count)
         withheld_count = max(0, arrival.hang_up_tokens + arrival.pause_tokens - visible_count)
-        exchange = Exchange(
-            self._encoder.encode_request(pool.authority, request.request_id, arrival, request.answer.prompt),
-            partial(self._end_attempt, attempt),
+        return Exchange(
+            self._encoder.encode_request(pool.authority, request, body, resume_header),
+            release_exchange,
             self.pacer,
             hang_up_tokens=min(arrival.hang_up_tokens, visible_count),
             pause_tokens=min(arrival.pause_tokens, visible_count),
             trigger_delay_s=withheld_count / self._scenario.replica.tokens_per_s,
         )
-        if not self._metadata.is_streaming:
-            exchange.last_read_time += arrival.output_tokens / self._scenario.replica.tokens_per_s
+
+    def _send_exchange(self, request: Request, router_index: int, exchange: Exchange) -> None:
         self._exchanges.add(exchange)
+        round_trip_s = self._routers.get_round_trip_s(request.arrival.geography, router_index)
         if round_trip_s and self._metadata.has_emulated_delays:
             # Delaying the request by both directions gives the same times on the client's clock.
-            self._loop.call_later(round_trip_s, pool.send, exchange)
+            self._loop.call_later(round_trip_s, self._pools[router_index].send, exchange)
         else:
-            pool.send(exchange)
+            self._pools[router_index].send(exchange)
 
-    def _end_attempt(self, attempt: _Attempt, exchange: Exchange) -> None:
-        self._exchanges.remove(exchange)
-        self._pools[attempt.router_index].release(exchange)
+    def _end_attempt(self, attempt: Attempt, exchange: Exchange) -> None:
         if exchange.status == 200 and exchange.ending == Outcome.CLEAN_END:
-            self._unverified_answers.add_callback(partial(self._record_attempt, attempt, exchange))
+            self._unverified_answers.add_callback(partial(self._finish_attempt, attempt, exchange))
         else:
             # Deferring a failure would delay its retry.
-            self._record_attempt(attempt, exchange)
+            self._finish_attempt(attempt, exchange)
 
-    def _record_attempt(self, attempt: _Attempt, exchange: Exchange) -> None:
-        record = self._create_record(attempt, exchange)
-        self._history.write(record)
+    def _plan_exchange(self, client: ResumingClient) -> None:
+        plan = client.plan_exchange(monotonic())
+        if plan.delay_s:
+            self._loop.call_later(plan.delay_s, self._start_exchange, client, plan)
+        else:
+            self._start_exchange(client, plan)
+
+    def _start_exchange(self, client: ResumingClient, plan: ExchangePlan) -> None:
+        if self._is_closed:
+            return
+        request, router_index = client.request, client.router_index
+        client.attempt = client.attempt or self._create_attempt(request, router_index, client.is_duplicate)
+        on_end = partial(self._end_exchange, client, monotonic())
+        exchange = self._create_exchange(request, router_index, plan.body, plan.resume_header, on_end)
+        exchange.timeout_s = plan.read_timeout_s
+        exchange.last_read_time += plan.head_timeout_s - plan.read_timeout_s
+        if client.last_exchange:
+            exchange.continue_from(client.last_exchange)
+        self._send_exchange(request, router_index, exchange)
+
+    def _end_exchange(self, client: ResumingClient, send_time: float, exchange: Exchange) -> None:
+        if has_end_comment(exchange):
+            self._unverified_answers.add_callback(partial(self._continue_call, client, send_time, exchange))
+        else:
+            self._continue_call(client, send_time, exchange)
+
+    def _continue_call(self, client: ResumingClient, send_time: float, exchange: Exchange) -> None:
+        assert client.attempt is not None
+        has_next = client.end_exchange(exchange, send_time)
+        if exchange.ending == Outcome.HANG_UP and client.has_cursor and not self._is_closed:
+            request, router_index, header = client.request, client.router_index, client.format_cancel_header()
+            cancellation = self._create_exchange(request, router_index, client.body, header, lambda _: None)
+            self._send_exchange(request, router_index, cancellation)
+        if not has_next:
+            self._finish_attempt(client.attempt, client.join_response(), client.list_reconnects())
+            return
+        if not client.has_cursor:
+            self._record_attempt(client.attempt, client.join_response(), client.list_reconnects())
+        self._plan_exchange(client)
+
+    def _finish_attempt(
+        self, attempt: Attempt, exchange: Exchange, chain: Sequence[ExchangeRecord] = ()
+    ) -> None:
+        outcome = self._record_attempt(attempt, exchange, chain)
+        is_final = attempt.is_duplicate or outcome in (Outcome.COMPLETE, Outcome.HANG_UP)
+        if is_final or not self._retry(attempt, exchange, outcome):
+            self._close_request(attempt.request)
+
+    def _record_attempt(self, attempt: Attempt, exchange: Exchange, chain: Sequence[ExchangeRecord]) -> int:
+        """Return the outcome."""
+        record = create_attempt_record(
+            attempt, exchange, has_emulated_delays=self._metadata.has_emulated_delays
+        )
+        self._history.write(record, chain)
         request = attempt.request
         if record.flag_bits & Flag.MARKED_COMPLETE:
             request.marked_count += 1
         if record.outcome == Outcome.COMPLETE and not record.flag_bits & WRONG_FLAGS:
             deadlines = check_deadlines(record, self._scenario, is_streaming=self._metadata.is_streaming)
             request.has_good_response = all(deadlines)
-        is_final = attempt.is_duplicate or record.outcome in (Outcome.COMPLETE, Outcome.HANG_UP)
-        if is_final or not self._retry(attempt, exchange, record.outcome):
-            self._close_request(request)
+        return record.outcome
 
-    def _create_record(self, attempt: _Attempt, exchange: Exchange) -> AttemptRecord:
-        assert exchange.ending is not None
-        request, arrival = attempt.request, attempt.request.arrival
-        outcome, flags, received_tokens, cached_tokens = judge_response(
-            exchange.status, bytes(exchange.body), exchange.ending, request.answer
-        )
-        if attempt.is_duplicate:
-            flags |= Flag.DUPLICATE
-        if arrival.is_flex:
-            flags |= Flag.FLEX
-        if arrival.pause_tokens:
-            flags |= Flag.SLOW_READER
-        if exchange.status != 200 and parse_retry_after(exchange.headers) is not None:
-            flags |= Flag.HAS_RETRY_AFTER
-        first_content_time = exchange.first_token_time if received_tokens else math.nan
-        if received_tokens and math.isnan(first_content_time):
-            first_content_time = exchange.end_time
-        due_time = self._zero_time + arrival.due_s
-        # An emulated delay is paid once per attempt. A real one is also paid for each handshake.
-        round_trip_count = 1 if self._metadata.has_emulated_delays else 1 + exchange.handshake_count
-        return AttemptRecord(
-            request_key=compute_request_key(request.request_id),
-            due_s=arrival.due_s,
-            send_s=attempt.send_time - due_time,
-            first_content_s=first_content_time - due_time,
-            end_s=exchange.end_time - due_time,
-            max_gap_s=exchange.max_gap_s,
-            round_trip_s=attempt.round_trip_s * round_trip_count,
-            prompt_tokens=arrival.prompt_tokens,
-            output_tokens=arrival.output_tokens,
-            hang_up_tokens=arrival.hang_up_tokens,
-            received_tokens=received_tokens,
-            tenant=arrival.tenant,
-            router_index=attempt.router_index,
-            status=exchange.status,
-            outcome=outcome,
-            flag_bits=flags,
-            kind=arrival.kind,
-            cached_tokens=cached_tokens,
-        )
-
-    def _retry(self, attempt: _Attempt, exchange: Exchange, outcome: int) -> bool:
+    def _retry(self, attempt: Attempt, exchange: Exchange, outcome: int) -> bool:
         """Schedule the request's next attempt, if its client makes one."""
         request = attempt.request
-        if outcome in _ROUTER_FAILURES and attempt.router_index not in request.failed_routers:
-            request.failed_routers.append(attempt.router_index)
+        if outcome in _ROUTER_FAILURES:
+            request.record_router_failure(attempt.router_index)
         delay_s: float | None = 0.0
         # A connection that was never made sent nothing, so trying the next router is not a retry.
         if outcome != Outcome.CONNECT_FAILED or len(request.failed_routers) == len(self._pools):
@@ -252,7 +272,7 @@ class Clients:
         self._schedule_attempt(request, attempt.router_index, exchange.end_time + delay_s, False)
         return True
 
-    def _close_request(self, request: _Request) -> None:
+    def _close_request(self, request: Request) -> None:
         request.open_count -= 1
         if request.open_count:
             return

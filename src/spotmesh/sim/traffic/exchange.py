@@ -12,14 +12,22 @@ from typing import cast
 
 import httptools
 
+from spotmesh.protocol.envelope import RESUME_HEADER
 from spotmesh.sim.records.history import Outcome
 from spotmesh.sim.tokens import TOKEN_BYTES
 from spotmesh.sim.traffic.pacer import Pacer
 
 TOKEN_START = b't":" '
 """Ends the keys `content`, `reasoning_content` and `text`, but not `arguments`. Tokens begin with a space."""
-_TOKEN_RUN = re.compile(TOKEN_START[:-1] + rb'( [^"]*)')
+_COMMENT_OR_TOKEN_RUN = re.compile(rb"\n:[^\n]*|" + TOKEN_START[:-1] + rb'( [^"]*)')
 SLOW_READER_PAUSE_S = 5.0
+READ_TIMEOUT_S = 10.0
+RESUME_HEADER_NAME = RESUME_HEADER.lower().encode()
+
+
+def count_tokens(events: bytes | bytearray) -> int:
+    """Count content and reasoning. The comments of a resumable response repeat their text."""
+    return sum(map(len, _COMMENT_OR_TOKEN_RUN.findall(events))) // TOKEN_BYTES
 
 
 class Exchange(asyncio.Protocol):
@@ -45,6 +53,7 @@ class Exchange(asyncio.Protocol):
         "last_token_time",
         "max_gap_s",
         "status",
+        "timeout_s",
         "transport",
     )
 
@@ -75,12 +84,18 @@ class Exchange(asyncio.Protocol):
         self.body = bytearray()
         self.last_read_time = monotonic()
         """In the future while a slow reader pauses."""
+        self.timeout_s = READ_TIMEOUT_S
         self.first_token_time = math.nan
         self.last_token_time = -math.inf
         self.max_gap_s = 0.0
         self.end_time = math.nan
         self.ending: Outcome | None = None
         self.is_reusable = False
+
+    def continue_from(self, previous: "Exchange") -> None:
+        """Take over the token times and the trigger of the exchange that was cut."""
+        self.first_token_time, self.last_token_time = previous.first_token_time, previous.last_token_time
+        self.max_gap_s, self._trigger_count = previous.max_gap_s, previous._trigger_count
 
     def end(self, ending: Outcome) -> None:
         if self.ending is not None:
@@ -131,6 +146,8 @@ class Exchange(asyncio.Protocol):
     def on_headers_complete(self) -> None:
         assert self._parser is not None
         self.status = self._parser.get_status_code()
+        if RESUME_HEADER_NAME not in self.headers:
+            self.timeout_s = READ_TIMEOUT_S
 
     def on_body(self, data: bytes) -> None:
         self.body += data
@@ -145,8 +162,7 @@ class Exchange(asyncio.Protocol):
             else:
                 self.max_gap_s = gap_s
         if self._trigger_count:
-            token_count = sum(map(len, _TOKEN_RUN.findall(data))) // TOKEN_BYTES
-            self._trigger_count = (self._trigger_count - token_count) or -1
+            self._trigger_count = (self._trigger_count - count_tokens(data)) or -1
 
     def on_message_complete(self) -> None:
         assert self._parser is not None

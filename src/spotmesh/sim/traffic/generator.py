@@ -29,7 +29,9 @@ MAX_UNMERGED_GENERATORS = 16
 REQUEST_COST_TOKENS = 20
 """Sending and recording an attempt takes as much CPU as receiving this many tokens."""
 POLL_INTERVAL_S = 0.05
-HOUSEKEEPING_INTERVAL_S = 0.25
+HOUSEKEEPING_INTERVAL_S = 0.05
+"""The resolution of the clients' timeouts."""
+PROGRESS_INTERVAL_S = 0.25
 
 
 def count_generators(scenario: Scenario) -> int:
@@ -73,6 +75,7 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
         progress = TrafficProgress(
             request_count=clients.request_count,
             attempt_count=history.record_count,
+            exchange_count=history.exchange_count,
             good_count=clients.good_count,
             bad_count=clients.bad_count,
             open_stream_count=clients.open_stream_count,
@@ -87,12 +90,15 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     polling = [asyncio.create_task(poller.run())]
     if load_balancer:
         polling.append(asyncio.create_task(load_balancer.poll_routers(random.Random(generator_index))))
-    is_finished = False
+    is_finished, progress_time = False, 0.0
     try:
-        while not sender.done() or (sender.exception() is None and clients.open_request_count):
+        while not sender.done() or (sender.exception() is None and not clients.is_idle):
             await asyncio.sleep(HOUSEKEEPING_INTERVAL_S)
             clients.expire_timeouts()
-            write_progress(is_finished=False)
+            if monotonic() >= progress_time:
+                progress_time = monotonic() + PROGRESS_INTERVAL_S
+                clients.close_idle_connections()
+                write_progress(is_finished=False)
         await sender
         is_finished = True
     finally:

@@ -98,8 +98,17 @@ class _Texts(NamedTuple):
     arguments: str
 
 
-def judge_response(status: int, body: bytes, ending: Outcome, expected: ExpectedAnswer) -> Judgement:
-    """ending is how the HTTP message ended, CLEAN_END if it was whole."""
+def judge_response(
+    status: int,
+    body: bytes,
+    ending: Outcome,
+    expected: ExpectedAnswer,
+    resume_token_counts: tuple[int, ...] = (),
+) -> Judgement:
+    """ending is how the HTTP message ended, CLEAN_END if it was whole.
+
+    The usage may count as prompt the tokens that the client held at a reconnect: one of resume_token_counts.
+    """
     if status == 0:
         return Judgement(ending)
     if status != 200:
@@ -113,11 +122,15 @@ def judge_response(status: int, body: bytes, ending: Outcome, expected: Expected
     except ValueError:
         # Text that cannot be read is wrong text, and a client that skips bad events would take the marker.
         return Judgement(Outcome.MALFORMED, Flag.WRONG_TEXT | (Flag.MARKED_COMPLETE if _DONE in body else 0))
-    return _judge_events(events, has_done, ending, expected)
+    return _judge_events(events, has_done, ending, expected, resume_token_counts)
 
 
 def _judge_events(
-    events: list[_Event], has_done: bool, ending: Outcome, expected: ExpectedAnswer
+    events: list[_Event],
+    has_done: bool,
+    ending: Outcome,
+    expected: ExpectedAnswer,
+    resume_token_counts: tuple[int, ...],
 ) -> Judgement:
     choices = [choice for event in events for choice in event.choices]
     finish_reasons = [choice.finish_reason for choice in choices if choice.finish_reason is not None]
@@ -143,7 +156,7 @@ def _judge_events(
         or not (_is_expected_call(calls, expected.is_streaming) if is_call_expected else not calls)
     ):
         flags |= Flag.WRONG_LABELS
-    cached_tokens = _get_cached_tokens(usages, expected)
+    cached_tokens = _get_cached_tokens(usages, expected, resume_token_counts)
     if cached_tokens is None:
         flags |= Flag.WRONG_USAGE
     return Judgement(Outcome.COMPLETE, flags, received_tokens, cached_tokens or 0)
@@ -192,12 +205,18 @@ def _is_expected_call(parts: list[_ToolCall], is_streaming: bool) -> bool:
     )
 
 
-def _get_cached_tokens(usages: list[_Usage], expected: ExpectedAnswer) -> int | None:
+def _get_cached_tokens(
+    usages: list[_Usage], expected: ExpectedAnswer, resume_token_counts: tuple[int, ...]
+) -> int | None:
     """Return None if the usage is wrong."""
     prompt_tokens = count_prompt_tokens(len(expected.prompt))
     counts = [(usage.prompt_tokens, usage.completion_tokens, usage.total_tokens) for usage in usages]
-    if counts != [(prompt_tokens, expected.token_count, prompt_tokens + expected.token_count)]:
+    total_tokens = prompt_tokens + expected.token_count
+    if counts not in (
+        [(prompt_tokens + given_count, expected.token_count - given_count, total_tokens)]
+        for given_count in (0, *resume_token_counts)
+    ):
         return None
     details = usages[0].prompt_tokens_details
     cached_tokens = (details.cached_tokens if details else None) or 0
-    return cached_tokens if 0 <= cached_tokens <= prompt_tokens else None
+    return min(cached_tokens, prompt_tokens) if 0 <= cached_tokens <= usages[0].prompt_tokens else None

@@ -4,10 +4,12 @@ import uuid
 
 import msgspec
 
+from spotmesh.protocol.envelope import RESUME_HEADER
 from spotmesh.sim.records import RunMetadata
 from spotmesh.sim.records.history import Kind
 from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.traffic.arrivals import Arrival
+from spotmesh.sim.traffic.attempts import Request
 from spotmesh.sim.traffic.judge import TOOL_NAME, ExpectedAnswer
 from spotmesh.sim.traffic.prompts import PromptWriter
 
@@ -56,24 +58,32 @@ class RequestEncoder:
             prompt, arrival.output_tokens, arrival.is_chat, self._is_streaming, arrival.kind, is_below_limit
         )
 
-    def encode_request(self, authority: bytes, request_id: str, arrival: Arrival, prompt: bytes) -> bytes:
+    def encode_body(self, arrival: Arrival, prompt: bytes) -> bytes:
         if arrival.is_chat:
             messages = self._prompts.split_messages(arrival, prompt)
             items = [b'{"role":"%b","content":"%b"}' % message for message in messages]
-            path, prompt_field = b"chat/completions", b'"messages":[%b]' % b",".join(items)
+            prompt_field = b'"messages":[%b]' % b",".join(items)
         else:
-            path, prompt_field = b"completions", b'"prompt":"%b"' % prompt
+            prompt_field = b'"prompt":"%b"' % prompt
         length_field = b""
         if self._answer_limit is not None:
             length_field = _LENGTH_FIELD % (arrival.output_tokens, len(prompt))
-        body = b'%b,"user":"tenant-%d","max_tokens":%d,%b%b}' % (
+        return b'%b,"user":"tenant-%d","max_tokens":%d,%b%b}' % (
             self._body_starts[arrival.kind, arrival.is_flex],
             arrival.tenant,
             self._answer_limit or arrival.output_tokens,
             length_field,
             prompt_field,
         )
+
+    def encode_request(
+        self, authority: bytes, request: Request, body: bytes, resume_header: str = ""
+    ) -> bytes:
+        path = b"chat/completions" if request.arrival.is_chat else b"completions"
+        headers = self._headers
+        if resume_header:
+            headers += f"{RESUME_HEADER}: {resume_header}\r\n".encode()
         return (
             b"POST /v1/%b HTTP/1.1\r\nHost: %b\r\n%bIdempotency-Key: %b\r\nContent-Length: %d\r\n\r\n%b"
-            % (path, authority, self._headers, request_id.encode(), len(body), body)
+            % (path, authority, headers, request.request_id.encode(), len(body), body)
         )

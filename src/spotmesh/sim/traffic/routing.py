@@ -14,6 +14,7 @@ class RouterSelector:
     """Without load_balancer, clients are static."""
 
     def __init__(self, scenario: Scenario, metadata: RunMetadata, load_balancer: LoadBalancer | None) -> None:
+        self.router_count = len(metadata.routers)
         self._load_balancer = load_balancer
         self._geographies = [scenario.regions[router.region].geography for router in metadata.routers]
         self._round_trips_s = {
