@@ -55,6 +55,13 @@ def test_lost_region_is_silent_and_returns_without_its_machines(tmp_path):
     assert report["attempts_by_outcome"]["timeout"] > 0
 
 
+def test_resuming_clients_finish_their_streams_through_router_faults(tmp_path):
+    report = run_short_scenario("router-faults", tmp_path, "sqlite")
+    assert report["reconnect_gap_s"]["count"] > 20
+    assert report["failed_streams"].keys() <= {"duplicate_completed", "committed_before_double_loss"}
+    assert report["work_amplification"] <= 1.05
+
+
 def test_missed_floor_is_reported_and_restored(tmp_path):
     run_short_scenario("floor", tmp_path)
     healths = [sample["health"] for sample in read_json_lines(tmp_path / "status.jsonl")]
@@ -77,6 +84,7 @@ def test_every_kind_of_answer_continues_through_replica_faults(tmp_path):
 def test_demo_shows_the_wave_and_the_verdicts_without_a_terminal(tmp_path):
     report, output = run_and_read_report(tmp_path, "demo", "--run-dir", tmp_path)
     assert len(report["kinds"]) == 4
+    assert report["reconnect_gap_s"]["count"] > 0
     assert "Dashboard: http://127.0.0.1:" in output
     assert "!]" in output or "!." in output
     assert "one_completion" in output

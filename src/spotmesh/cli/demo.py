@@ -21,13 +21,13 @@ def run_demo(
         ),
     ] = None,
 ) -> None:
-    """Watch a small local cluster stream answers through a reclaim wave. Takes about 90 seconds."""
+    """Watch a small local cluster stream answers through reclaims and a router's death. Takes 90 seconds."""
     from rich.console import Console
 
     from spotmesh.sim.cluster.plan import RunOptions
     from spotmesh.sim.cluster.progress import show_progress
     from spotmesh.sim.scenario import load_scenario
-    from spotmesh.sim.scenario.events import ReclaimEvent
+    from spotmesh.sim.scenario.events import KillEvent, ReclaimEvent
 
     with resources.as_file(resources.files("spotmesh.sim.cluster") / "demo.yaml") as scenario_file:
         scenario = load_scenario(scenario_file)
@@ -39,6 +39,8 @@ def run_demo(
             typer.echo(
                 f"At {event.at_s:g} s, {event.fraction:.0%} of the spot machines in {targets} are reclaimed."
             )
+        elif isinstance(event, KillEvent):
+            typer.echo(f"At {event.at_s:g} s, a {event.role} is killed, and its clients reconnect.")
     if not run_or_exit(scenario, RunOptions(run_directory), partial(show_progress, console=Console())):
         raise typer.Exit(INTERRUPTED_EXIT_CODE)
     check_directories([run_directory])

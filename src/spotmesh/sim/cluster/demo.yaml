@@ -41,7 +41,9 @@ traffic:
   blind_retry_share: 0.3
   duplicate_share: 0.01
   disconnect_share: 0.02
+  resuming_share: 1
 
 events:
   - {at_s: 4, type: reclaim, targets: [gcp-us-east], fraction: 0.4, over_s: 8, for_s: 60}
+  - {at_s: 16, type: kill, role: router, count: 1, for_s: 5}
   - {at_s: 22, type: reclaim, targets: [aws-us-east], fraction: 0.6, over_s: 6, for_s: 40}
