@@ -10,6 +10,7 @@ import msgspec
 
 from spotmesh.client.response import Reply, ResumableResponse
 from spotmesh.client.transport import AsyncResumingTransport
+from spotmesh.config.base import split_address
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.process.worker import Worker
 from spotmesh.router.telemetry.messages import ApiKeys
@@ -27,11 +28,32 @@ from tests.support.data_plane import (
 from tests.support.etcd import reserve_address
 
 
+class CuttingProxy(Proxy):
+    """Cuts each of the next responses after the number of bytes that cut_sizes yields."""
+
+    def __init__(self, target):
+        super().__init__(target)
+        self.cut_sizes = iter(())
+        self.cut_count = 0
+
+    async def _copy(self, reader, writer):
+        is_response = writer.get_extra_info("sockname")[1] == split_address(self.address)[1]
+        remaining_size = next(self.cut_sizes, None) if is_response else None
+        if remaining_size is None:
+            await super()._copy(reader, writer)
+            return
+        with contextlib.closing(writer):
+            while remaining_size and (data := await reader.read(remaining_size)):
+                remaining_size -= len(data)
+                writer.write(data)
+            self.cut_count += not remaining_size
+
+
 class Router:
     def __init__(self, worker, task, address):
         self.worker, self.task = worker, task
         self.dispatcher = worker.dispatcher
-        self.proxy = Proxy(address)
+        self.proxy = CuttingProxy(address)
         self.url = f"http://{self.proxy.address}"
 
     def kill(self):

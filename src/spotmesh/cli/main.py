@@ -6,14 +6,27 @@ from typing import Annotated
 
 import typer
 
-from spotmesh.cli import check, cluster, demo, keys, ledger, market, operate, roles, setup, simulate, store
+from spotmesh.cli import (
+    check,
+    cluster,
+    demo,
+    keys,
+    ledger,
+    market,
+    operate,
+    proxy,
+    roles,
+    setup,
+    simulate,
+    store,
+)
 from spotmesh.cli.exits import USAGE_ERROR_EXIT_CODE, print_error
 from spotmesh.config.base import ConfigError
 
 MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
     "Set up": (setup,),
-    "Run one process": (roles,),
+    "Run one process": (roles, proxy),
     "Operate": (operate, ledger, store, keys),
 }
 

@@ -15,6 +15,7 @@ import uuid
 from collections.abc import Sequence
 from types import ModuleType
 from typing import TYPE_CHECKING, Any, cast
+from urllib.parse import urlsplit
 
 from spotmesh.client.call import Exchange, ResumableCall
 from spotmesh.client.response import Reply
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
 ID_HEADER = "Idempotency-Key"
 RESUMABLE_PATHS = ("/completions", "/responses", "/messages")
 CANCEL_TIMEOUT_S = 1.0
+ERROR_EVENT_MESSAGE = "the stream ended with an error event"
 _ENVELOPE_HEADERS = (RESUME_HEADER.lower(), "transfer-encoding", "content-length", "connection")
 
 
@@ -46,6 +48,14 @@ def create_stream_type(implementation: type, library_base: type) -> type:
     return type(implementation.__name__, (implementation, library_base), {})
 
 
+def check_router_urls(router_urls: Sequence[str]) -> None:
+    for url in [""] if isinstance(router_urls, str) else router_urls:
+        parts = urlsplit(url)
+        # Reading the port validates it.
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
+            raise ValueError(f"expected a list of URLs such as https://HOST:PORT, not {router_urls!r}")
+
+
 class TransportSettings:
     def __init__(
         self,
@@ -54,10 +64,7 @@ class TransportSettings:
         silence_timeout_s: float = SILENCE_TIMEOUT_S,
         reconnect_timeout_s: float = RECONNECT_TIMEOUT_S,
     ) -> None:
-        if isinstance(router_urls, str) or not all(
-            url.startswith(("http://", "https://")) for url in router_urls
-        ):
-            raise ValueError(f"router_urls must be a list of http:// or https:// URLs, not {router_urls!r}")
+        check_router_urls(router_urls)
         # The empty URL stands for the request's own.
         self.routers = RouterPool(router_urls or [""])
         self.silence_timeout_s = silence_timeout_s
@@ -150,7 +157,7 @@ class CallDriver:
         if self.error and not response.has_output:
             raise self.error
         if response.has_error_event:
-            message = "the stream ended with an error event"
+            message = ERROR_EVENT_MESSAGE
         else:
             cause = f"status {reply.status}: {reply.body.decode(errors='replace')}" if reply else self.error
             message = f"the stream was cut, and could not be resumed ({cause!s:.500})"

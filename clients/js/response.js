@@ -1,0 +1,107 @@
+// Joins a chain of HTTP exchanges into one response (docs/resume-protocol.md). Performs no I/O.
+
+const BLOCK_END = "\n\n";
+const CURSOR_PREFIX = ": spotmesh-cursor ";
+const CHECKPOINT_PREFIX = ":+";
+const REPLY_PREFIX = ": spotmesh-reply ";
+const REPLY_BODY_PREFIX = "\n: ";
+const END_COMMENT = ": spotmesh-end";
+const ERROR_COMMENT = ": spotmesh-error";
+const KEEP_ALIVE_COMMENT = ": keep-alive";
+
+const encoder = new TextEncoder();
+
+/** The caller receives only whole records, so the cursor and the transcript describe exactly its text. */
+export class ResumableResponse {
+  cursor = "";
+  hasOutput = false;
+  isComplete = false;
+  hasErrorEvent = false;
+  /** `{ status, headers, body }`, if the current exchange ended with a whole HTTP response. */
+  reply = null;
+  #requestBody;
+  #offset = 0;
+  #transcript = "";
+  #attachNumber = 0;
+  #initialPosition = ["", 0];
+  #decoder = new TextDecoder();
+  #partialBlock = [];
+  #pendingEvents = "";
+
+  constructor(requestBody) {
+    this.#requestBody = requestBody;
+  }
+
+  get hasEnded() {
+    return this.isComplete || this.hasErrorEvent || this.reply !== null;
+  }
+
+  get canReconnect() {
+    return this.cursor !== "" || !this.hasOutput;
+  }
+
+  /** Returns the Spotmesh-Resume header and the body of the next request. */
+  beginExchange() {
+    this.reply = null;
+    this.#initialPosition = [this.cursor, this.#offset];
+    this.#decoder = new TextDecoder();
+    this.#partialBlock = [];
+    this.#pendingEvents = "";
+    if (!this.cursor) return { header: "new", body: this.#requestBody };
+    const transcript = encoder.encode(this.#transcript);
+    const body = new Uint8Array(this.#requestBody.length + transcript.length);
+    body.set(this.#requestBody);
+    body.set(transcript, this.#requestBody.length);
+    return { header: [this.cursor, this.#offset, ++this.#attachNumber, transcript.length].join("."), body };
+  }
+
+  /** An exchange that ends with a reply had no record, and its cursors name no answer. */
+  setReply(reply) {
+    this.reply = reply;
+    [this.cursor, this.#offset] = this.#initialPosition;
+  }
+
+  /** Takes the next part of the exchange's body, and returns the events that the caller may see. */
+  feedData(data) {
+    const text = this.#decoder.decode(data, { stream: true });
+    const lastCharacter = this.#partialBlock.at(-1)?.at(-1) ?? "";
+    if (text) this.#partialBlock.push(text);
+    if (this.hasEnded || !(lastCharacter + text).includes(BLOCK_END)) return new Uint8Array();
+    const blocks = this.#partialBlock.join("").split(BLOCK_END);
+    this.#partialBlock = [blocks.pop()];
+    const output = blocks.map((block) => this.#readBlock(block)).join("");
+    this.hasOutput ||= output !== "";
+    return encoder.encode(output);
+  }
+
+  #readBlock(block) {
+    if (!block.startsWith(":")) {
+      if (!this.cursor) return block + BLOCK_END;
+      this.#pendingEvents += block + BLOCK_END;
+    } else if (block.startsWith(CHECKPOINT_PREFIX)) {
+      this.#offset += encoder.encode(this.#pendingEvents + block + BLOCK_END).length;
+      this.#transcript += block.slice(CHECKPOINT_PREFIX.length);
+      return this.#takeEvents();
+    } else if (block.startsWith(CURSOR_PREFIX)) {
+      this.cursor = block.slice(CURSOR_PREFIX.length);
+      this.#offset = 0;
+    } else if (block === END_COMMENT || block === ERROR_COMMENT) {
+      this.isComplete = block === END_COMMENT;
+      this.hasErrorEvent = block === ERROR_COMMENT;
+      return this.#takeEvents();
+    } else if (block.startsWith(REPLY_PREFIX)) {
+      const headEnd = block.indexOf(REPLY_BODY_PREFIX);
+      const [status, headers] = JSON.parse(block.slice(REPLY_PREFIX.length, headEnd));
+      this.setReply({ status, headers, body: block.slice(headEnd + REPLY_BODY_PREFIX.length) });
+    } else if (block === KEEP_ALIVE_COMMENT) {
+      return block + BLOCK_END;
+    }
+    return "";
+  }
+
+  #takeEvents() {
+    const events = this.#pendingEvents;
+    this.#pendingEvents = "";
+    return events;
+  }
+}

@@ -1,0 +1,113 @@
+"""The client's state machines, without I/O."""
+
+import random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from spotmesh.client.call import MAX_ASKED_ROUTERS, ResumableCall
+from spotmesh.client.response import Reply, ResumableResponse
+from spotmesh.client.routers import AVOIDANCE_S, RouterPool
+from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
+
+CURSOR = b": spotmesh-cursor C\n\n"
+RECORD = b"data: a\n\n:+[1]\t\n\n"
+MARKER = b"data: finish\n\ndata: [DONE]\n\n"
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.integers(1, 3), max_size=6), st.randoms(use_true_random=False))
+def test_any_cuts_deliver_each_record_once_and_the_marker_whole(event_counts, rng):
+    events = [b"data: \xc3\xa9%d\n\n" % index * count for index, count in enumerate(event_counts)]
+    records = [b"%b:+[%d]\t\n\n" % (each, index) for index, each in enumerate(events)]
+    response, output = ResumableResponse(b"{}"), b""
+    response.begin_exchange()
+    response.feed_data(CURSOR)
+    for cut_count in range(20, -1, -1):
+        header, body = response.begin_exchange()
+        _, offset, _, transcript_size = header.split(".")
+        count = next(count for count in range(7) if len(b"".join(records[:count])) == int(offset))
+        assert output == b"".join(events[:count])
+        assert body[-int(transcript_size) or len(body) :] == b"".join(b"[%d]\t" % i for i in range(count))
+        data = b":\n\n".join([*records[count:], MARKER + b": spotmesh-end\n\n"])
+        data = data[: rng.randint(0, len(data))] if cut_count else data
+        while data:
+            size = rng.randint(1, len(data))
+            output, data = output + response.feed_data(data[:size]), data[size:]
+        if response.has_ended:
+            break
+    assert response.is_complete and output == b"".join(events) + MARKER
+
+
+def test_reply_restores_the_cursor_with_which_the_exchange_began():
+    response = ResumableResponse(b"{}")
+    response.begin_exchange()
+    response.feed_data(CURSOR + b': spotmesh-reply [429,{"retry-after":"1"}]\n: {}\n\n')
+    assert response.reply == Reply(429, {"retry-after": "1"}, b"{}")
+    assert response.begin_exchange() == ("new", b"{}")
+    response.feed_data(CURSOR + RECORD)
+    response.begin_exchange()
+    response.feed_data(b": spotmesh-cursor D\n\n: spotmesh-reply [410,{}]\n: {}\n\n")
+    assert response.begin_exchange()[0] == f"C.{len(RECORD)}.2.4"
+
+
+def run_call(respond, urls="abcde", pool=None):
+    """respond(index) returns an exchange's body, or its reply. Return the exchanges and the time."""
+    call, exchanges, now = ResumableCall(b"{}", pool or RouterPool(urls), random.Random(1)), [], 0.0
+    while not exchanges or call.end_exchange(now):
+        exchanges.append(exchange := call.begin_exchange(now))
+        now += exchange.delay_s + 0.01
+        result = respond(len(exchanges) - 1)
+        call.response.set_reply(result) if isinstance(result, Reply) else call.feed_data(result, now)
+    return exchanges, now
+
+
+def create_reply(status, is_retryable=True):
+    return Reply(status, {"x-should-retry": str(is_retryable).lower()}, b"")
+
+
+@pytest.mark.parametrize(
+    ("result", "router_urls"),
+    [
+        (create_reply(429), "a"),
+        (create_reply(409), "a"),
+        (create_reply(400), "a"),
+        (create_reply(503, False), "a"),
+        (create_reply(503), "abcde"[:MAX_ASKED_ROUTERS]),
+        (b"", "abcdea"),
+    ],
+)
+def test_new_request_goes_to_other_routers_only_after_a_routers_fault(result, router_urls):
+    assert "".join(each.router_url for each in run_call(lambda _: result)[0]) == router_urls
+
+
+@pytest.mark.parametrize("status", [409, 410])
+def test_refused_cursor_is_offered_to_other_routers_before_the_call_fails(status):
+    exchanges, _ = run_call(lambda index: create_reply(status, False) if index else CURSOR + RECORD)
+    assert len(exchanges) == MAX_ASKED_ROUTERS
+
+
+@pytest.mark.parametrize("result", [b"", create_reply(503)])
+def test_reconnects_back_off_until_the_timeout(result):
+    exchanges, now = run_call(lambda index: result if index else CURSOR + RECORD, "a")
+    assert RECONNECT_TIMEOUT_S <= now < RECONNECT_TIMEOUT_S + 1.1 and len(exchanges) < 50
+    assert exchanges[0].read_timeout_s == SILENCE_TIMEOUT_S < exchanges[-1].read_timeout_s
+
+
+def test_progress_renews_the_reconnect_timeout():
+    exchanges, now = run_call(lambda index: CURSOR + RECORD + b": spotmesh-end\n\n" * (index == 2000))
+    assert len(exchanges) == 2001 and now > RECONNECT_TIMEOUT_S
+
+
+def test_claim_of_the_calls_own_cut_exchange_is_awaited():
+    results = [b"", create_reply(409), create_reply(409), create_reply(200)]
+    assert len(run_call(results.__getitem__)[0]) == len(results)
+
+
+def test_failed_router_gets_one_probe_after_the_avoidance_time():
+    pool = RouterPool("ab")
+    pool.record_failure("a", 0)
+    assert [pool.choose_router(now, []) for now in (1, AVOIDANCE_S, AVOIDANCE_S)] == ["b", "a", "b"]
+    pool.record_success("a")
+    assert pool.choose_router(AVOIDANCE_S, []) == "a"
