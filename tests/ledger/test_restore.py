@@ -37,13 +37,14 @@ def control_store(deployment, tmp_path, monkeypatch):
     return store
 
 
-async def commit_and_stop(deployment, request_id):
-    """Return the shard's values from before the commit."""
+async def commit_and_stop(deployment, *request_ids):
+    """Return the shard's values from before the last commit."""
     deployment.start_servers("s0-0")
     client = await deployment.start_client()
-    backup = dict(deployment.stores[0].values)
-    assert await complete_id(client, request_id) is Verdict.GRANTED
-    await wait_until_settled(client)
+    for request_id in request_ids:
+        backup = dict(deployment.stores[0].values)
+        assert await complete_id(client, request_id) is Verdict.GRANTED
+        await wait_until_settled(client)
     await deployment.stop(*deployment.tasks)
     return backup
 
@@ -158,8 +159,7 @@ async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_
 ):
     deployment.config = replace(deployment.config, control_store=SqliteConfig(str(tmp_path / "control.db")))
     store, request_id, now_s = deployment.stores[0], format_uuid7(time.time()), time.time()
-    await commit_and_stop(deployment, format_uuid7(now_s - 600))
-    store.values = await commit_and_stop(deployment, request_id)
+    store.values = await commit_and_stop(deployment, format_uuid7(now_s - 600), request_id)
     monkeypatch.setattr(factory, "open_store", lambda *_: store)
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: now_s - 3 * 3600)

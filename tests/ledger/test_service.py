@@ -291,10 +291,7 @@ async def test_worker_halts_a_cold_server_on_a_rolled_back_store(deployment, cli
     assert await complete_id(client, b"new") is Verdict.GRANTED
 
 
-@pytest.mark.parametrize(
-    "timeout_s",
-    [60, pytest.param(0, marks=pytest.mark.xfail(reason="known-6: the worker is silent for longer"))],
-)
+@pytest.mark.parametrize("timeout_s", [60, 0])
 async def test_cold_server_waits_for_the_only_worker_that_knows_of_a_rollback(
     deployment, client, monkeypatch, timeout_s
 ):

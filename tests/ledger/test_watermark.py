@@ -148,27 +148,19 @@ def test_recovery_stores_the_latest_clock_for_a_host_that_stays_slow(shard, serv
     assert shard.commit(log, lost_id, 2) is Verdict.EXPIRED
 
 
-def resume_on_slow_host(shard, skew_s):
+def resume_on_slow_host(shard, skew_s, has_cloud_time=False):
     lost_id = lose_commit(shard)
     recover_shard(shard, skew_s)
     log = start_log(shard, skew_s, [skew_s])
+    if has_cloud_time:
+        log.wall_clocks.set_cloud_time(shard.time.get_wall_s() - 0.999)
     assert shard.commit(log, b"new", 5) is Verdict.GRANTED
     return log, lost_id
 
 
-@pytest.mark.parametrize(
-    "skew_s",
-    [
-        -300,
-        -840,
-        pytest.param(
-            -3 * 3600,
-            marks=pytest.mark.xfail(reason="mounts-4: the same clocks as one fast router", strict=True),
-        ),
-    ],
-)
-def test_correct_router_that_links_after_a_recovery_protects_lost_ids_for_good(shard, skew_s):
-    _, lost_id = resume_on_slow_host(shard, skew_s)
+@pytest.mark.parametrize(("skew_s", "has_cloud_time"), [(-300, False), (-840, False), (-3 * 3600, True)])
+def test_correct_router_that_links_after_a_recovery_protects_lost_ids_for_good(shard, skew_s, has_cloud_time):
+    _, lost_id = resume_on_slow_host(shard, skew_s, has_cloud_time)
     log = start_log(shard, skew_s, [skew_s, 0])
     for _ in range(600):
         assert shard.commit(log, lost_id, 2) in (Verdict.DISPUTED, Verdict.EXPIRED)
@@ -182,9 +174,8 @@ def test_clock_that_is_corrected_after_a_recovery_protects_lost_ids(shard, skew_
     assert_protects_and_resumes(shard, lost_id)
 
 
-@pytest.mark.xfail(reason="mounts-4: no clock is right, and the control store has no record", strict=True)
 def test_lost_id_stays_refused_while_every_clock_stays_slow(shard):
-    log, lost_id = resume_on_slow_host(shard, -300)
+    log, lost_id = resume_on_slow_host(shard, -300, has_cloud_time=True)
     shard.advance(log, 400, interval_s=100)
     assert shard.commit(log, lost_id, 2) is not Verdict.GRANTED
 
@@ -266,11 +257,14 @@ def test_uuid7_that_was_stored_without_its_time_never_completes_again(lead_s):
     assert verdicts == {Verdict.COMPLETED, Verdict.EXPIRED}
 
 
-@pytest.mark.xfail(reason="known-6: the control store was rolled back too", strict=True)
-def test_rollback_that_no_process_witnessed_is_detected(shard):
+@pytest.mark.parametrize(("skew_s", "router_skews_s"), [(0, [0]), (-300, [0]), (8 * 3600, [0])])
+def test_fence_protects_lost_ids_and_stores_no_single_clock(shard, skew_s, router_skews_s):
     shard.commit(shard.start_log(), b"first", 1)
     lost_id = lose_commit(shard)
-    assert shard.commit(shard.start_log(), lost_id, 2) is not Verdict.GRANTED
+    log = start_log(shard, skew_s, router_skews_s)
+    run_now(log.catch_up())
+    assert run_now(log.append_fence())
+    assert_protects_and_resumes(shard, lost_id)
 
 
 def test_fast_routers_cost_only_an_id_that_would_raise_the_watermark(shard):

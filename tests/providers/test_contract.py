@@ -1,6 +1,7 @@
 """What the controller assumes of every CloudProvider. A new provider adds a fixture to `cloud`."""
 
 import asyncio
+import time
 import uuid
 
 import pytest
@@ -181,3 +182,10 @@ def test_entry_point_names_an_unknown_option(tmp_path, name):
     config = load_test_config(tmp_path, {"regions.east.provider_options": {"adress": "127.0.0.1:1"}})
     with pytest.raises(ConfigError, match=r"regions\.east\.provider_options.*adress"):
         load_provider_module(name).create_cloud_provider(config, "east")
+
+
+async def test_api_reports_its_time_even_when_it_refuses_calls(cloud, monkeypatch):
+    provider, start_time = cloud.create_provider(), time.time()
+    assert start_time - 2 <= await provider.read_api_time() <= time.time()
+    cloud.inject_fault(monkeypatch, "throttling")
+    assert start_time - 2 <= await provider.read_api_time() <= time.time()

@@ -7,6 +7,7 @@ import msgspec
 from spotmesh.agent.replica import Replica, WorkerSession
 from spotmesh.protocol.control import AgentReport, SlotDirective
 from spotmesh.protocol.frames import Abandon, Attach, Cancel, Detach, RequestRevocation, RouterMessage, Start
+from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Warm
 from spotmesh.runtime.link import Link, TrackedLink
 
@@ -34,6 +35,8 @@ class WorkerLink(Link[RouterMessage]):
             self._replica.answers.abandon_answer(message.handle)
         elif isinstance(message, RequestRevocation):
             self._replica.answers.answer_revocation_request(message, self._session.outbox)
+        elif isinstance(message, CheckpointBackup):
+            self._replica.keep_checkpoint_backup(message)
         elif isinstance(message, Warm):
             self._session.warm_cache(message)
         else:

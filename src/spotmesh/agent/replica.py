@@ -19,6 +19,7 @@ from spotmesh.agent.streams.retention import AnswerStore
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.control import AgentState, MachineIdentity
 from spotmesh.protocol.frames import AgentFrame, Attach, Cut, Start
+from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Status, Warm
 from spotmesh.protocol.openai import parse_segments
 
@@ -57,6 +58,7 @@ class Replica:
         self.answers = AnswerStore(
             engine, lambda: self.stream_count >= self.bounds.target_streams, time.monotonic
         )
+        self.checkpoint_backups: dict[tuple[int, int], CheckpointBackup] = {}
         self.start_counts: Counter[str] = Counter()
         self.is_engine_ready = False
         self.is_draining = False
@@ -123,6 +125,11 @@ class Replica:
             and self.has_time_for(request)
         )
 
+    def keep_checkpoint_backup(self, backup: CheckpointBackup) -> None:
+        shard = (backup.shard_index, backup.shard_count)
+        if backup.checkpoint >= self.checkpoint_backups.get(shard, backup).checkpoint:
+            self.checkpoint_backups[shard] = backup
+
     def schedule_statuses(self) -> None:
         for session in self.sessions:
             session.outbox.schedule_status()
@@ -179,6 +186,7 @@ class WorkerSession:
         self._warm_stream_ids = itertools.count(-1, -1)
         self._reservation: tuple[Start, asyncio.TimerHandle] | None = None
         self._last_stream_id = 0
+        self._has_sent_status = False
         self._refill_stream_count = 0
         self._refill_token_count = 0
         replica.sessions.append(self)
@@ -343,6 +351,9 @@ class WorkerSession:
         """The result must be sent, since each change is reported once."""
         status = self._build_status()
         status.conversation_changes = self._replica.capacity.conversations.take_changes(self._account)
+        if not self._has_sent_status:
+            self._has_sent_status = True
+            status.checkpoint_backups = list(self._replica.checkpoint_backups.values())
         return status
 
     def _build_status(self) -> Status:

@@ -16,7 +16,11 @@ COMPACTION_TIMEOUT_S = 600
 
 
 async def recover_shard(
-    config: "ServiceConfig", shard_index: int, discards_log: bool, discards_checkpoint: bool = False
+    config: "ServiceConfig",
+    shard_index: int,
+    discards_log: bool,
+    discards_checkpoint: bool = False,
+    trusts_clocks: bool = False,
 ) -> None:
     import asyncio
 
@@ -55,6 +59,7 @@ async def recover_shard(
                     int(time.time() * 1000),
                     discards_log=discards_log,
                     max_id_time_ms=max_id_time_ms,
+                    trusts_clocks=trusts_clocks,
                 )
                 break
             except StoreUnavailableError as error:
@@ -100,6 +105,12 @@ def recover_ledger(
             help="Forget the latest UUIDv7 time in the control store: for IDs that were dated far ahead.",
         ),
     ] = False,
+    trusts_clocks: Annotated[
+        bool,
+        typer.Option(
+            "--trust-clocks", help="Resume without a cloud's time: for when no controller reaches a cloud."
+        ),
+    ] = False,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Resume a ledger whose store has lost commits."""
@@ -117,7 +128,7 @@ def recover_ledger(
             "even a UUIDv7 that is ahead of the clocks" if discards_checkpoint else "unless it is a UUIDv7"
         )
         typer.confirm(f"{lost_ids} can complete a second time, {exception}. Continue?", abort=True)
-    asyncio.run(recover_shard(config, shard_index, discards_log, discards_checkpoint))
+    asyncio.run(recover_shard(config, shard_index, discards_log, discards_checkpoint, trusts_clocks))
 
 
 def register_commands(app: typer.Typer) -> None:

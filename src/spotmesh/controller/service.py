@@ -11,6 +11,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.admin.api import create_routes
 from spotmesh.controller.admin.client import fetch_controller_statuses
+from spotmesh.controller.admin.cloud_time import create_cloud_time_route
 from spotmesh.controller.admin.metrics import collect_metrics
 from spotmesh.controller.admin.status_merger import StatusMerger
 from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
@@ -73,7 +74,11 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 collect_metrics=lambda: collect_metrics(
                     merger.get_own_view(), merger.last_health, candidate.counters, observer.mirror.is_current
                 ),
-                routes=[*create_routes(observer, store, merger, history), *get_dashboard_routes()],
+                routes=[
+                    *create_routes(observer, store, merger, history),
+                    create_cloud_time_route(providers.values()),
+                    *get_dashboard_routes(),
+                ],
             )
         )
         async with asyncio.TaskGroup() as tasks:

@@ -69,14 +69,19 @@ class _ServerLink(Link[Status | Verdicts]):
         self.stores_confirmations = False
 
     def send_request(self, request: Request) -> None:
+        shard = self._shard
         if not self.has_matching_layout:
             # A server of another shard would take this shard's checkpoint for a lost commit, and halt.
             request.checkpoint = Checkpoint()
         elif request.checkpoint == self._shard.checkpoint:
             request.stalled_ms = int(self._shard.stalled_s * 1000)
         request.wall_time_ms = int(time.time() * 1000)
-        request.router_name, request.is_cold = self._shard.router_name, self._shard.is_cold
+        request.router_name, request.is_cold = shard.router_name, shard.is_cold
         request.sends_confirmations = True
+        request.witnessed_checkpoint = (
+            shard.witnessed_checkpoint if self.has_matching_layout else Checkpoint()
+        )
+        request.is_awaiting_agents = shard.is_awaiting_agents and shard.is_cold
         self.send(request)
 
     def describe_state(self) -> str:
@@ -114,6 +119,9 @@ class _ShardClient:
         self.servers = config.shards[shard_index].servers
         self.links: dict[str, _ServerLink | None] = dict.fromkeys(self.servers)
         self.checkpoint = Checkpoint()
+        self.witnessed_checkpoint = Checkpoint()
+        self.is_awaiting_agents = False
+        self.on_commit: Callable[[Checkpoint], None] = lambda _: None
         self.is_available = False
         self.is_cold = True
         self.is_layout_confirmed = False
@@ -224,10 +232,15 @@ class _ShardClient:
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
         link.clock_state, link.stores_confirmations = status.clock_state, status.stores_confirmations
         self._record_checkpoint(link, status.checkpoint)
+        if status.state is ServerState.ACTIVE:
+            self.witnessed_checkpoint = max(self.witnessed_checkpoint, status.checkpoint)
         self.select_server()
 
     def handle_verdicts(self, link: _ServerLink, message: Verdicts) -> None:
         self._record_checkpoint(link, message.checkpoint)
+        if message.is_commit and message.tokens:
+            self.witnessed_checkpoint = max(self.witnessed_checkpoint, message.checkpoint)
+            self.on_commit(self.witnessed_checkpoint)
         unstored_count = self._confirmation_count - message.stored_confirmation_count
         del self.confirmations[: max(0, len(self.confirmations) - unstored_count)]
         for token, code in zip(message.tokens, message.verdicts, strict=True):
@@ -328,8 +341,7 @@ class _ShardClient:
         if self._tick_count - self._last_active_tick >= UNAVAILABLE_AFTER_TICKS:
             self.is_available = False
         if self._tick_count % CLOCK_REPORT_TICKS == 0:
-            for link in filter(None, self.links.values()):
-                link.send_request(Request(self.checkpoint, is_selected=link is self._selected))
+            self.report_to_servers()
         # In an outage, all commits share the timeout of its start.
         expired_tick: float = self._tick_count - COMMIT_TIMEOUT_TICKS
         if self._outage_tick is not None and self._outage_tick <= expired_tick:
@@ -339,6 +351,10 @@ class _ShardClient:
             if token in self._commits:  # An earlier callback may have released it.
                 self.release(key, token)
                 callback(Verdict.UNAVAILABLE)
+
+    def report_to_servers(self) -> None:
+        for link in filter(None, self.links.values()):
+            link.send_request(Request(self.checkpoint, is_selected=link is self._selected))
 
     def describe_servers(self) -> str:
         """Return each server's state, with equal states merged."""
@@ -373,6 +389,11 @@ class LedgerClient:
             _ShardClient(config, index, router_name, self._report_outage)
             for index in range(len(config.shards))
         ]
+        self.on_commit: Callable[[int, Checkpoint], None] = lambda *_: None
+        """Called with a shard's index and head, before the verdicts of the commits up to that head."""
+        for index, shard in enumerate(self._shards):
+            shard.on_commit = functools.partial(self._report_commit, index)
+        self.shard_count = len(self._shards)
         # Two attempts of one ID share a token with probability 2**-62.
         self._tokens = itertools.count(1 + secrets.randbits(62))
 
@@ -463,6 +484,25 @@ class LedgerClient:
     def revoke(self, key: RequestKey, token: int) -> None:
         """Free the ID of a granted attempt. Its completion marker must not have left, and never may."""
         self._get_shard(key).revoke(key.encoded, token)
+
+    def list_witnessed_checkpoints(self) -> list[Checkpoint]:
+        """Return each shard's Request.witnessed_checkpoint."""
+        return [shard.witnessed_checkpoint for shard in self._shards]
+
+    def add_witnessed_checkpoint(self, shard_index: int, checkpoint: Checkpoint) -> None:
+        """Pass on an authentic checkpoint that an agent has kept. A server whose log lacks it halts."""
+        if checkpoint > (shard := self._shards[shard_index]).witnessed_checkpoint:
+            shard.witnessed_checkpoint = checkpoint
+            shard.report_to_servers()
+
+    def set_awaiting_agents(self, is_awaiting_agents: bool) -> None:
+        for shard in self._shards:
+            if is_awaiting_agents != shard.is_awaiting_agents:
+                shard.is_awaiting_agents = is_awaiting_agents
+                shard.report_to_servers()
+
+    def _report_commit(self, shard_index: int, checkpoint: Checkpoint) -> None:
+        self.on_commit(shard_index, checkpoint)
 
     def _report_outage(self) -> None:
         self.on_outage()

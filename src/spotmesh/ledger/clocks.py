@@ -18,6 +18,8 @@ class Clock(NamedTuple):
 
 
 SYSTEM_CLOCK = Clock()
+CLOUD_RESOLUTION_MS = 1000
+"""An HTTP Date header is rounded down to a second."""
 
 
 class WallClocks:
@@ -27,6 +29,7 @@ class WallClocks:
         self._clock = clock
         self._router_offsets_s: list[float] = []
         self._all_router_offsets_s: list[float] = []
+        self._cloud_offset_s: float | None = None
         self._agreed_offset_s: float | None = None
         """From the last time that all clocks agreed. It shows which of them has stepped since."""
 
@@ -40,6 +43,16 @@ class WallClocks:
             and max(abs(item - own_offset_s) for item in self._router_offsets_s) <= MAX_ID_LEAD_MS / 1000
         ):
             self._agreed_offset_s = own_offset_s
+
+    def set_cloud_time(self, time_s: float) -> None:
+        self._cloud_offset_s = time_s - self._clock.get_monotonic_s()
+
+    def correct_by_cloud(self, time_ms: int) -> int:
+        """Return time_ms, or the cloud's time if that shows it to be slow."""
+        if self._cloud_offset_s is None:
+            return time_ms
+        cloud_ms = int((self._clock.get_monotonic_s() + self._cloud_offset_s) * 1000)
+        return cloud_ms + CLOUD_RESOLUTION_MS if cloud_ms > time_ms else time_ms
 
     def get_readings_ms(self) -> list[int]:
         """Return this server's time, then the routers' low and high median if they are known."""

@@ -20,6 +20,10 @@ TRIMS_RECORDED_KEY = "ledger/trims-recorded"
 """A full store accepts only deletions, so deleting this key is how a trim that the head lacks is recorded."""
 RECOVERY_PENDING_KEY = "ledger/recovery-pending"
 """Servers do not append while it exists, so a distant recovery can compare the head. It has a lease."""
+BIRTH_TIMES_KEY = "ledger/store-birth-times"
+"""See disks.py."""
+TRUSTED_CLOCKS_KEY = "ledger/trusted-clocks"
+"""The nonce of a recovery that does not wait for a cloud's time."""
 
 Records = NDArray[np.uint64]
 """One row per ID, with these columns. The log stores those before TIME_MS."""
@@ -48,7 +52,7 @@ class Header(msgspec.Struct, frozen=True):
     """Half random, so that a head never repeats, even after a rollback, and half the batch's checksum."""
     previous_nonce: int = 0
     writer_id: int = 0
-    """0 in the batch that a recovery writes."""
+    """0 in a recovery's batch and in a fence (cold_start.py), which is a recovery that keeps the epoch."""
     first_position: int = 1
     """Batches below this position are trimmed."""
     log_time_ms: int = 0

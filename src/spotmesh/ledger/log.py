@@ -16,9 +16,9 @@ they have expired.
 
 A UUIDv7 is too old only by both this server's clock and the routers' (clocks.py), and both must agree to trim
 it. It is never accepted ahead of this server's clock, because its time ends up in the watermark. Only a
-recovery stores a clock reading, and only a recovery lowers the watermark. All clocks may have been slow at
-that moment, so while a recovery's batch is retained, its time is also derived from the latest clock and the
-log time that has passed.
+recovery or a fence stores a clock reading, and only a recovery lowers the watermark. All clocks may have been
+slow at that moment, so a cloud's clock counts too (cloud_clock.py). While the recovery's batch is retained,
+its time is also derived from the latest clock and the log time that has passed.
 """
 
 import itertools
@@ -176,7 +176,8 @@ class RequestLog:
         if self.is_watermark_provisional:
             # A majority of the routers may share one slow clock, so a single router counts too.
             limit_ms = self.wall_clocks.get_latest_ms() + MAX_WATERMARK_LEAD_MS
-            return halt_head(self.head, self.wall_clocks.get_latest_below_ms(limit_ms)).watermark_ms
+            now_ms = self.wall_clocks.correct_by_cloud(self.wall_clocks.get_latest_below_ms(limit_ms))
+            return halt_head(self.head, now_ms).watermark_ms
         if (recovery_log_time_ms := self.batches.get_recovery_log_time_ms()) is None:
             return self.head.watermark_ms
         # Both are lower bounds of the time since the recovery.
@@ -298,15 +299,26 @@ class RequestLog:
                     if not self.contains(checkpoint):
                         self._epoch = max(self._epoch, checkpoint.epoch)
                         raise _RollbackError(
-                            f"a router or the control store has seen {checkpoint}, which the store lacks"
+                            f"a router, an agent or the control store has seen {checkpoint}, "
+                            "which the store lacks"
                         )
             except _RollbackError as error:
-                self.halt_reason = f"the log is halted: {error}. To resume, run `{RECOVERY_COMMAND}`"
-                logger.critical("%s", self.halt_reason)
-        if self.halt_reason:
+                await self.halt(str(error))
+        else:
             await self._persist_halt()
 
-    async def _append_batch(self, records: Records, confirmations: Tokens = NO_TOKENS) -> bool:
+    async def halt(self, cause: str) -> None:
+        self.halt_reason = f"the log is halted: {cause}. To resume, run `{RECOVERY_COMMAND}`"
+        logger.critical("%s", self.halt_reason)
+        await self._persist_halt()
+
+    async def append_fence(self) -> bool:
+        """Try once to make the watermark provisional, as a recovery does. Return whether that succeeded."""
+        return await self._append_batch(build_records([], []), is_fence=True)
+
+    async def _append_batch(
+        self, records: Records, confirmations: Tokens = NO_TOKENS, *, is_fence: bool = False
+    ) -> bool:
         if self.is_awaiting_expiry() or self.is_awaiting_clocks():
             return False
         head, log_time_ms = self.head, self._get_log_time_ms()
@@ -318,12 +330,14 @@ class RequestLog:
             watermark_ms = max(watermark_ms, self.get_watermark_ms())
         if self.is_prefix_missing:
             watermark_ms = max(watermark_ms, self.batches.get_prefix_watermark_ms())
+        if is_fence:
+            watermark_ms = max(watermark_ms, compute_loss_watermark_ms(head, wall_time_ms))
         header = replace(
             head,
             position=head.position + 1,
             nonce=self._rng.getrandbits(64),
             previous_nonce=head.nonce,
-            writer_id=self._writer_id,
+            writer_id=0 if is_fence else self._writer_id,
             first_position=first_position,
             log_time_ms=log_time_ms,
             max_id_time_ms=int(records[:, TIME_MS].max(initial=head.max_id_time_ms)),

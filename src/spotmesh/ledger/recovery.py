@@ -6,8 +6,10 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from spotmesh.ledger.format import (
+    BIRTH_TIMES_KEY,
     HEAD_KEY,
     RECOVERY_PENDING_KEY,
+    TRUSTED_CLOCKS_KEY,
     Header,
     decode_header,
     encode_header,
@@ -39,6 +41,7 @@ async def recover_log(
     *,
     discards_log: bool = False,
     max_id_time_ms: int = 0,
+    trusts_clocks: bool = False,
 ) -> Header:
     """Start a new epoch, which excuses every checkpoint of the earlier ones, and return its first header.
 
@@ -46,6 +49,7 @@ async def recover_log(
     own and the routers' clocks. That also makes it safe to reset a watermark far ahead of wall_time_ms.
     Other IDs in lost or discarded batches can complete again.
     max_id_time_ms is the latest UUIDv7 time in lost batches, or in a shard whose IDs move to this one.
+    With trusts_clocks, servers resume without a cloud's time.
     On StoreFullError with discards_log, repeat the call once the store has compacted.
     """
     while True:
@@ -76,6 +80,8 @@ async def recover_log(
             Put(get_batch_key(position), encoded_header),
             Delete(get_batch_key(position + 1), HEAD_KEY),
             Delete(RECOVERY_PENDING_KEY),
+            Delete(BIRTH_TIMES_KEY),
+            Put(TRUSTED_CLOCKS_KEY, b"%d" % header.nonce) if trusts_clocks else Delete(TRUSTED_CLOCKS_KEY),
         ]
         discards = [Delete(get_batch_key(0), get_batch_key(position))] if discards_log else []
         compares = [Compare(HEAD_KEY, value)]

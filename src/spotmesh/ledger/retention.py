@@ -41,6 +41,10 @@ class RetainedBatches:
         is_retained = self.first_position <= position < self.next_position
         return self._nonces[position - self.first_position] if is_retained else None
 
+    def get_log_time_ms(self, position: int) -> int:
+        """A trimmed batch counts as the first retained one."""
+        return self._log_times_ms[max(0, position - self.first_position)]
+
     def get_recovery_log_time_ms(self) -> int | None:
         """Return the log time of the last recovery's batch, if it is retained."""
         index = self._recovery_position - self.first_position

@@ -12,6 +12,9 @@ from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import EtcdConfig, StoreConfig
+from spotmesh.ledger.cloud_clock import CloudClock
+from spotmesh.ledger.cold_start import ColdStartCheck
+from spotmesh.ledger.disks import DiskRecord
 from spotmesh.ledger.format import MAX_BATCH_RECORDS, RECORD_BYTES, LogFormatError
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.metrics import collect_metrics
@@ -45,7 +48,9 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     log = RequestLog(store, shard_index, len(config.ledger.shards), config.ledger.retention_s)
     witness_store = open_witness_store(config)
     witness = Witness(witness_store, log, is_required=isinstance(config.control_store, EtcdConfig))
-    service = LedgerService(log, witness, sum(router.worker_count for router in config.routers.values()))
+    disks, cloud_clock = DiskRecord(store, shard.store, config.security), CloudClock(config, store, log)
+    worker_count = sum(router.worker_count for router in config.routers.values())
+    service = LedgerService(log, witness, ColdStartCheck(log, disks), cloud_clock, worker_count)
 
     async def get_status(_: web.Request) -> web.Response:
         return web.json_response(
@@ -79,8 +84,8 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
         stack.push_async_callback(witness.flush)
         listener = await accept_links(shard.servers[name].address, credentials, service.create_session)
         stack.callback(listener.close)
-        stack.callback(asyncio.create_task(collect_cycles()).cancel)
-        stack.callback(asyncio.create_task(witness.run()).cancel)
+        for coroutine in (collect_cycles(), witness.run(), disks.run(log), cloud_clock.run()):
+            stack.callback(asyncio.create_task(coroutine).cancel)
         try:
             await service.run()
         except LogFormatError as error:

@@ -15,6 +15,8 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from spotmesh.ledger.cloud_clock import CloudClock
+from spotmesh.ledger.cold_start import ColdStartCheck
 from spotmesh.ledger.format import MAX_BATCH_RECORDS, NEEDS_CONFIRMATION, TOKEN, Records, build_records
 from spotmesh.ledger.log import PendingCommits, PendingConfirmations, RequestLog, join_tokens
 from spotmesh.ledger.recovery import can_reset_watermark
@@ -89,8 +91,17 @@ def _omit_verdict(tokens: list[int], codes: bytes, omitted_code: int) -> tuple[l
 
 
 class LedgerService:
-    def __init__(self, log: RequestLog, witness: Witness, worker_count: int) -> None:
+    def __init__(
+        self,
+        log: RequestLog,
+        witness: Witness,
+        cold_start: ColdStartCheck,
+        cloud_clock: CloudClock,
+        worker_count: int,
+    ) -> None:
         self.log = log
+        self._cold_start = cold_start
+        self._cloud_clock = cloud_clock
         self._witness = witness
         self._needs_witness = witness.is_required
         """Nothing has shown yet that the store was not rolled back while all processes were stopped."""
@@ -191,21 +202,22 @@ class LedgerService:
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
         unverified = [
             item
-            for source in (self._witness.checkpoints, *(session.checkpoints for session in self.sessions))
+            for source in (self._witness.checkpoints, *(item.list_checkpoints() for item in self.sessions))
             for item in source
             if not log.contains(item)
         ]
-        self._needs_witness = (
-            self._needs_witness
-            and not (self._witness.is_read or log.is_watermark_provisional)
-            and not any(session.checkpoints and not session.is_cold for session in self.sessions)
+        self._cold_start.update(self.sessions)
+        self._needs_witness = self._needs_witness and not (
+            self._witness.is_read or log.is_watermark_provisional or self._cold_start.has_witness
         )
         for session in self.sessions:
             log.add_idle_time(*session.stall)
         is_append = not unverified and log.is_current and self._has_pending_write()
         try:
             self._stall_margin_s = STALL_MARGIN_S
-            if is_append:
+            if is_append and not self._cold_start.is_trusted:
+                await self._cold_start.protect_log()
+            elif is_append:
                 await self._commit_attempts()
             else:
                 self._last_record_count = 0
@@ -256,13 +268,19 @@ class LedgerService:
             )
         if self._needs_witness and self._witness.has_failed:
             return (
-                "the control store is unavailable, and no router has stayed up, so a rollback would "
+                "the control store is unavailable, and no router or agent has stayed up, so a rollback would "
                 f"go unnoticed; this server resumes with the control store, or after `{RECOVERY_COMMAND}`"
+            )
+        if self._cloud_clock.has_failed:
+            return (
+                "no controller reports the time by a cloud's API, which a recovered shard needs; start a "
+                f"controller, or check the clocks and run `{RECOVERY_COMMAND} --trust-clocks`"
             )
         return None
 
     def _has_pending_write(self) -> bool:
-        if self._needs_witness or self._find_append_obstacle():
+        is_waiting = self._cloud_clock.is_pending or self._cold_start.is_awaiting_agents(self.sessions)
+        if is_waiting or self._needs_witness or self._find_append_obstacle():
             return False
         if self._failed_append_head:
             return True
@@ -341,7 +359,7 @@ class LedgerService:
         attempts = [
             (session, session.unanswered_claims)
             for session in self.sessions
-            if session.unanswered_claims and all(map(self.log.contains, session.checkpoints))
+            if session.unanswered_claims and all(map(self.log.contains, session.list_checkpoints()))
         ]
         if not attempts:
             return

@@ -26,6 +26,8 @@ class Session(Link[Request]):
         super().__init__()
         self.checkpoints: list[Checkpoint] = []
         """The worker's first and latest. It may adopt this server's head before the first is verified."""
+        self.witnessed_checkpoint = Checkpoint()
+        self.is_awaiting_agents = False
         self.stall = (Checkpoint(), 0)
         """The last Request.checkpoint and Request.stalled_ms."""
         self.request_count = 0
@@ -50,6 +52,11 @@ class Session(Link[Request]):
     def handle_message(self, message: Request) -> None:
         if message.checkpoint.position:
             self.checkpoints[1:] = [message.checkpoint]
+        if message.witnessed_checkpoint is not None:
+            self.witnessed_checkpoint = message.witnessed_checkpoint
+        elif self.checkpoints and not message.is_cold:
+            self.witnessed_checkpoint = message.checkpoint
+        self.is_awaiting_agents = message.is_awaiting_agents
         self.stall = (message.checkpoint, message.stalled_ms)
         self.request_count += 1
         self.is_selected = message.is_selected
@@ -71,6 +78,10 @@ class Session(Link[Request]):
     def handle_close(self) -> None:
         self._end_all_attempts()
         self._on_change(self)
+
+    def list_checkpoints(self) -> list[Checkpoint]:
+        """Return the heads that the log must contain before this worker gets a verdict."""
+        return [*self.checkpoints, self.witnessed_checkpoint]
 
     def send_verdicts(self, checkpoint: Checkpoint, is_commit: bool, tokens: list[int], codes: bytes) -> None:
         self._acknowledged_count = max(0, self._confirmation_count - len(self.confirmations))

@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Endpoint as Endpoint
 from spotmesh.protocol.load import Status, Warm, Workload
 
@@ -168,7 +169,17 @@ class RevocationConsent(Message, tag=14):
     handle: bytes
 
 
-RouterMessage = Start | Cancel | SetFlushInterval | Warm | Attach | Detach | Abandon | RequestRevocation
+RouterMessage = (
+    Start
+    | Cancel
+    | SetFlushInterval
+    | Warm
+    | Attach
+    | Detach
+    | Abandon
+    | RequestRevocation
+    | CheckpointBackup
+)
 StreamMessage = MarkNonResumable | Stall | Finish | Response | Cut | Fragment | Attached | RevocationConsent
 
 

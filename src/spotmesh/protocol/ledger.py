@@ -24,6 +24,9 @@ DIGEST_BYTES = 16
 KEY_BYTES = DIGEST_BYTES + 8
 MAX_ID_LEAD_MS = 60_000
 RECOVERY_COMMAND = "spotmesh recover-ledger"
+CLOUD_TIME_PATH = "/cloud-time"
+"""On a controller's admin address: the Unix time by the clouds' APIs, or 404 if none has a clock."""
+CLOUD_TIME_TIMEOUT_S = 2.0
 REVOCATION_BIT = 1 << 62
 """Set in the tokens of revocations. Those of attempts start below it."""
 
@@ -122,6 +125,15 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True, order=True, gc=Fa
     nonce: int = 0
 
 
+class CheckpointBackup(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=21):
+    """From a worker to an agent, which keeps the latest of each shard, and returns it on each new link."""
+
+    shard_index: int
+    shard_count: int
+    checkpoint: Checkpoint
+    signature: bytes
+
+
 class Request(msgspec.Struct, array_like=True, gc=False):
     """Everything that a worker has for one server. Releases apply first."""
 
@@ -145,6 +157,11 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     confirmations: list[Token] = []
     confirmation_count: int = 0
     """All that the worker has made for this shard, up to the last of confirmations."""
+    witnessed_checkpoint: Checkpoint | None = None
+    """The latest head that an active server has reported, to this worker or, earlier, to one of its agents.
+    Unlike checkpoint, it never comes from a log that no server has trusted. None in 0.3.0."""
+    is_awaiting_agents: bool = False
+    """The worker is cold, and agents may yet raise witnessed_checkpoint."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):

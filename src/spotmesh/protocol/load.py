@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from spotmesh.protocol.control import AgentState
+from spotmesh.protocol.ledger import CheckpointBackup
 
 Endpoint = Literal["chat", "completions", "responses", "messages"]
 WorkloadKind = Literal["balanced", "conversation", "committed", "warm"]
@@ -147,6 +148,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     tokens_per_s: float = 0.0
     retains_answers: bool = False
     """The agent honors Start.handle, and decodes Attach and the messages that follow it in frames.py."""
+    checkpoint_backups: list[CheckpointBackup] | None = None
+    """Only in a link's first Status. Agents of 0.3.0 omit it, and do not decode CheckpointBackup."""
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

@@ -112,6 +112,14 @@ class DelayedListing(Protocol):
     def max_listing_delay_s(self) -> float: ...
 
 
+@runtime_checkable
+class ApiClock(Protocol):
+    """What a CloudProvider also offers if its API has a clock. A ledger dates a recovery by it."""
+
+    async def read_api_time(self) -> float:
+        """Return the Unix time in a new reply, even one that refuses the call, or raise ProviderError."""
+
+
 class LocalMachine(Protocol):
     """The machine on which an agent runs."""
 

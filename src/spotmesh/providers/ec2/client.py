@@ -9,6 +9,7 @@ from typing import Any
 
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import CapacityType, Offering
+from spotmesh.providers.api_time import parse_date_header
 from spotmesh.providers.base import (
     IncompleteListingError,
     LaunchRefusedError,
@@ -137,6 +138,16 @@ class Ec2Provider:
 
     async def check_cloud(self, offerings: Sequence[Offering]) -> list[CheckResult]:
         return await check_region(self._api, self._service_name, self._options_by_type, offerings)
+
+    async def read_api_time(self) -> float:
+        """EC2 refuses the signature of a host whose clock is far off, and that refusal has a date too."""
+        try:
+            response = await self._call("describe_instances", {"DryRun": True})
+        except ProviderError as error:
+            if not isinstance(error.__cause__, ClientError):
+                raise
+            response = error.__cause__.response
+        return parse_date_header(response["ResponseMetadata"]["HTTPHeaders"].get("date"))
 
     async def close(self) -> None:
         self._api.close()

@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 
 from spotmesh.protocol.control import MachineIdentity
+from spotmesh.providers.api_time import parse_date_header
 from spotmesh.providers.base import (
     InsufficientCapacityError,
     LaunchRefusedError,
@@ -74,6 +75,10 @@ class MarketProvider:
     async def terminate_machine(self, machine_id: str) -> bool:
         return await self._call("POST", f"/{quote(machine_id, safe='')}/terminate", bool)
 
+    async def read_api_time(self) -> float:
+        response, _ = await self._send_request("OPTIONS", "")
+        return parse_date_header(response.headers.get("Date"))
+
     async def close(self) -> None:
         if self._session is not None:
             await self._session.close()
@@ -87,6 +92,18 @@ class MarketProvider:
         query: Mapping[str, str] | None = None,
         body: bytes | None = None,
     ) -> Reply:
+        response, content = await self._send_request(method, suffix, query, body)
+        try:
+            if response.ok:
+                return msgspec.json.decode(content, type=reply_type)
+            reply = msgspec.json.decode(content, type=ErrorReply)
+        except msgspec.DecodeError as error:
+            raise UnknownOutcomeError(f"market {self._address}: {error}") from None
+        raise _ERROR_TYPES.get(reply.code, UnknownOutcomeError)(f"{reply.code}: {reply.message}")
+
+    async def _send_request(
+        self, method: str, suffix: str, query: Mapping[str, str] | None = None, body: bytes | None = None
+    ) -> tuple[aiohttp.ClientResponse, bytes]:
         tls_context = self._credentials.client_context
         if self._session is None:
             # Calls whose replies are lost hold their connections, and must not delay other calls.
@@ -106,10 +123,6 @@ class MarketProvider:
                 data=body,
                 server_hostname=INTERNAL_SERVER_NAME if tls_context else None,
             ) as response:
-                content = await response.read()
-            if response.ok:
-                return msgspec.json.decode(content, type=reply_type)
-            reply = msgspec.json.decode(content, type=ErrorReply)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                return response, await response.read()
+        except (aiohttp.ClientError, OSError) as error:
             raise UnknownOutcomeError(f"market {self._address}: {str(error) or 'timeout'}") from None
-        raise _ERROR_TYPES.get(reply.code, UnknownOutcomeError)(f"{reply.code}: {reply.message}")

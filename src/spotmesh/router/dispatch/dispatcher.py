@@ -55,6 +55,7 @@ class Dispatcher:
         """Called when this process continues after a pause that has cost it its links."""
         self.on_wake_up: Callable[[], object] = lambda: None
         """Called first, after any pause."""
+        self.on_link_ready: Callable[[ReplicaLink], object] = lambda _: None
         self._checked_at = math.inf
         self._pause_deadline = math.inf
         self._keep_alive_at = 0.0
@@ -97,6 +98,7 @@ class Dispatcher:
                 link.send(SetFlushInterval(interval_s))
 
     def handle_link_ready(self, link: ReplicaLink) -> None:
+        self.on_link_ready(link)
         self.links.add(link)
         link.send(SetFlushInterval(self.flush_interval_s))
         self._update_balancer()

@@ -17,6 +17,7 @@ from spotmesh.protocol.control import HUNG_SPEED
 from spotmesh.router import errors
 from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.dispatch.api import Api
+from spotmesh.router.dispatch.checkpoint_backups import CheckpointBackups
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.dispatch.subset import LinkSubset
 from spotmesh.router.http.tls_handshake import ClientTls
@@ -26,7 +27,7 @@ from spotmesh.router.replicas import health
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S, PollPacer
 from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.telemetry.messages import ApiKeys, SupervisorMessage, WorkerReport
-from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
 from spotmesh.runtime.watchdog import start_watchdog
@@ -70,6 +71,11 @@ class Worker:
         self._credentials = load_credentials(config.security)
         self._tls = ClientTls(router.tls) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials, name))
+        admin_token = read_secrets(config.security.admin_token_file)[0]
+        self._backups = CheckpointBackups(
+            self.dispatcher.ledger, self.dispatcher.links, config.name, admin_token
+        )
+        self.dispatcher.on_link_ready = self._backups.handle_link_ready
         self._admission = self.dispatcher.admission
         # Polling in batches delays tokens too, and the setting bounds the sum.
         poll_delay_s = min(POLL_INTERVAL_S, router.max_flush_interval_s / 2)
@@ -153,6 +159,7 @@ class Worker:
             now = time.monotonic()
             self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=loop_lag_s)
             self._adapt_to_load()
+            self._backups.run_tick()
             if tick_count % TICKS_PER_REPORT == 0:
                 self._subset.update_links()
                 self._send_report()

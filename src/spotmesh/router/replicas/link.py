@@ -28,6 +28,7 @@ from spotmesh.protocol.frames import (
     StreamMessage,
     decode_entries,
 )
+from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Status
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.http.tls_handshake import clear_tls_error
@@ -75,6 +76,8 @@ class ReplicaLink(Link[AgentFrame]):
         self.revision = ""
         self.max_model_len: int | None = None
         self.retains_answers = False
+        self.checkpoint_backups: list[CheckpointBackup] | None = None
+        """What the agent held when this link opened. None if it keeps no backups."""
         self.last_received_id = 0
         """The agent has confirmed the Starts up to this one."""
         self.is_ready = False
@@ -273,6 +276,8 @@ class ReplicaLink(Link[AgentFrame]):
             return
         self.revision, self.max_model_len = status.revision, status.max_model_len
         self.last_received_id, self.retains_answers = status.last_stream_id, status.retains_answers
+        if status.checkpoint_backups is not None:
+            self.checkpoint_backups = status.checkpoint_backups
         self.load.apply_status(status)
         if status.conversation_changes:
             self._owner.placements.apply_changes(self, status.conversation_changes)

@@ -19,6 +19,7 @@ from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import require_tls_outside_loopback
+from spotmesh.store.birth_time import read_birth_time_ns
 from spotmesh.store.member.disk import DataDirectory
 from spotmesh.store.member.lifecycle import Lifecycle
 from spotmesh.store.member.node import Node
@@ -55,6 +56,7 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
         except OSError as error:
             raise ConfigError(f"data_directory {member.data_directory}: {error.strerror}") from None
         await _lock_disk(disk, member.data_directory)
+        birth_time_ns = read_birth_time_ns(member.data_directory)
         peers = await stack.enter_async_context(contextlib.aclosing(Peers(config, credentials)))
         addresses = {key: item.supervisor_address for key, item in config.members.items()}
         lifecycle = Lifecycle(name, addresses, Node(config, name, security.tls, disk), peers)
@@ -84,6 +86,7 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
             fields = {
                 "is_leader": lifecycle.report.is_leader,
                 "unready_reason": get_unready_reason(),
+                "birth_time_ns": birth_time_ns,
             }
             return web.json_response(fields | msgspec.to_builtins(lifecycle.report))
 
