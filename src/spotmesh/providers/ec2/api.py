@@ -11,6 +11,7 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError, NoCredentialsError
 from botocore.parsers import ResponseParserError
 
+from spotmesh.providers.api_time import parse_date_header
 from spotmesh.providers.base import ProviderError, UnknownOutcomeError
 from spotmesh.providers.ec2.errors import get_error_type
 
@@ -66,6 +67,16 @@ class AwsApi:
             response = await self.call(operation, **request, NextToken=token)
             items += response[key]
         return items
+
+    async def read_time(self, operation: str, **request: Any) -> float:
+        """AWS refuses the signature of a host whose clock is far off, and that refusal has a date too."""
+        try:
+            response = await self.call(operation, **request)
+        except ProviderError as error:
+            if not isinstance(error.__cause__, ClientError):
+                raise
+            response = error.__cause__.response
+        return parse_date_header(response["ResponseMetadata"]["HTTPHeaders"].get("date"))
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)

@@ -9,7 +9,6 @@ from typing import Any
 
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import CapacityType, Offering
-from spotmesh.providers.api_time import parse_date_header
 from spotmesh.providers.base import (
     IncompleteListingError,
     LaunchRefusedError,
@@ -140,14 +139,7 @@ class Ec2Provider:
         return await check_region(self._api, self._service_name, self._options_by_type, offerings)
 
     async def read_api_time(self) -> float:
-        """EC2 refuses the signature of a host whose clock is far off, and that refusal has a date too."""
-        try:
-            response = await self._call("describe_instances", {"DryRun": True})
-        except ProviderError as error:
-            if not isinstance(error.__cause__, ClientError):
-                raise
-            response = error.__cause__.response
-        return parse_date_header(response["ResponseMetadata"]["HTTPHeaders"].get("date"))
+        return await self._api.read_time("describe_instances", DryRun=True)
 
     async def close(self) -> None:
         self._api.close()
