@@ -39,7 +39,7 @@ IDEAS = {
         (hazard, "YOUNG_AGE_S", 0.0),
         (hazard, "PRIOR_DROPS_PER_HOUR", (0.23,)),
     ],
-    "zone-factor": [(hazard, "ZONE_WEIGHT", 1e12)],
+    "zone-factor": [(hazard, "POOL_WEIGHT", 1e12)],
     "sibling-context": [(hazard.HazardModel, "_get_context", lambda self, index, now: "no siblings")],
     "fleet-factor": [(hazard, "FLEET_WEIGHT", 1e12)],
     "correlation": [
@@ -48,7 +48,7 @@ IDEAS = {
     ],
     "constant-probability": [(sizing, "SHORTFALL_MEMORY_S", 60.0)],
     "moves": [(risk, "MIN_MOVE_SAVING", 1e99)],
-    "canaries": [(risk, "CANARY_MIN_DEMAND_PER_ZONE", 1e12)],
+    "canaries": [(risk, "CANARY_MIN_DEMAND_PER_POOL", 1e12)],
     "locality": [(locality, "PREFERENCE_WEIGHT", 0.0)],
 }
 MAIN_IDEAS = list(IDEAS)[:4]

@@ -19,6 +19,8 @@ HEADING_BY_SECTION = {
     "RegionConfig": "regions.NAME",
     "MachineTypeConfig": "machine_types.NAME",
     "RegionalTypeConfig": "regions.NAME.machine_types.NAME",
+    "ReservationConfig": "regions.NAME.reservations[]",
+    "ScheduleConfig": "schedules.NAME",
     "PolicyConfig": "policy",
     "RouterConfig": "routers.NAME",
     "CertificateConfig": "routers.NAME.tls",

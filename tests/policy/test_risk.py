@@ -218,7 +218,7 @@ def test_single_zone_replaces_a_lost_replica_on_spot():
 @pytest.mark.parametrize("state", ["loading", "ready"])
 def test_only_replica_of_a_zone_is_not_retired_and_launched_again(state):
     regions = build_regions()
-    regions["aws-east"] = replace(regions["aws-east"], spot_price=25)
+    regions["aws-east"] = replace(regions["aws-east"], spot_price=14)
     scenario = build_scenario(60, regions=regions)
     offerings = Topology(derive_fleet_config(scenario)).offerings[:12]
     canaries = [Replica(f"canary-{index}", offerings[index], state, 999) for index in range(2)]

@@ -1,6 +1,8 @@
 """The machines that a service may buy: their types, rated figures, regions and prices."""
 
-from typing import Any
+from typing import Annotated, Any
+
+import msgspec
 
 from spotmesh.config.base import Name, NonNegativeFloat, PositiveFloat, PositiveInt, Section
 
@@ -35,6 +37,17 @@ class RegionalTypeConfig(Section, frozen=True):
     """Each key replaces the same key of the region's provider_options."""
 
 
+class ReservationConfig(Section, frozen=True):
+    """Capacity that is paid for whether or not it is used, and that is never reclaimed."""
+
+    reservation_id: Annotated[str, msgspec.Meta(pattern=r"^\S+\Z", max_length=255)]
+    zone: Name
+    replica_count: PositiveInt
+    price: NonNegativeFloat
+    """Per machine-hour."""
+    machine_type: str = DEFAULT_MACHINE_TYPE
+
+
 class RegionConfig(Section, frozen=True):
     cloud: Name
     geography: Name
@@ -47,6 +60,7 @@ class RegionConfig(Section, frozen=True):
     """The name of an entry point in the group `spotmesh.providers`."""
     provider_options: dict[str, Any] = {}  # noqa: RUF012
     machine_types: dict[Name, RegionalTypeConfig] = {}  # noqa: RUF012
+    reservations: list[ReservationConfig] = []  # noqa: RUF012
 
     def __post_init__(self) -> None:
         if (self.spot_price is None) != (self.on_demand_price is None):

@@ -19,6 +19,7 @@ from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.machines import MachineTypeConfig, RegionConfig, ReplicaConfig
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.router import LimitsConfig, RouterConfig
+from spotmesh.config.schedule import ScheduleConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import StoreConfig
 
@@ -45,6 +46,18 @@ class FleetConfig(Section, frozen=True, kw_only=True):
     round_trip_ms: dict[Name, dict[Name, NonNegativeFloat]] = {}  # noqa: RUF012
     """Between geographies; each pair is given once, in either order."""
     policy: PolicyConfig = PolicyConfig()
+    schedules: dict[Name, ScheduleConfig] = {}  # noqa: RUF012
+    max_hourly_cost: PositiveFloat | None = None
+    """Limits the machines and reservations. The floor is bought whatever it costs."""
+
+    @property
+    def max_load_time_s(self) -> float:
+        return max(self.get_replica_config(name).load_time_s for name in ("", *self.machine_types))
+
+    @property
+    def reserved_hourly_cost(self) -> float:
+        reservations = (item for region in self.regions.values() for item in region.reservations)
+        return sum(item.replica_count * item.price for item in reservations)
 
     def get_replica_config(self, machine_type: str) -> ReplicaConfig:
         """Return the rated figures of a type. One that is no longer configured has those of the default."""

@@ -50,6 +50,15 @@ def _validate_machine_types(fleet: FleetConfig) -> None:
             if zones is not None and not (zones and set(zones) <= set(region.zones)):
                 raise ConfigError(f"{path}.zones is {zones}; expected one or more of {region.zones}")
             _require_unique(f"{path}.zones: zone", zones or [])
+        _require_unique(
+            f"regions.{name}: reservation_id", (item.reservation_id for item in region.reservations)
+        )
+        for index, reservation in enumerate(region.reservations):
+            path, machine_type = f"regions.{name}.reservations[{index}]", reservation.machine_type
+            if machine_type not in region.get_machine_types():
+                raise ConfigError(f"{path}.machine_type is {machine_type!r}, for which {name} has no prices")
+            if reservation.zone not in region.zones:
+                raise ConfigError(f"{path}.zone is {reservation.zone!r}; expected one of {region.zones}")
 
 
 def _validate_round_trips(fleet: FleetConfig) -> None:

@@ -9,7 +9,7 @@ MIN_DELAY_S = 20.0
 """Allows 3 launch calls a minute. Also the longest delay while the fleet is below its floor."""
 MAX_DELAY_S = 60.0
 MIN_USEFUL_SERVICE_S = 300.0
-"""A zone that is emptied again within a load time plus this has not served for long enough."""
+"""A pool that is emptied again within a load time plus this has not served for long enough."""
 CHURN_LOSS_COUNT = 3
 MAX_CHURN_DOUBLINGS = 3
 
@@ -61,19 +61,19 @@ class _Churn:
 
 
 class ChurnBackoff:
-    """Closes a spot zone that repeatedly loses all its replicas soon after they were launched."""
+    """Closes a spot pool that repeatedly loses all its replicas soon after they were launched."""
 
     def __init__(self, load_time_s: float) -> None:
         self._min_lifetime_s = load_time_s + MIN_USEFUL_SERVICE_S
-        self._zones: dict[int, _Churn] = {}
+        self._pools: dict[int, _Churn] = {}
 
-    def record_launch(self, zone: int) -> None:
-        if zone in self._zones:
-            self._zones[zone].has_launched = True
+    def record_launch(self, pool: int) -> None:
+        if pool in self._pools:
+            self._pools[pool].has_launched = True
 
-    def record_total_loss(self, zone: int, now: float) -> None:
-        """Record a preemption after which `zone` has no ready replica."""
-        churn = self._zones.setdefault(zone, _Churn())
+    def record_total_loss(self, pool: int, now: float) -> None:
+        """Record a preemption after which `pool` has no ready replica."""
+        churn = self._pools.setdefault(pool, _Churn())
         if not churn.has_launched:
             return
         churn.has_launched = False
@@ -83,9 +83,9 @@ class ChurnBackoff:
             doubling_count = min(churn.loss_count - CHURN_LOSS_COUNT, MAX_CHURN_DOUBLINGS)
             churn.open_at += self._min_lifetime_s * 2**doubling_count
 
-    def get_closed_zones(self, now: float) -> list[int]:
+    def get_closed_pools(self, now: float) -> list[int]:
         return [
-            zone
-            for zone, churn in self._zones.items()
+            pool
+            for pool, churn in self._pools.items()
             if churn.loss_count >= CHURN_LOSS_COUNT and now < churn.open_at
         ]

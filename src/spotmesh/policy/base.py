@@ -47,6 +47,15 @@ class MarketEvent(msgspec.Struct, frozen=True):
     """`preempted` is reported once per machine: at its notice, or at its loss if there was none."""
 
 
+class Overflow(msgspec.Struct, frozen=True):
+    """A hosted endpoint to which routers can send, right now, the requests that they would refuse."""
+
+    stream_count: float
+    """What it accepts at once, over all routers."""
+    price_ratio: float
+    """A stream's price over its share of an on-demand replica."""
+
+
 class Snapshot(msgspec.Struct, frozen=True):
     """The offerings of `replicas` and `events` are among the configuration's."""
 
@@ -63,6 +72,10 @@ class Snapshot(msgspec.Struct, frozen=True):
     is_paused: bool = False
     """An operator has paused launches, so no replica can get a successor."""
     cordoned_regions: Sequence[str] = ()
+    prices: Mapping[Offering, float] = {}
+    """Per machine-hour, as providers report them. An absent offering keeps its last price."""
+    overflow: Overflow | None = None
+    """None unless every router can use the endpoint, because headroom shrinks by its stream_count."""
 
 
 class Launch(msgspec.Struct, frozen=True):
@@ -78,15 +91,21 @@ class Retire(msgspec.Struct, frozen=True):
     reason: str
     frees_slot: bool = False
     """The fleet is at max_replicas, and the floor needs this slot in a region that has no replica."""
+    is_over_budget: bool = False
+    """max_hourly_cost takes this replica, although the demand may need it."""
 
 
 class Plan(msgspec.Struct, frozen=True):
     launches: list[Launch]
     retirements: list[Retire]
     needed_replicas: float
-    """Forecast demand, in replicas at rated load."""
+    """Forecast demand, in replicas of the default type at rated load."""
     target_replicas: int
-    """needed_replicas plus headroom, or what the floor requires."""
+    """The machines, at the fleet's mean capacity, for the demand and its headroom, or for the floor."""
+    scheduled_replicas: float = 0.0
+    """The fleet is sized for the larger of this and needed_replicas."""
+    unaffordable_replicas: float = 0.0
+    """The capacity, in the unit of needed_replicas, that max_hourly_cost withholds from the target."""
 
 
 class Policy(Protocol):

@@ -23,48 +23,60 @@ class OnDemandPolicy(Planner):
         target = min(math.ceil(forecast.replicas + spare), self._max_size)
         reason = f"demand of {forecast.replicas:.1f} replicas"
         pools = self._topology.on_demand_pools
-        draft.launch_replicas(target - draft.held.on_demand, pools, self._get_rank(draft), reason)
+        draft.launch_capacity(
+            target - (draft.held.units - draft.held.spot_units), pools, self._get_rank(draft), reason
+        )
         return FleetSize(target, target)
 
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
         reason = f"above the target of {size.target} on-demand replicas"
-        self._remove_surplus(draft, draft.held.spot, self._topology.spot_pools, size.minimum, reason)
-        surplus = draft.held.on_demand - size.target - get_scale_in_margin(size.target)
+        self._remove_surplus(draft, draft.held.spot_units, self._topology.spot_pools, size.minimum, reason)
+        surplus = draft.held.units - draft.held.spot_units - size.target - get_scale_in_margin(size.target)
         self._remove_surplus(draft, surplus, self._topology.on_demand_pools, size.minimum, reason)
 
 
 class EvenSpreadPolicy(Planner):
-    """Each zone that is not cordoned has an equal quota. Only the floor makes up for what a zone refuses."""
+    """Each pool that is not cordoned has an equal quota. Only the floor makes up for what a pool refuses."""
 
-    _zones: Sequence[int] = ()
+    _pools: Sequence[int] = ()
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
-        self._zones = [
-            zone
-            for zone in self._topology.spot_pools
-            if self._topology.offerings[zone].region not in snapshot.cordoned_regions
+        self._pools = [
+            pool
+            for pool in self._topology.spot_pools
+            if self._topology.offerings[pool].region not in snapshot.cordoned_regions
         ]
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         needed = math.ceil(forecast.replicas)
         target = min(needed + (self._config.policy.extra_replicas or 0), self._max_size)
         rank = self._get_rank(draft)
-        # Replicas that the floor placed above a zone's quota count towards the target.
-        for zone in sorted(self._topology.spot_pools, key=rank):
-            count = min(self._get_quota(zone, target) - draft.held.by_pool[zone], target - draft.held.spot)
-            draft.launch_replicas(count, [zone], rank, f"equal share of {target} replicas")
+        # Replicas that the floor placed above a pool's quota count towards the target.
+        for pool in sorted(self._topology.spot_pools, key=rank):
+            missing_units = self._get_quota(draft, pool, target) - draft.held.units_by_pool[pool]
+            draft.launch_capacity(
+                min(missing_units, target - draft.held.base_units),
+                [pool],
+                rank,
+                f"equal share of {target} replicas",
+            )
         return FleetSize(target, min(needed, target))
 
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
         self._remove_surplus(
-            draft, draft.held.on_demand, self._topology.on_demand_pools, size.minimum, "spot meets the floor"
+            draft,
+            draft.held.fallback_units,
+            self._topology.on_demand_pools,
+            size.minimum,
+            "spot meets the floor",
         )
         tolerated_size = size.target + get_scale_in_margin(size.target)
-        for zone in self._topology.spot_pools:
-            surplus = draft.held.by_pool[zone] - self._get_quota(zone, tolerated_size)
+        for pool in self._topology.spot_pools:
+            surplus = draft.held.units_by_pool[pool] - self._get_quota(draft, pool, tolerated_size)
             self._remove_surplus(
-                draft, surplus, range(zone, zone + 1), size.minimum, "above the zone's equal share"
+                draft, surplus, range(pool, pool + 1), size.minimum, "above the pool's equal share"
             )
 
-    def _get_quota(self, zone: int, target: int) -> int:
-        return (target + self._zones.index(zone)) // len(self._zones) if zone in self._zones else 0
+    def _get_quota(self, draft: FleetDraft, pool: int, target: int) -> int:
+        target = max(math.ceil(target - draft.held.reserved_units), 0)
+        return (target + self._pools.index(pool)) // len(self._pools) if pool in self._pools else 0

@@ -1,49 +1,23 @@
 """The fleet as it will be once the decisions taken so far in one planning pass are carried out."""
 
 import heapq
+import itertools
 import math
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable, Iterator, Set
 
 from spotmesh.policy.base import Launch, Replica, Retire, Snapshot
+from spotmesh.policy.counts import Counts
 from spotmesh.policy.topology import Topology
 
 LAUNCH_TIMEOUT_S = 60.0
 """A launch that is unresolved for this long no longer counts as capacity."""
 MAX_SURGE_SHARE = 0.25
 """At most this share of the fleet has a successor loading beside it."""
+BUDGET_SURGE_SHARE = 0.1
+"""Base replicas that replace costlier fallback replicas may exceed the budget by this share as they load."""
 
 PoolRank = Callable[[int], float]
 """Orders pools for the next launch: the lowest value is the best."""
-
-
-class Counts:
-    """Replicas per pool, with sums by region and by capacity type."""
-
-    __slots__ = ("_topology", "by_pool", "by_region", "spot", "spot_by_region", "total")
-
-    def __init__(self, topology: Topology, by_pool: list[int]) -> None:
-        self._topology = topology
-        self.by_pool = by_pool
-        self.spot_by_region = [sum(by_pool[zones[0] : zones[-1] + 1]) for zones in topology.zones_by_region]
-        self.by_region = self.spot_by_region.copy()
-        self.spot = sum(self.spot_by_region)
-        self.total = sum(by_pool)
-        if self.total > self.spot:
-            for pool in topology.on_demand_pools:
-                self.by_region[topology.region_by_pool[pool]] += by_pool[pool]
-
-    @property
-    def on_demand(self) -> int:
-        return self.total - self.spot
-
-    def add_replicas(self, pool: int, count: int) -> None:
-        region = self._topology.region_by_pool[pool]
-        self.by_pool[pool] += count
-        self.by_region[region] += count
-        self.total += count
-        if self._topology.is_spot(pool):
-            self.spot_by_region[region] += count
-            self.spot += count
 
 
 class FleetDraft:
@@ -53,9 +27,7 @@ class FleetDraft:
     there is one at a time, and it is not counted until it succeeds.
     """
 
-    def __init__(
-        self, topology: Topology, snapshot: Snapshot, refusing_pools: Set[int], load_time_s: float
-    ) -> None:
+    def __init__(self, topology: Topology, snapshot: Snapshot, refusing_pools: Set[int]) -> None:
         self.topology = topology
         self.now = snapshot.now
         self.retirements: list[Retire] = []
@@ -64,7 +36,7 @@ class FleetDraft:
         self.outdated_replicas: list[tuple[int, Replica]] = []
         """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
         self.missing_capacity = 0.0
-        """In replicas: what slow engines lack of their rated load, among the ready replicas in `held`."""
+        """In units: what slow engines lack of their rated load, among the ready replicas in `held`."""
         self.has_unanswered_launches = False
         """`held` includes a launch, of this pass or an earlier one, that no market has accepted yet."""
         self._refusing_pools = refusing_pools
@@ -74,7 +46,10 @@ class FleetDraft:
         self._closed_pools = {pools[item] for item in snapshot.unavailable_offerings if item in pools}
         self.avoided_pools: Set[int] = frozenset()
         """Pools that may sell, but that the policy has closed."""
-        self._group_replicas(snapshot.replicas, load_time_s)
+        self.budget = math.inf
+        """Limits `held.cost` in the launches that follow."""
+        self._free_reserved_counts = dict(topology.reserved_counts)
+        self._group_replicas(snapshot.replicas)
 
         ready_counts = [len(replicas) for replicas in self.ready_replicas]
         held_counts = ready_counts.copy()
@@ -87,25 +62,28 @@ class FleetDraft:
             ready_counts[pool] += 1
             if index >= self.surge:
                 held_counts[pool] += 1
-                self.missing_capacity += 1 - replica.capacity
+                self.missing_capacity += (1 - replica.capacity) * topology.units[pool]
         self.ready = Counts(topology, ready_counts)
         self.held = Counts(topology, held_counts)
 
-    def _group_replicas(self, replicas: Iterable[Replica], load_time_s: float) -> None:
+    def _group_replicas(self, replicas: Iterable[Replica]) -> None:
         pools, ready_replicas = self.topology.pool_by_offering, self.ready_replicas
         probed_pools = set()
         slow_replicas: list[tuple[int, Replica]] = []
         for replica in replicas:
+            pool = pools[replica.offering]
+            if pool in self._free_reserved_counts:
+                self._free_reserved_counts[pool] -= 1
             if replica.notice_deadline is not None:
-                if replica.state == "loading" and replica.notice_deadline < replica.created_at + load_time_s:
+                ready_at = replica.created_at + self.topology.load_times_s[pool]
+                if replica.state == "loading" and replica.notice_deadline < ready_at:
                     self.retirements.append(Retire(replica.slot_id, "will be reclaimed before it is ready"))
                 continue
-            pool = pools[replica.offering]
             if replica.state == "ready":
                 if replica.needs_replacement:
                     self.outdated_replicas.append((pool, replica))
                 elif replica.capacity < 1:
-                    self.missing_capacity += 1 - replica.capacity
+                    self.missing_capacity += (1 - replica.capacity) * self.topology.units[pool]
                     slow_replicas.append((pool, replica))
                 else:
                     ready_replicas[pool].append(replica)
@@ -119,6 +97,7 @@ class FleetDraft:
                 self.starting_replicas.append((pool, replica))
                 self.has_unanswered_launches = True
         self._closed_pools |= probed_pools
+        self._closed_pools.update(pool for pool, count in self._free_reserved_counts.items() if count <= 0)
         # retire_ready() takes the last replica of a pool.
         for pool, replica in sorted(slow_replicas, key=lambda item: -item[1].capacity):
             ready_replicas[pool].append(replica)
@@ -132,7 +111,22 @@ class FleetDraft:
         return pool not in self._closed_pools
 
     def is_open(self, pool: int) -> bool:
-        return self._launch_limit > 0 and pool not in self._closed_pools and pool not in self.avoided_pools
+        return (
+            self._launch_limit > 0
+            and pool not in self._closed_pools
+            and pool not in self.avoided_pools
+            and (self.budget == math.inf or self.is_affordable(pool))
+        )
+
+    def is_affordable(self, pool: int) -> bool:
+        held, price = self.held, self.topology.prices[pool]
+        if held.cost + price <= self.budget or not price:
+            return True
+        return (
+            self.topology.is_base[pool]
+            and held.base_cost + price <= self.budget
+            and held.cost <= (1 + BUDGET_SURGE_SHARE) * self.budget
+        )
 
     def is_refusing(self, pool: int) -> bool:
         return pool in self._refusing_pools
@@ -141,6 +135,10 @@ class FleetDraft:
         """Launch in an open pool. Return False if the launch is only a probe."""
         self._launch_limit -= 1
         self._launch_counts[pool, reason] = self._launch_counts.get((pool, reason), 0) + 1
+        if pool in self._free_reserved_counts:
+            self._free_reserved_counts[pool] -= 1
+            if not self._free_reserved_counts[pool]:
+                self._closed_pools.add(pool)
         if pool in self._refusing_pools:
             self._closed_pools.add(pool)
             return False
@@ -148,33 +146,39 @@ class FleetDraft:
         self.has_unanswered_launches = True
         return True
 
-    def launch_replicas(self, count: int, pools: Iterable[int], rank: PoolRank, reason: str) -> int:
-        """Launch up to `count` replicas, each in the best open pool, and return how many.
+    def launch_replicas(self, count: int, pools: Iterable[int], rank: PoolRank, reason: str) -> None:
+        """Launch up to `count` machines, each in the best open pool."""
+        for _ in itertools.islice(self._iterate_launches(pools, rank, reason), max(count, 0)):
+            pass
 
-        A launch must not lower the `rank` of any pool.
-        """
-        if count <= 0:
-            return 0
+    def launch_capacity(self, units: float, pools: Iterable[int], rank: PoolRank, reason: str) -> float:
+        """Launch until `units` are covered or no pool is open, and return the units launched."""
+        launched_units, launches = 0.0, self._iterate_launches(pools, rank, reason)
+        while launched_units < units and (pool := next(launches, None)) is not None:
+            launched_units += self.topology.units[pool]
+        return launched_units
+
+    def _iterate_launches(self, pools: Iterable[int], rank: PoolRank, reason: str) -> Iterator[int]:
+        """Launch in the best open pool at each step, and yield it. A launch must not lower any `rank`."""
         heap = [(rank(pool), pool) for pool in pools if self.is_open(pool)]
         heapq.heapify(heap)
-        launched_count = 0
-        while heap and launched_count < count:
+        while heap:
             previous_rank, pool = heap[0]
             if not self.is_open(pool):
                 heapq.heappop(heap)
             elif (current_rank := rank(pool)) > previous_rank:
                 heapq.heapreplace(heap, (current_rank, pool))
-            else:
-                launched_count += self.launch_replica(pool, reason)
-        return launched_count
+            elif self.launch_replica(pool, reason):
+                yield pool
 
-    def retire_ready(self, pool: int, reason: str, *, frees_slot: bool = False) -> None:
-        self.retirements.append(Retire(self.ready_replicas[pool].pop().slot_id, reason, frees_slot))
+    def retire_ready(self, pool: int, reason: str, **flags: bool) -> None:
+        """`flags` are fields of Retire."""
+        self.retirements.append(Retire(self.ready_replicas[pool].pop().slot_id, reason, **flags))
         self.ready.add_replicas(pool, -1)
         self.held.add_replicas(pool, -1)
 
-    def cancel_starting(self, pool: int, replica: Replica, reason: str, *, frees_slot: bool = False) -> None:
-        self.retirements.append(Retire(replica.slot_id, reason, frees_slot))
+    def cancel_starting(self, pool: int, replica: Replica, reason: str, **flags: bool) -> None:
+        self.retirements.append(Retire(replica.slot_id, reason, **flags))
         self.starting_replicas.remove((pool, replica))
         self.held.add_replicas(pool, -1)
 

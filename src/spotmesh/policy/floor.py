@@ -94,6 +94,7 @@ def meet_requirements(
     counts_by_region: Sequence[int],
     pools: Iterable[int],
     rank: PoolRank,
+    max_cloud_size: float = math.inf,
 ) -> None:
     """Launch in `pools` until `counts_by_region`, a live view of `draft.held`, meets `requirements`.
 
@@ -106,14 +107,17 @@ def meet_requirements(
             for requirement in reversed(requirements)
             for region in requirement.get_useful_regions(counts_by_region)
         }
+        cloud_sizes = count_by_cloud(topology, counts_by_region)
+        free_counts = [max_cloud_size - cloud_sizes[cloud] for cloud in topology.cloud_by_region]
         candidates = [
-            pool for pool in pools if topology.region_by_pool[pool] in reasons and draft.is_open(pool)
+            pool
+            for pool in pools
+            if (region := topology.region_by_pool[pool]) in reasons
+            and free_counts[region] > 0
+            and draft.is_open(pool)
         ]
         if not candidates:
             return
-        cloud_sizes = [0] * len(topology.clouds)
-        for region, count in enumerate(counts_by_region):
-            cloud_sizes[topology.cloud_by_region[region]] += count
         lacks_regions = any(
             sum(counts_by_region[region] > 0 for region in item.regions) < item.region_count
             for item in requirements
@@ -129,7 +133,15 @@ def meet_requirements(
         # A batch this small relative to every deficit cannot take a cloud beyond its share.
         deficit = min(item.get_deficit(counts_by_region) for item in requirements)
         count = 1 if lacks_regions else max(deficit // (2 * len(topology.clouds)), 1)
-        draft.launch_replicas(count, best_pools, rank, reasons[topology.region_by_pool[best_pools[0]]])
+        region = topology.region_by_pool[best_pools[0]]
+        draft.launch_replicas(int(min(count, free_counts[region])), best_pools, rank, reasons[region])
+
+
+def count_by_cloud(topology: Topology, counts_by_region: Sequence[int]) -> list[int]:
+    counts = [0] * len(topology.clouds)
+    for region, count in enumerate(counts_by_region):
+        counts[topology.cloud_by_region[region]] += count
+    return counts
 
 
 def get_shortfalls(requirements: Sequence[Requirement], counts_by_region: Sequence[int]) -> list[Shortfall]:

@@ -70,10 +70,11 @@ class _Fit(NamedTuple):
 class DemandForecaster:
     def __init__(self, config: FleetConfig) -> None:
         self._replica = config.replica
-        self._timescale_s = max(config.replica.load_time_s, MIN_TIMESCALE_S)
-        self._fit_timescale_s = max(config.replica.load_time_s, MIN_FIT_TIMESCALE_S)
+        self._horizon_s = config.max_load_time_s
+        self._timescale_s = max(self._horizon_s, MIN_TIMESCALE_S)
+        self._fit_timescale_s = max(self._horizon_s, MIN_FIT_TIMESCALE_S)
         self._bucket_s = self._fit_timescale_s / BUCKETS_PER_TIMESCALE
-        self._trend_deviation = TREND_PRIOR_DEVIATION * config.replica.load_time_s / self._fit_timescale_s
+        self._trend_deviation = TREND_PRIOR_DEVIATION * self._horizon_s / self._fit_timescale_s
         self.state = ForecastState(
             config.initial_replicas, self._get_prior_deviation(config.initial_replicas)
         )
@@ -175,7 +176,7 @@ class DemandForecaster:
             count = max(
                 int(np.count_nonzero(ages <= timescales * self._fit_timescale_s)), MIN_BUCKETS_PER_FIT
             )
-            fit = _fit_line(ages[-count:], demands[-count:], self._replica.load_time_s, noise)
+            fit = _fit_line(ages[-count:], demands[-count:], self._horizon_s, noise)
             if any(
                 abs(fit.projection - shorter.projection)
                 > AGREEMENT_STANDARD_ERRORS * noise * shorter.error_factor

@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 
 from spotmesh.config.service import FleetConfig
+from spotmesh.policy.counts import Counts
 from spotmesh.policy.floor import Requirement
 
 ROUND_TRIP_BUDGET_SHARE = 0.5
@@ -38,8 +39,8 @@ class Locality:
                 share = self._shares.get(name, 0.0)
                 self._shares[name] = share + weight * (geography_shares.get(name, 0.0) - share)
 
-    def build_requirements(self, replica_count: float) -> list[Requirement]:
-        """Return, for demand that only some regions can serve in time, its share of `replica_count`."""
+    def build_requirements(self, units: float, held: Counts) -> list[Requirement]:
+        """Return, for demand that only some regions can serve in time, its share of `units`."""
         requirements = []
         for origin in self._shares:
             regions = self._reachable_regions[origin]
@@ -48,10 +49,14 @@ class Locality:
                     share for name, share in self._shares.items() if self._reachable_regions[name] <= regions
                 )
                 reason = f"demand from {origin} needs replicas within reach of the TTFT target"
-                requirements.append(Requirement(regions, round(share * replica_count), 0, reason))
+                # A requirement counts machines, so it assumes the mean size of those in its regions.
+                local_count = sum(held.by_region[region] for region in regions)
+                local_units = sum(held.units_by_region[region] for region in regions)
+                mean_units = local_units / local_count if local_count > 0 else held.mean_units
+                requirements.append(Requirement(regions, round(share * units / mean_units), 0, reason))
         return requirements
 
-    def get_price_factors(self, counts_by_region: Sequence[int]) -> list[float]:
+    def get_price_factors(self, counts_by_region: Sequence[float]) -> list[float]:
         """Return a factor per region, above 1 where the fleet's share exceeds the demand's."""
         total_count = sum(counts_by_region)
         if not self._shares or not total_count:

@@ -3,14 +3,18 @@
 import abc
 import heapq
 import logging
+import math
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.policy.base import Plan, Retire, Snapshot
+from spotmesh.policy.budget import is_budget_binding, retire_over_budget
+from spotmesh.policy.cloud_reserve import free_slots_for_reserve, get_max_cloud_size
+from spotmesh.policy.counts import Counts
 from spotmesh.policy.draft import FleetDraft, PoolRank
 from spotmesh.policy.floor import (
     Requirement,
@@ -24,6 +28,9 @@ from spotmesh.policy.floor import (
 )
 from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
 from spotmesh.policy.hazard import HazardState, Ratio
+from spotmesh.policy.prices import AcceptedPrice, PriceTracker
+from spotmesh.policy.schedule import ScheduledDemand
+from spotmesh.policy.size_preference import SizePreference
 from spotmesh.policy.storm import StormState
 from spotmesh.policy.topology import Topology
 from spotmesh.protocol.slots import Offering
@@ -47,12 +54,15 @@ class PolicyState(msgspec.Struct):
     shortfall_share: Ratio | None = None
     storm: StormState | None = None
     reserves_region_slots: bool = False
+    prices: list[AcceptedPrice] = []
 
 
 class FleetSize(NamedTuple):
+    """In units of capacity."""
+
     target: int
     minimum: int
-    """Below this count, on-demand is bought, and no ready replica is retired."""
+    """Below this, on-demand is bought, and no ready replica is retired."""
 
 
 def get_rollout_size(config: FleetConfig) -> int:
@@ -69,16 +79,24 @@ class Planner(abc.ABC):
         self._config = config
         self._topology = Topology(config)
         self._forecaster = DemandForecaster(config)
+        self._schedule = ScheduledDemand(config)
+        self._price_tracker = PriceTracker(self._topology)
         self._floor = build_floor_requirements(config, self._topology)
         self._requirements: list[Requirement] = self._floor
         self._floor_size = get_floor_size(config, self._topology)
+        self._size_preference = SizePreference(self._topology, config.max_replicas, self._floor_size)
         self._balance = build_balance_requirements(config, self._topology)
         self._preferred_requirements = self._floor
         """What the policy's preferred capacity type alone should meet."""
-        self._spot_pools: Iterable[int] = self._topology.spot_pools if self.uses_spot else ()
-        self._fallback_pools: Iterable[int] = self._topology.on_demand_pools
+        reserved_pools = list(self._topology.reserved_counts)
+        self._base_pools = [*self._topology.spot_pools, *reserved_pools] if self.uses_spot else reserved_pools
+        """Where the policy launches first."""
+        self._fallback_pools = list(self._topology.on_demand_pools)
         self._refusing_pools: set[int] = set()
         self._max_size = config.max_replicas
+        """The units that max_replicas allows."""
+        self._demand = 0.0
+        """The larger of the forecast and the schedules."""
         self._has_inherited_fleet: bool | None = None
         self._region_floor = self._floor[0]._replace(replica_count=0)
         self._bare_floor = self._floor[0]._replace(replica_count=config.min_ready_replicas)
@@ -95,17 +113,26 @@ class Planner(abc.ABC):
                 self._refusing_pools.add(pool)
             elif event.kind == "launched":
                 self._refusing_pools.discard(pool)
+        self._price_tracker.apply_prices(snapshot.prices)
+        self._classify_pools(snapshot)
         demand_forecast = self._forecaster.update_forecast(snapshot.now, snapshot.demand)
-        draft = FleetDraft(self._topology, snapshot, self._refusing_pools, self._config.replica.load_time_s)
+        scheduled_replicas = self._schedule.get_replicas(snapshot.now)
+        self._demand = max(demand_forecast.replicas, scheduled_replicas)
+        draft = FleetDraft(self._topology, snapshot, self._refusing_pools)
         # A slow replica counts as a whole one in `draft`, so what it lacks is added to the demand.
-        forecast = demand_forecast._replace(replicas=demand_forecast.replicas + draft.missing_capacity)
+        forecast = demand_forecast._replace(replicas=self._demand + draft.missing_capacity)
         is_replacing = bool(draft.outdated_replicas) and not snapshot.is_paused
-        self._max_size = get_rollout_size(self._config) if is_replacing else self._config.max_replicas
+        max_count = get_rollout_size(self._config) if is_replacing else self._config.max_replicas
+        self._max_size = self._size_preference.get_max_units(draft, max_count)
+        self._size_preference.update_demand(forecast.replicas)
 
         self._observe_snapshot(snapshot, draft, forecast)
         self._use_reserved_slots(draft)
+        self._fill_reservations(draft)
         self._meet_floor(draft, forecast)
-        size = self._scale_out(draft, forecast)
+        size = full_size = self._scale_out(draft, forecast)
+        if draft.budget < math.inf:
+            size = self._fit_budget(draft, size, snapshot.is_paused)
         if is_replacing:
             self._retire_outdated(draft, size, snapshot.cordoned_regions)
         # An inherited fleet was sized for a demand that this policy has not seen yet.
@@ -113,10 +140,19 @@ class Planner(abc.ABC):
         if not snapshot.is_paused:
             if is_demand_known:
                 self._scale_in(draft, size)
+                surge_count = self._config.max_replicas - get_rollout_size(self._config)
+                free_slots_for_reserve(self._config, draft, self._floor, size.target, surge_count)
             self._free_slot_for_successor(draft)
             self._free_slots_for_regions(draft)
-        target = min(max(size.target, self._floor_size), self._config.max_replicas)
-        return Plan(draft.get_launches(), draft.retirements, demand_forecast.replicas, target)
+        target_count = max(math.ceil(size.target / draft.held.mean_units), self._floor_size)
+        return Plan(
+            draft.get_launches(),
+            draft.retirements,
+            demand_forecast.replicas,
+            min(target_count, self._config.max_replicas),
+            scheduled_replicas,
+            full_size.target - size.target,
+        )
 
     def export_state(self) -> bytes:
         return msgspec.json.encode(self._get_state())
@@ -130,7 +166,10 @@ class Planner(abc.ABC):
     def _get_state(self) -> PolicyState:
         refusing_offerings = [self._topology.offerings[pool] for pool in sorted(self._refusing_pools)]
         return PolicyState(
-            self._forecaster.state, refusing_offerings, reserves_region_slots=self._reserves_region_slots
+            self._forecaster.state,
+            refusing_offerings,
+            reserves_region_slots=self._reserves_region_slots,
+            prices=self._price_tracker.export_prices(),
         )
 
     def _set_state(self, state: PolicyState) -> None:
@@ -140,6 +179,10 @@ class Planner(abc.ABC):
         self._refusing_pools = {pools[item] for item in state.refusing_offerings if item in pools}
         self._has_inherited_fleet = False
         self._reserves_region_slots = state.reserves_region_slots
+        self._price_tracker.restore_prices(state.prices)
+
+    def _classify_pools(self, snapshot: Snapshot) -> None:  # noqa: B027
+        """Update the base and fallback pools, before the replicas are counted."""
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:  # noqa: B027
         """Learn from `snapshot`, before any decision."""
@@ -157,34 +200,68 @@ class Planner(abc.ABC):
 
         def get_pool_rank(pool: int) -> float:
             if topology.is_spot(pool):
-                return held.by_pool[pool]
+                return held.units_by_pool[pool]
+            if pool in topology.reserved_counts:
+                return -1.0
             region = topology.region_by_pool[pool]
-            on_demand_count = held.by_region[region] - held.spot_by_region[region]
-            return topology.prices[pool] * (1 + 1e-3 * on_demand_count + 1e-6 * held.by_pool[pool])
+            fallback_count = held.by_region[region] - held.base_by_region[region]
+            price = topology.get_unit_price(pool) * self._size_preference.get_price_factor(pool, held.total)
+            return price * (1 + 1e-3 * fallback_count + 1e-6 * held.by_pool[pool])
 
         return get_pool_rank
 
+    def _fill_reservations(self, draft: FleetDraft) -> None:
+        """They are paid for, so they also take over the demand that other replicas already serve."""
+        missing_units = math.ceil(self._demand) - draft.held.reserved_units
+        pools = self._topology.reserved_counts
+        draft.launch_capacity(missing_units, pools, self._get_rank(draft), "the reservation is paid for")
+
     def _meet_floor(self, draft: FleetDraft, forecast: Forecast) -> None:
+        """Also set the budget, which applies to every launch but those for the floor itself."""
+        is_floor_binding = forecast.replicas < 2 * self._config.min_ready_replicas * draft.held.mean_units
+        balance = self._balance if is_floor_binding else []
+        self._preferred_requirements = self._requirements + balance
+        if self._config.max_hourly_cost is not None:
+            self._meet_requirements(draft, self._floor, balance)
+            draft.budget = self._config.max_hourly_cost - self._config.reserved_hourly_cost
+        self._meet_requirements(draft, self._requirements, balance)
+
+    def _meet_requirements(
+        self, draft: FleetDraft, requirements: list[Requirement], balance: list[Requirement]
+    ) -> None:
         held, rank = draft.held, self._get_rank(draft)
-        is_floor_binding = forecast.replicas < 2 * self._config.min_ready_replicas
-        self._preferred_requirements = self._requirements + (self._balance if is_floor_binding else [])
         if not self.uses_spot:
-            meet_requirements(draft, self._preferred_requirements, held.by_region, self._fallback_pools, rank)
+            pools = [*self._base_pools, *self._fallback_pools]
+            meet_requirements(draft, requirements + balance, held.by_region, pools, rank)
             return
-        # Spot alone should meet the floor, so that on-demand bought for the floor is replaced too.
-        meet_requirements(draft, self._preferred_requirements, held.spot_by_region, self._spot_pools, rank)
-        meet_requirements(draft, self._requirements, held.by_region, self._fallback_pools, rank)
-        if draft.avoided_pools:
+        # Base pools alone should meet the floor, so that on-demand bought for the floor is replaced too.
+        max_cloud_size = get_max_cloud_size(self._config, draft, self._floor[0])
+        meet_requirements(
+            draft, requirements + balance, held.base_by_region, self._base_pools, rank, max_cloud_size
+        )
+        meet_requirements(draft, requirements, held.by_region, self._fallback_pools, rank, max_cloud_size)
+        if draft.avoided_pools or max_cloud_size < math.inf:
             self._meet_in_any_pool(draft, self._floor[0])
 
     def _meet_in_any_pool(self, draft: FleetDraft, requirement: Requirement) -> None:
-        """Launch on spot, then on the fallback, and last in the zones that the policy avoids."""
+        """Launch in the base pools, then in the fallback, and last in those that the policy avoids."""
         counts, rank, avoided_pools = draft.held.by_region, self._get_rank(draft), draft.avoided_pools
-        meet_requirements(draft, [requirement], counts, self._spot_pools, rank)
+        meet_requirements(draft, [requirement], counts, self._base_pools, rank)
         meet_requirements(draft, [requirement], counts, self._fallback_pools, rank)
         draft.avoided_pools = frozenset()
         meet_requirements(draft, [requirement], counts, sorted(avoided_pools), rank)
         draft.avoided_pools = avoided_pools
+
+    def _fit_budget(self, draft: FleetDraft, size: FleetSize, is_paused: bool) -> FleetSize:
+        """Return `size`, less what the budget withholds. Otherwise no replica could ever be replaced."""
+        if not is_paused:
+            retire_over_budget(draft, self._floor, self._floor + self._balance, MAX_RETIREMENTS_PER_STEP)
+        units = math.floor(draft.held.units)
+        if units < size.minimum and is_budget_binding(draft, [*self._base_pools, *self._fallback_pools]):
+            return FleetSize(units, units)
+        if units < size.target and is_budget_binding(draft, self._base_pools):
+            return FleetSize(units, size.minimum)
+        return size
 
     def _use_reserved_slots(self, draft: FleetDraft) -> None:
         if self._reserves_region_slots:
@@ -271,66 +348,75 @@ class Planner(abc.ABC):
         # A cordon may leave no way to survive the loss of a cloud. The floor itself still holds.
         cordon_shortfalls = [Shortfall(), *get_shortfalls(self._requirements[1:], draft.held.by_region)]
         replaced_replicas = sorted(draft.outdated_replicas[: draft.surge], key=lambda item: item[1].capacity)
-        surplus = draft.ready.total - size.target - sum(1 - item.capacity for _, item in replaced_replicas)
+        units = self._topology.units
+        surplus = draft.ready.units - size.target
+        surplus -= sum((1 - item.capacity) * units[pool] for pool, item in replaced_replicas)
         for pool, replica in replaced_replicas:
-            if surplus < replica.capacity - 1e-9:
+            if surplus < replica.capacity * units[pool] - 1e-9:
                 return
             region = self._topology.region_by_pool[pool]
             allowed_shortfalls = cordon_shortfalls if replica.offering.region in cordoned_regions else None
             if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_shortfalls):
                 reason = f"replaced: the other ready replicas meet the target of {size.target}"
                 draft.retirements.append(Retire(replica.slot_id, reason))
-                surplus -= replica.capacity
+                surplus -= replica.capacity * units[pool]
                 draft.ready.add_replicas(pool, -1)
 
     def _can_release(self, draft: FleetDraft, pool: int) -> bool:
-        """Return True if the next pass would not have to launch a replica for the floor instead."""
-        is_spot, region = self._topology.is_spot(pool), self._topology.region_by_pool[pool]
-        if is_spot != self.uses_spot:
-            return can_remove_replica(self._requirements, draft.held.by_region, region)
-        counts = draft.held.spot_by_region if is_spot else draft.held.by_region
+        """Return True if the next pass would not have to launch a replica in its stead."""
+        topology, held = self._topology, draft.held
+        is_base, region = topology.is_base[pool], topology.region_by_pool[pool]
+        if pool in topology.reserved_counts and held.reserved_units - topology.units[pool] < math.ceil(
+            self._demand
+        ):
+            return False
+        if is_base != self.uses_spot:
+            return can_remove_replica(self._requirements, held.by_region, region)
+        counts = held.base_by_region if is_base else held.by_region
         return can_remove_replica(self._preferred_requirements, counts, region)
 
     def _cancel_newest(
-        self, draft: FleetDraft, count: int, pools: range, reason: str, max_age_s: float = float("inf")
-    ) -> int:
-        """Cancel up to `count` loading replicas, and return how many.
+        self, draft: FleetDraft, units: float, pools: Container[int], reason: str, max_age_s: float = math.inf
+    ) -> float:
+        """Cancel loading replicas with a capacity of up to `units`, and return that capacity.
 
         A replica stays if the floor or the demand would otherwise wait for replicas that started later.
         """
         # An unanswered launch counts in `held`, but may yet be refused.
-        if count <= 0 or draft.has_unanswered_launches:
-            return 0
+        if units <= 0 or draft.has_unanswered_launches:
+            return 0.0
+        topology, cancelled_units = self._topology, 0.0
         newest_first = sorted(draft.starting_replicas, key=lambda item: -item[1].created_at)
-        later_replicas = deque(newest_first)
-        counts_in_time, cancelled_ids = list(draft.held.by_region), set[str]()
+        later_replicas, cancelled_ids = deque(newest_first), set[str]()
+        in_time = Counts(topology, draft.held.by_pool)
         for pool, replica in newest_first:
-            if len(cancelled_ids) == count or draft.now - replica.created_at > max_age_s:
+            if cancelled_units >= units or draft.now - replica.created_at > max_age_s:
                 break
             while later_replicas[0][1].created_at > replica.created_at + MAX_CANCEL_DELAY_S:
                 later_pool, later_replica = later_replicas.popleft()
                 if later_replica.slot_id not in cancelled_ids:
-                    counts_in_time[self._topology.region_by_pool[later_pool]] -= 1
-            region = self._topology.region_by_pool[pool]
+                    in_time.add_replicas(later_pool, -1)
             if (
                 pool in pools
                 and replica.state == "loading"
-                and sum(counts_in_time) - 1 >= min(self._forecaster.state.replicas, self._max_size)
+                and cancelled_units + topology.units[pool] <= units
+                and in_time.units - topology.units[pool] >= min(self._demand, self._max_size)
                 and self._can_release(draft, pool)
-                and can_remove_replica(self._floor, counts_in_time, region)
+                and can_remove_replica(self._floor, in_time.by_region, topology.region_by_pool[pool])
             ):
                 draft.cancel_starting(pool, replica, reason)
                 cancelled_ids.add(replica.slot_id)
-                counts_in_time[region] -= 1
-        return len(cancelled_ids)
+                cancelled_units += topology.units[pool]
+                in_time.add_replicas(pool, -1)
+        return cancelled_units
 
     def _retire_worst(
-        self, draft: FleetDraft, count: int, pools: Iterable[int], rank: PoolRank, reason: str
+        self, draft: FleetDraft, units: float, pools: Iterable[int], rank: PoolRank, reason: str
     ) -> None:
-        """Retire up to `count` ready replicas: the slowest first, then from the pool of highest `rank`."""
-        count = min(count, MAX_RETIREMENTS_PER_STEP)
-        if count <= 0:
+        """Retire ready replicas of up to `units`: the slowest first, then from the pool of highest `rank`."""
+        if units <= 0:
             return
+        count = MAX_RETIREMENTS_PER_STEP
 
         def get_key(pool: int) -> tuple[float, float]:
             replicas = draft.ready_replicas[pool]
@@ -339,30 +425,31 @@ class Planner(abc.ABC):
         # A retirement never lowers a pool's key, so stale heap entries are only too low.
         heap = [(get_key(pool), pool) for pool in pools if draft.ready_replicas[pool]]
         heapq.heapify(heap)
-        while heap and count:
+        while heap and count and units:
             previous_key, pool = heap[0]
             if (key := get_key(pool)) > previous_key:
                 heapq.heapreplace(heap, (key, pool))
             elif (
                 draft.ready_replicas[pool]
+                and self._topology.units[pool] <= units
                 and self._can_release(draft, pool)
                 and can_remove_replica(
                     self._requirements, draft.ready.by_region, self._topology.region_by_pool[pool]
                 )
             ):
                 draft.retire_ready(pool, reason)
-                count -= 1
+                count, units = count - 1, units - self._topology.units[pool]
             else:
                 heapq.heappop(heap)
 
     def _remove_surplus(
-        self, draft: FleetDraft, count: int, pools: range, minimum_ready: int, reason: str
+        self, draft: FleetDraft, units: float, pools: range, minimum_ready: int, reason: str
     ) -> None:
-        """Remove up to `count` replicas from `pools`, those not ready first."""
+        """Remove up to `units` of capacity from `pools`, the replicas that are not ready first."""
         if draft.has_unanswered_launches:
             # These cannot be cancelled yet, and no ready replica should go in their stead.
-            count -= sum(pool in pools for pool, _ in draft.starting_replicas)
-        count -= self._cancel_newest(draft, count, pools, reason)
+            units -= sum(self._topology.units[pool] for pool, _ in draft.starting_replicas if pool in pools)
+        units -= self._cancel_newest(draft, units, pools, reason)
         self._retire_worst(
-            draft, min(count, draft.ready.total - minimum_ready), pools, self._get_rank(draft), reason
+            draft, min(units, draft.ready.units - minimum_ready), pools, self._get_rank(draft), reason
         )

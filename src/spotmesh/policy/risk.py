@@ -1,11 +1,13 @@
 """The default policy: headroom from learned reclaim hazards, and placement by risk and price."""
 
 import math
+import statistics
 from collections import deque
+from collections.abc import Sequence
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.policy.backoff import ChurnBackoff
-from spotmesh.policy.base import Snapshot
+from spotmesh.policy.base import Overflow, Snapshot
 from spotmesh.policy.draft import FleetDraft, PoolRank
 from spotmesh.policy.exposure import Exposure
 from spotmesh.policy.forecast import Forecast
@@ -14,13 +16,16 @@ from spotmesh.policy.locality import Locality
 from spotmesh.policy.planner import FleetSize, Planner, PolicyState
 from spotmesh.policy.sizing import HeadroomSizer
 from spotmesh.policy.storm import StormDetector
+from spotmesh.policy.topology import describe_pool
 from spotmesh.protocol.slots import CapacityType
 
 MAX_SIZING_ROUNDS = 4
 RESIZE_CHANGE_SHARE = 0.01
 """Headroom is computed again when the hazards change, or this share of the spot replicas."""
-CANARY_MIN_DEMAND_PER_ZONE = 3.0
-"""A fleet this large keeps a replica in every zone, because only a zone in use shows its age."""
+CANARY_MIN_DEMAND_PER_POOL = 3.0
+"""A fleet this large keeps a replica in every competitive pool, because only a pool in use shows its age."""
+MAX_CANARY_PRICE_FACTOR = 1.5
+"""A pool is competitive up to this many times the fleet's mean spot price per unit."""
 SCALE_IN_DELAY_S = 30.0
 SCALE_IN_MARGIN_SHARE = 0.003
 MAX_CANCEL_AGE_SHARE = 0.4
@@ -29,7 +34,7 @@ MIN_MOVE_SAVING = 0.2
 """A replica moves when it costs this much more than one elsewhere. A move pays for one load time."""
 MAX_MOVE_SHARE = 0.03
 MAX_MOVES_PER_PASS = 20
-DROPPING_ZONE_COST = 1e30
+DROPPING_POOL_COST = 1e30
 WAVE_GAP_S = 45.0
 """A wave is in progress until no replica has been preempted for this long."""
 
@@ -40,22 +45,19 @@ class RiskPolicy(Planner):
         topology = self._topology
         self._hazard = HazardModel(topology)
         self._storm = StormDetector(topology)
-        self._exposure = Exposure(config, topology, self._hazard)
+        self._exposure = Exposure(topology, self._hazard)
         self._locality = Locality(config)
-        self._churn_backoff = ChurnBackoff(config.replica.load_time_s)
-        on_demand_price = min(topology.prices[pool] for pool in topology.on_demand_pools)
-        self._spot_pools = [zone for zone in topology.spot_pools if topology.prices[zone] < on_demand_price]
-        self._fallback_pools = [
-            pool for pool, price in enumerate(topology.prices) if price >= on_demand_price
-        ]
-        mean_spot_price = sum(topology.prices[: topology.zone_count]) / topology.zone_count
-        self._sizer = HeadroomSizer(config, topology, on_demand_price / mean_spot_price)
-        self._sized_counts: list[int] | None = None
+        self._churn_backoff = ChurnBackoff(config.max_load_time_s)
+        self._sizer = HeadroomSizer(config, topology)
+        self._sized_units: list[float] | None = None
+        self._fallback_price = 0.0
+        """The lowest price per unit of the fallback pools that sell."""
         self._predicted_preemptions: dict[int, int] = {}
         self._price_factors = [1.0] * len(topology.regions)
         self._peak_sizes: deque[tuple[float, float]] = deque()
         self._tolerated_size = 0
-        self._keeps_canaries = False
+        self._canary_pools: set[int] = set()
+        self._overflow: Overflow | None = None
         self._preempted_at = -math.inf
         self._surplus_since: dict[CapacityType, float] = {}
 
@@ -71,7 +73,31 @@ class RiskPolicy(Planner):
         self._storm = StormDetector(self._topology, state.storm)
         self._sizer.shortfall_share = state.shortfall_share or self._sizer.shortfall_share
 
+    def _classify_pools(self, snapshot: Snapshot) -> None:
+        """Spot is the base unless on-demand that sells is cheaper. So is on-demand that undercuts spot."""
+        topology = self._topology
+        prices = list(map(topology.get_unit_price, range(len(topology.prices))))
+        mean_spot_price = statistics.fmean(prices[: topology.spot_pool_count])
+        for pool in topology.on_demand_pools:
+            topology.is_base[pool] = prices[pool] < mean_spot_price
+        selling_prices = [
+            prices[pool]
+            for pool in topology.on_demand_pools
+            if pool not in self._refusing_pools
+            and topology.offerings[pool] not in snapshot.unavailable_offerings
+        ]
+        self._fallback_price = min(
+            selling_prices, default=max(prices[pool] for pool in topology.on_demand_pools)
+        )
+        self._base_pools, self._fallback_pools = [], []
+        for pool, price in enumerate(prices):
+            is_first_choice = (
+                price < self._fallback_price if topology.is_spot(pool) else topology.is_base[pool]
+            )
+            (self._base_pools if is_first_choice else self._fallback_pools).append(pool)
+
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
+        held = draft.held
         for event in snapshot.events:
             pool = self._topology.pool_by_offering[event.offering]
             if event.kind == "launched":
@@ -80,155 +106,202 @@ class RiskPolicy(Planner):
                 self._preempted_at = snapshot.now
                 if not draft.ready.by_pool[pool]:
                     self._churn_backoff.record_total_loss(pool, snapshot.now)
-        draft.avoided_pools = set(self._churn_backoff.get_closed_zones(snapshot.now))
-        self._storm.observe_events(snapshot.now, snapshot.events, self._hazard, draft.held.spot_by_region)
+        draft.avoided_pools = set(self._churn_backoff.get_closed_pools(snapshot.now))
+        self._storm.observe_events(snapshot.now, snapshot.events, self._hazard, held.spot_units_by_region)
         if self._hazard.observe_events(
-            snapshot.now, snapshot.events, draft.held.by_pool, self._storm.state.probability
+            snapshot.now, snapshot.events, held.by_pool, self._storm.state.probability
         ):
-            self._exposure = Exposure(self._config, self._topology, self._hazard)
-            self._sized_counts = None
+            self._exposure = Exposure(self._topology, self._hazard)
+            self._sized_units = None
+        if snapshot.overflow != self._overflow:
+            self._overflow, self._sized_units = snapshot.overflow, None
         # Replicas whose notices are still to come are replaced now.
-        self._predicted_preemptions = self._hazard.predict_preemptions(snapshot.now, draft.held.by_pool)
-        for zone, count in self._predicted_preemptions.items():
-            draft.held.add_replicas(zone, -count)
-            draft.ready.add_replicas(zone, -min(count, draft.ready.by_pool[zone]))
+        self._predicted_preemptions = self._hazard.predict_preemptions(snapshot.now, held.by_pool)
+        for pool, count in self._predicted_preemptions.items():
+            held.add_replicas(pool, -count)
+            draft.ready.add_replicas(pool, -min(count, draft.ready.by_pool[pool]))
         self._update_headroom(draft, forecast)
         if snapshot.demand is not None:
             self._locality.observe_shares(snapshot.now, snapshot.demand.geography_shares)
-        self._price_factors = self._locality.get_price_factors(draft.held.by_region)
-        local_count = min(forecast.replicas + self._sizer.fallback_headroom, self._max_size)
-        self._requirements = self._floor + self._locality.build_requirements(local_count)
+        self._price_factors = self._locality.get_price_factors(held.units_by_region)
+        local_units = min(forecast.replicas + self._sizer.fallback_headroom, self._max_size)
+        self._requirements = self._floor + self._locality.build_requirements(local_units, held)
 
     def _get_rank(self, draft: FleetDraft) -> PoolRank:
-        get_default_rank = super()._get_rank(draft)
-        zone_count = self._topology.zone_count
-        return lambda pool: self._get_cost(draft, pool, 1) if pool < zone_count else get_default_rank(pool)
+        get_default_rank, count = super()._get_rank(draft), self._topology.spot_pool_count
+        return lambda pool: self._get_cost(draft, pool, 1) if pool < count else get_default_rank(pool)
 
-    def _get_cost(self, draft: FleetDraft, zone: int, extra_count: int) -> float:
-        """Return the price, with the headroom that it needs, of the last replica after `extra_count` more."""
-        headroom = self._sizer.get_headroom_per_replica(self._exposure, zone, draft.held, extra_count)
-        if extra_count and zone in self._predicted_preemptions:
-            headroom += DROPPING_ZONE_COST
-        price_factor = self._price_factors[self._topology.region_by_pool[zone]]
-        return self._topology.prices[zone] * price_factor * (1 + headroom)
+    def _get_cost(self, draft: FleetDraft, pool: int, extra_count: int) -> float:
+        """Return the price per unit, with its headroom, of the last machine after `extra_count` more."""
+        topology, headroom = self._topology, 0.0
+        if topology.is_spot(pool):
+            headroom = self._sizer.get_headroom_per_unit(self._exposure, pool, draft.held, extra_count)
+        if extra_count and pool in self._predicted_preemptions:
+            headroom += DROPPING_POOL_COST
+        price_factor = self._price_factors[topology.region_by_pool[pool]]
+        price_factor *= self._size_preference.get_price_factor(pool, draft.held.total)
+        return topology.get_unit_price(pool) * price_factor * (1 + headroom)
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         held, rank, needed = draft.held, self._get_rank(draft), forecast.replicas
-        self._keeps_canaries = needed >= CANARY_MIN_DEMAND_PER_ZONE * self._topology.zone_count
-        if self._keeps_canaries:
-            for zone in self._spot_pools:
-                if not held.by_pool[zone] and draft.is_open(zone) and zone not in self._predicted_preemptions:
-                    draft.launch_replica(zone, "one replica in each zone measures its reclaim hazard")
+        self._launch_canaries(draft, needed)
+        source = "scheduled" if self._demand > self._forecaster.state.replicas else "forecast"
         # Headroom depends on the placement, and the placement on the headroom.
         for _ in range(MAX_SIZING_ROUNDS):
             headroom = self._sizer.headroom
             target = min(math.ceil(needed) + headroom, self._max_size)
-            reason = f"forecast demand of {needed:.1f} replicas, plus headroom of {headroom}"
-            if not draft.launch_replicas(target - held.spot, self._spot_pools, rank, reason):
+            reason = f"{source} demand of {needed:.1f} replicas, plus headroom of {headroom}"
+            if not draft.launch_capacity(target - held.base_units, self._base_pools, rank, reason):
                 break
             self._update_headroom(draft, forecast)
         minimum = min(math.ceil(needed) + self._sizer.fallback_headroom, target)
         if draft.outdated_replicas:
             # They are retired only above the target, so a successor that spot refuses must be on-demand.
-            minimum = max(minimum, min(target, draft.ready.total))
-        reason = f"fallback: spot supplies only {held.spot} of the {minimum} replicas required"
-        draft.launch_replicas(minimum - held.total, self._fallback_pools, rank, reason)
+            minimum = max(minimum, min(target, math.ceil(draft.ready.units)))
+        reason = f"fallback: spot supplies only {held.base_units:g} of the {minimum} replicas required"
+        draft.launch_capacity(minimum - held.units, self._fallback_pools, rank, reason)
         self._update_tolerated_size(draft.now, needed + headroom, forecast.deviation)
         self._move_replicas(draft, target)
         return FleetSize(target, minimum)
 
+    def _launch_canaries(self, draft: FleetDraft, needed: float) -> None:
+        topology, held = self._topology, draft.held
+        max_price = MAX_CANARY_PRICE_FACTOR * self._get_mean_spot_price(held.units_by_pool)
+        pools = [
+            pool
+            for pool in self._base_pools
+            if topology.is_spot(pool) and topology.get_unit_price(pool) <= max_price
+        ]
+        canary_units = sum(topology.units[pool] for pool in pools)
+        if needed - (held.base_units - held.spot_units) < CANARY_MIN_DEMAND_PER_POOL * canary_units:
+            pools = []
+        self._canary_pools = set(pools)
+        for pool in pools:
+            if not held.by_pool[pool] and draft.is_open(pool) and pool not in self._predicted_preemptions:
+                draft.launch_replica(pool, "one replica in each zone measures its reclaim hazard")
+
+    def _get_mean_spot_price(self, units_by_pool: Sequence[float]) -> float:
+        """Return the price per unit of the spot replicas, or without any that of the spot pools."""
+        pools = self._topology.spot_pools
+        weights = units_by_pool[: len(pools)]
+        return statistics.fmean(map(self._topology.get_unit_price, pools), weights if any(weights) else None)
+
     def _can_release(self, draft: FleetDraft, pool: int) -> bool:
-        is_canary = self._keeps_canaries and draft.held.by_pool[pool] == 1 and pool in self._spot_pools
+        is_canary = pool in self._canary_pools and draft.held.by_pool[pool] == 1
         return not is_canary and super()._can_release(draft, pool)
 
     def _update_headroom(self, draft: FleetDraft, forecast: Forecast) -> None:
-        counts = draft.held.by_pool[: self._topology.zone_count]
+        topology, held = self._topology, draft.held
+        units = held.units_by_pool[: topology.spot_pool_count]
         # Without a fleet to judge by, assume that the missing replicas spread evenly.
-        if draft.held.total < forecast.replicas / 2:
-            zones = [zone for zone in self._spot_pools if draft.is_open(zone) and not draft.is_refusing(zone)]
-            missing_count = min(math.ceil(forecast.replicas), self._max_size) - draft.held.total
-            for index, zone in enumerate(zones):
-                counts[zone] += max(missing_count + index, 0) // len(zones)
-        if self._sized_counts is not None:
-            change = sum(abs(count - sized) for count, sized in zip(counts, self._sized_counts, strict=True))
-            if change <= RESIZE_CHANGE_SHARE * draft.held.spot:
+        if held.units < forecast.replicas / 2:
+            pools = [
+                pool
+                for pool in self._base_pools
+                if topology.is_spot(pool) and draft.is_open(pool) and not draft.is_refusing(pool)
+            ]
+            missing_units = min(math.ceil(forecast.replicas), self._max_size) - held.units
+            for index, pool in enumerate(pools):
+                units[pool] += max(missing_units + index, 0) // len(pools)
+        if self._sized_units is not None:
+            change = sum(abs(item - sized) for item, sized in zip(units, self._sized_units, strict=True))
+            if change <= RESIZE_CHANGE_SHARE * held.spot_units:
                 return
-        self._sized_counts = counts
-        self._sizer.update_headroom(draft.now, self._exposure, self._storm, counts, forecast)
+        self._sized_units = units
+        self._sizer.price_ratio = self._fallback_price / self._get_mean_spot_price(units)
+        firm_units = held.base_units - held.spot_units
+        self._sizer.update_headroom(
+            draft.now, self._exposure, self._storm, units, firm_units, forecast, self._overflow
+        )
 
     def _update_tolerated_size(self, now: float, size: float, deviation: float) -> None:
         """Tolerate the largest recent `size` plus a margin, so that noise does not restart replicas."""
-        predicted_count = sum(self._predicted_preemptions.values())
-        size += predicted_count
+        predicted_units = sum(
+            count * self._topology.units[pool] for pool, count in self._predicted_preemptions.items()
+        )
+        size += predicted_units
         peaks = self._peak_sizes
         while peaks and (peaks[-1][1] <= size or peaks[-1][0] > now):
             peaks.pop()
         peaks.append((now, size))
         while peaks[0][0] < now - SCALE_IN_DELAY_S:
             peaks.popleft()
-        peak = peaks[0][1] - predicted_count
+        peak = peaks[0][1] - predicted_units
         margin = max(SCALE_IN_MARGIN_SHARE * peak, min(3 * deviation, 1.0))
         self._tolerated_size = min(math.ceil(peak + margin), self._max_size)
 
     def _move_replicas(self, draft: FleetDraft, target: int) -> None:
         """Launch successors for the costliest replicas. Scale-in retires those once the successors serve."""
-        held = draft.held
-        max_count = min(math.ceil(MAX_MOVE_SHARE * target), MAX_MOVES_PER_PASS)
-        if draft.ready.spot < held.spot or not 0 <= self._tolerated_size - held.spot < max_count:
+        topology, held = self._topology, draft.held
+        max_units = max(min(math.ceil(MAX_MOVE_SHARE * target), MAX_MOVES_PER_PASS), topology.max_units)
+        # A surplus that is smaller than a machine cannot be retired.
+        is_near_target = -topology.max_units < self._tolerated_size - held.base_units < max_units
+        if draft.ready.base_units < held.base_units or not is_near_target:
             return
-        used_zones = [zone for zone in self._topology.spot_pools if draft.ready_replicas[zone]]
-        open_zones = self._spot_pools
-        moved_zones: list[int] = []
-        while len(moved_zones) < max_count:
-            used_zones = [zone for zone in used_zones if held.by_pool[zone] > int(self._keeps_canaries)]
-            open_zones = [zone for zone in open_zones if draft.is_open(zone)]
-            if not used_zones or not open_zones:
+        used_pools = [
+            pool for pool, items in enumerate(draft.ready_replicas) if items and topology.is_base[pool]
+        ]
+        open_pools = self._base_pools
+        moved_pools: list[int] = []
+        launched_units = moved_units = 0.0
+        while moved_units < max_units:
+            used_pools = [pool for pool in used_pools if held.by_pool[pool] > (pool in self._canary_pools)]
+            open_pools = [pool for pool in open_pools if draft.is_open(pool)]
+            if not used_pools or not open_pools:
                 break
-            worst_cost, worst = max((self._get_cost(draft, zone, 0), zone) for zone in used_zones)
-            best_cost, best = min((self._get_cost(draft, zone, 1), zone) for zone in open_zones)
-            if worst_cost < best_cost * (1 + MIN_MOVE_SAVING) or not self._can_release(draft, worst):
+            worst_cost, worst = max((self._get_cost(draft, pool, 0), pool) for pool in used_pools)
+            best_cost, best = min((self._get_cost(draft, pool, 1), pool) for pool in open_pools)
+            if worst_cost <= best_cost * (1 + MIN_MOVE_SAVING) or not self._can_release(draft, worst):
                 break
-            offering = self._topology.offerings[worst]
-            if draft.launch_replica(best, f"costs less for its risk than {offering.region}/{offering.zone}"):
+            if launched_units < moved_units + topology.units[worst]:
+                reason = f"costs less for its risk than {describe_pool(topology.offerings[worst])}"
+                launched_units += draft.launch_replica(best, reason) * topology.units[best]
+            if launched_units >= moved_units + topology.units[worst]:
                 held.add_replicas(worst, -1)
-                moved_zones.append(worst)
-        for zone in moved_zones:
-            held.add_replicas(zone, 1)
+                moved_pools.append(worst)
+                moved_units += topology.units[worst]
+        for pool in moved_pools:
+            held.add_replicas(pool, 1)
 
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
-        held, ready = draft.held, draft.ready
-        if held.on_demand:
-            self._release_on_demand(draft, size)
+        topology, held, ready = self._topology, draft.held, draft.ready
+        if held.fallback_units:
+            self._release_fallback(draft, size)
         else:
             self._surplus_since.pop("on-demand", None)
         reason = f"above the target of {size.target} replicas"
         # Otherwise the loading replicas above the target are the successors of moves.
-        if ready.spot < size.minimum or self._storm.get_remaining_share(draft.now):
-            self._cancel_newest(draft, held.spot - self._tolerated_size, self._topology.spot_pools, reason)
-        surplus = min(held.spot - self._tolerated_size, ready.spot - size.target)
+        if ready.base_units < size.minimum or self._storm.get_remaining_share(draft.now):
+            self._cancel_newest(draft, held.base_units - self._tolerated_size, topology.spot_pools, reason)
+        surplus = min(held.base_units - self._tolerated_size, ready.base_units - size.target)
         if self._should_keep_surplus("spot", surplus, draft.now):
             return
-        zones = [zone for zone in self._topology.spot_pools if zone not in self._predicted_preemptions]
-        self._retire_worst(draft, surplus, zones, lambda zone: self._get_cost(draft, zone, 0), reason)
+        pools = [
+            pool
+            for pool, is_base in enumerate(topology.is_base)
+            if is_base and pool not in self._predicted_preemptions
+        ]
+        self._retire_worst(draft, surplus, pools, lambda pool: self._get_cost(draft, pool, 0), reason)
 
-    def _release_on_demand(self, draft: FleetDraft, size: FleetSize) -> None:
-        held, ready, pools = draft.held, draft.ready, self._topology.on_demand_pools
+    def _release_fallback(self, draft: FleetDraft, size: FleetSize) -> None:
+        held, ready = draft.held, draft.ready
+        pools = {pool for pool in self._topology.on_demand_pools if not self._topology.is_base[pool]}
         minimum = size.minimum
-        if held.spot < minimum:
+        if held.base_units < minimum:
             minimum += self._tolerated_size - size.target
         reason = "the fleet is large enough without this on-demand replica"
-        max_age_s = MAX_CANCEL_AGE_SHARE * self._config.replica.load_time_s
+        max_age_s = MAX_CANCEL_AGE_SHARE * self._config.max_load_time_s
         self._cancel_newest(
-            draft, held.total - minimum, pools, reason, math.inf if ready.total >= minimum else max_age_s
+            draft, held.units - minimum, pools, reason, math.inf if ready.units >= minimum else max_age_s
         )
-        surplus = min(ready.total, held.total) - minimum
+        surplus = min(ready.units, held.units) - minimum
         if not self._should_keep_surplus("on-demand", surplus, draft.now):
             self._retire_worst(draft, surplus, pools, self._get_rank(draft), reason)
 
-    def _should_keep_surplus(self, capacity_type: CapacityType, surplus: int, now: float) -> bool:
+    def _should_keep_surplus(self, capacity_type: CapacityType, surplus: float, now: float) -> bool:
         """Keep ready replicas during a wave, unless they have been surplus for a whole load time."""
         if surplus <= 0:
             self._surplus_since.pop(capacity_type, None)
             return True
         duration_s = now - self._surplus_since.setdefault(capacity_type, now)
-        return now - self._preempted_at < WAVE_GAP_S and duration_s < self._config.replica.load_time_s
+        return now - self._preempted_at < WAVE_GAP_S and duration_s < self._config.max_load_time_s

@@ -1,10 +1,14 @@
-"""Turns an availability target and the fleet's exposure into headroom, and into each zone's share of it."""
+"""Turns an availability target and the fleet's exposure into headroom, and into each pool's share of it."""
 
 import math
 from collections.abc import Sequence
 
+import numpy as np
+import numpy.typing as npt
+
 from spotmesh.config.service import FleetConfig
-from spotmesh.policy.draft import Counts
+from spotmesh.policy.base import Overflow
+from spotmesh.policy.counts import Counts
 from spotmesh.policy.exposure import Exposure
 from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.hazard import Ratio
@@ -28,14 +32,16 @@ STORM_WEIGHT_EXPONENT = 40.0
 
 
 class HeadroomSizer:
-    def __init__(self, config: FleetConfig, topology: Topology, on_demand_price_ratio: float) -> None:
+    def __init__(self, config: FleetConfig, topology: Topology) -> None:
         self.headroom = 0
         self.fallback_headroom = 0
         """Smaller than `headroom`: the part that is worth buying at the on-demand price."""
         self.shortfall_share = Ratio()
         """The mean share of demand that is unserved during a shortfall."""
+        self.price_ratio = 1.0
+        """The on-demand price over the spot price, per unit."""
         self._config = config
-        self._price_ratio = on_demand_price_ratio
+        self._topology = topology
         self._updated_at = -math.inf
         self._tilt = 0.0
         self._odds_scale = 1.0
@@ -45,57 +51,76 @@ class HeadroomSizer:
         self._fleet_size = 1.0
 
     def update_headroom(
-        self, now: float, exposure: Exposure, storm: StormDetector, counts: Sequence[int], forecast: Forecast
+        self,
+        now: float,
+        exposure: Exposure,
+        storm: StormDetector,
+        units: Sequence[float],
+        firm_units: float,
+        forecast: Forecast,
+        overflow: Overflow | None,
     ) -> None:
-        """`counts` are the spot replicas in each zone."""
-        extra_count = self._config.policy.extra_replicas
-        if extra_count is not None or forecast.replicas <= 0:
-            self.headroom = self.fallback_headroom = extra_count or 0
-        else:
-            self._size_by_risk(now, exposure, counts, forecast)
-        # When the floor sets the fleet's size, the headroom for demand says little about placement.
-        spare_count = max(self.headroom, 0.1 * sum(counts), 1.0)
-        self._tilt = TILT / spare_count
-        self._normalize_odds(exposure, counts, min(spare_count, 0.5 * sum(counts)))
-        if extra_count is None and forecast.replicas > 0:
-            self._add_storm_reserve(now, storm, forecast)
-        self._fleet_size = max(sum(counts), forecast.replicas, 1.0)
+        """`units` is the capacity in each spot pool. `firm_units` is the other base capacity."""
+        policy, spot_units = self._config.policy, sum(units)
+        self._fleet_size = max(spot_units, forecast.replicas - firm_units, 1.0)
+        if policy.extra_replicas is not None or forecast.replicas <= 0:
+            self.headroom = self.fallback_headroom = policy.extra_replicas or 0
+            self._normalize_odds(exposure, units)
+            return
+        distribution = compute_loss_distribution(exposure.get_loss_sources(units), math.ceil(spot_units) + 1)
+        shortfalls = compute_expected_shortfalls(distribution, forecast.deviation)
+        self._size_by_risk(now, shortfalls, forecast)
+        self._normalize_odds(exposure, units)
+        economic_headroom = self.headroom
+        self._add_storm_reserve(now, storm, forecast, firm_units)
+        if overflow is not None:
+            # A spare unit pays for itself where it is used more often than its price over the overflow's.
+            probability = 1 / (self.price_ratio * overflow.price_ratio)
+            economic_headroom = min(
+                find_headroom(shortfalls[:-1] - shortfalls[1:], probability), economic_headroom
+            )
+            overflow_units = int(overflow.stream_count / self._config.replica.rated_streams)
+            minimum = math.ceil(policy.min_headroom_share * forecast.replicas)
+            self.headroom = max(self.headroom - overflow_units, economic_headroom, minimum)
+            self.fallback_headroom = max(self.fallback_headroom - overflow_units, 0)
 
-    def get_headroom_per_replica(
-        self, exposure: Exposure, zone: int, held: Counts, extra_count: int
-    ) -> float:
-        """Return the headroom that one more replica of demand needs if it runs in `zone`."""
-        headroom = self._odds_scale * exposure.get_risk_odds(zone, held.by_pool, extra_count, self._tilt)
+    def get_headroom_per_unit(self, exposure: Exposure, pool: int, held: Counts, extra_count: int) -> float:
+        """Return the headroom that a unit of demand needs in `pool`, after `extra_count` more machines."""
+        extra_units = extra_count * self._topology.units[pool]
+        headroom = self._odds_scale * exposure.get_risk_odds(
+            pool, held.units_by_pool, extra_units, self._tilt
+        )
         if not self._storm_weight:
             return headroom
         reserve = self._storm_reserve.get_headroom_per_replica(
-            zone, held.spot_by_region, extra_count, self._fleet_size
+            pool, held.spot_units_by_region, extra_units, self._fleet_size
         )
         return headroom + self._storm_weight * (reserve - headroom)
 
-    def _add_storm_reserve(self, now: float, storm: StormDetector, forecast: Forecast) -> None:
+    def _add_storm_reserve(
+        self, now: float, storm: StormDetector, forecast: Forecast, firm_units: float
+    ) -> None:
         """Raise the headroom to what storms need, since both kinds of loss draw on the same replicas."""
-        policy, needed = self._config.policy, forecast.replicas
+        policy, exposed_units = self._config.policy, max(forecast.replicas - firm_units, 0.0)
         unserved_share = (1 - policy.availability_target) / storm.get_time_share()
+        unserved_share *= forecast.replicas / max(exposed_units, 1e-9)
         spot_share, fallback_share = (
             min(forecast.loss_factor * self._storm_reserve.find_share(share), MAX_HEADROOM_SHARE)
-            for share in (unserved_share, unserved_share * self._price_ratio)
+            for share in (unserved_share, unserved_share * self.price_ratio)
         )
-        reserve = max(spot_share, policy.min_headroom_share) * needed
+        reserve = max(spot_share * exposed_units, policy.min_headroom_share * forecast.replicas)
         self._storm_weight = (
             1 - (self.headroom / reserve) ** STORM_WEIGHT_EXPONENT if reserve > self.headroom else 0.0
         )
-        surge = SURGE_SHARE * min(reserve, MAX_HEADROOM_SHARE * needed) * storm.get_remaining_share(now)
+        surge = (
+            SURGE_SHARE * min(reserve, MAX_HEADROOM_SHARE * exposed_units) * storm.get_remaining_share(now)
+        )
         self.headroom = max(self.headroom, math.ceil(reserve + storm.get_confidence() * surge))
-        self.fallback_headroom = max(self.fallback_headroom, round(fallback_share * needed))
+        self.fallback_headroom = max(self.fallback_headroom, round(fallback_share * exposed_units))
 
-    def _size_by_risk(
-        self, now: float, exposure: Exposure, counts: Sequence[int], forecast: Forecast
-    ) -> None:
+    def _size_by_risk(self, now: float, shortfalls: npt.NDArray[np.float64], forecast: Forecast) -> None:
         """Hold the probability of a shortfall constant: the cheapest way to meet a long-run target."""
         needed = forecast.replicas
-        distribution = compute_loss_distribution(exposure.get_loss_sources(counts), sum(counts) + 1)
-        shortfalls = compute_expected_shortfalls(distribution, forecast.deviation)
         probabilities = shortfalls[:-1] - shortfalls[1:]
         budget_share = MODEL_PESSIMISM * (1 - self._config.policy.availability_target)
 
@@ -111,16 +136,20 @@ class HeadroomSizer:
 
         spot_count, fallback_count = (
             round(forecast.loss_factor * find_headroom(probabilities, probability * price_ratio))
-            for price_ratio in (1.0, self._price_ratio)
+            for price_ratio in (1.0, self.price_ratio)
         )
         self.headroom = min(max(spot_count, 1), math.ceil(MAX_HEADROOM_SHARE * needed))
         self.fallback_headroom = min(fallback_count, self.headroom)
 
-    def _normalize_odds(self, exposure: Exposure, counts: Sequence[int], spare_count: float) -> None:
-        """Scale the odds to add up to `spare_count` over all replicas, so that they compare with prices."""
+    def _normalize_odds(self, exposure: Exposure, units: Sequence[float]) -> None:
+        """Scale the odds to add up to the headroom over all units, so that they compare with prices."""
+        # When the floor sets the fleet's size, the headroom for demand says little about placement.
+        spare_count = max(self.headroom, 0.1 * sum(units), 1.0)
+        self._tilt = TILT / spare_count
+        spare_count = min(spare_count, 0.5 * sum(units))
         terms = [
-            (count, exposure.get_risk_odds(zone, counts, 0, self._tilt))
-            for zone, count in enumerate(counts)
+            (count, exposure.get_risk_odds(pool, units, 0, self._tilt))
+            for pool, count in enumerate(units)
             if count
         ]
         if not terms:

@@ -37,7 +37,7 @@ class SpotHedgePolicy(Planner):
         self._variant = variant or SpotHedgeVariant()
         self._random = random.Random(seed)
         self._failure_times: dict[int, float] = {}
-        self._on_demand_target = 0
+        self._on_demand_target = 0.0
         self._has_started_serving = False
         self._low_targets: deque[tuple[float, int]] = deque()
 
@@ -48,7 +48,7 @@ class SpotHedgePolicy(Planner):
                 self._failure_times[pool] = event.time
         oldest_time = snapshot.now - self._variant.cooldown_s
         self._failure_times = {zone: time for zone, time in self._failure_times.items() if time > oldest_time}
-        if self._topology.zone_count - len(self._failure_times) < 2:
+        if self._topology.spot_pool_count - len(self._failure_times) < 2:
             self._failure_times.clear()
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
@@ -64,11 +64,11 @@ class SpotHedgePolicy(Planner):
             self._has_started_serving = True
         due_count = self._get_lowest_recent_target(draft.now, target) if self._has_started_serving else 0
         self._on_demand_target = max(
-            0, min(needed, max(due_count - draft.ready.spot, target - draft.held.spot))
+            0, min(needed, max(due_count - draft.ready.base_units, target - draft.held.base_units))
         )
-        reason = f"fallback: {draft.ready.spot} of {target} spot replicas are ready"
-        missing_count = self._on_demand_target - draft.held.on_demand
-        draft.launch_replicas(missing_count, self._topology.on_demand_pools, self._get_rank(draft), reason)
+        reason = f"fallback: {draft.ready.base_units:g} of {target} spot replicas are ready"
+        missing_units = self._on_demand_target - draft.held.fallback_units
+        draft.launch_capacity(missing_units, self._topology.on_demand_pools, self._get_rank(draft), reason)
         return FleetSize(target, target)
 
     def _get_lowest_recent_target(self, now: float, target: int) -> int:
@@ -77,25 +77,25 @@ class SpotHedgePolicy(Planner):
         while targets and targets[-1][1] >= target:
             targets.pop()
         targets.append((now, target))
-        while targets[0][0] < now - GROWTH_LOAD_TIMES * self._config.replica.load_time_s:
+        while targets[0][0] < now - GROWTH_LOAD_TIMES * self._config.max_load_time_s:
             targets.popleft()
         return targets[0][1]
 
     def _launch_spot(self, draft: FleetDraft, target: int, reason: str) -> None:
-        if draft.held.spot >= target:
+        if draft.held.base_units >= target:
             return
         zones = [zone for zone in self._topology.spot_pools if zone not in self._failure_times]
         if self._variant.placement == "least-loaded":
-            draft.launch_replicas(target - draft.held.spot, zones, self._get_rank(draft), reason)
+            draft.launch_capacity(target - draft.held.base_units, zones, self._get_rank(draft), reason)
             return
-        while draft.held.spot < target and (zones := [zone for zone in zones if draft.is_open(zone)]):
+        while draft.held.base_units < target and (zones := [zone for zone in zones if draft.is_open(zone)]):
             unused_zones = [zone for zone in zones if not draft.held.by_pool[zone]]
             draft.launch_replica(self._random.choice(unused_zones or zones), reason)
 
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
         topology = self._topology
-        surplus = draft.held.on_demand - self._on_demand_target
+        surplus = draft.held.fallback_units - self._on_demand_target
         self._remove_surplus(draft, surplus, topology.on_demand_pools, 0, "spot replicas are ready again")
-        surplus = draft.held.spot - size.target - get_scale_in_margin(size.target)
+        surplus = draft.held.base_units - size.target - get_scale_in_margin(size.target)
         reason = f"above the target of {size.target} spot replicas"
         self._remove_surplus(draft, surplus, topology.spot_pools, size.minimum, reason)

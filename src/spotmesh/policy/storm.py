@@ -52,9 +52,13 @@ class StormDetector:
         self._topology = topology
 
     def observe_events(
-        self, now: float, events: Sequence[MarketEvent], hazard: HazardModel, counts_by_region: Sequence[int]
+        self,
+        now: float,
+        events: Sequence[MarketEvent],
+        hazard: HazardModel,
+        counts_by_region: Sequence[float],
     ) -> None:
-        """Call it before `hazard` observes `events`. `counts_by_region` are the spot replicas."""
+        """Call it before `hazard` observes `events`. `counts_by_region` are the spot capacity."""
         state = self.state
         elapsed_s = 0.0 if state.updated_at is None else max(now - state.updated_at, 0.0)
         observed_s = min(elapsed_s, MAX_EXPOSURE_GAP_S)
@@ -100,16 +104,18 @@ class StormDetector:
     def _compute_likelihood_ratio(self, events: Sequence[MarketEvent], hazard: HazardModel) -> float:
         """Return how many times more likely the drops that `events` start are in a storm than otherwise."""
         topology, ratio = self._topology, 1.0
-        dropping_zones = set(hazard.dropping_zones)
+        dropping_pools = set(hazard.dropping_pools)
         for event in events:
-            zone = topology.pool_by_offering[event.offering]
-            if event.kind != "preempted" or not topology.is_spot(zone) or zone in dropping_zones:
+            pool = topology.pool_by_offering[event.offering]
+            if event.kind != "preempted" or not topology.is_spot(pool) or pool in dropping_pools:
                 continue
-            region = topology.region_by_pool[zone]
-            zones = topology.zones_by_region[region]
-            if not dropping_zones.isdisjoint(zones):
-                ratio /= hazard.get_correlation(region)
-            elif calm_rate_per_s := sum(hazard.rates_per_s[sibling] for sibling in zones):
+            region = topology.region_by_pool[pool]
+            pools = topology.spot_pools_by_region[region]
+            if not dropping_pools.isdisjoint(pools):
+                type_correlations = hazard.get_type_correlations(pool)
+                correlations = [item for other, item in type_correlations.items() if other in dropping_pools]
+                ratio /= max([hazard.get_correlation(region), *correlations])
+            elif calm_rate_per_s := sum(hazard.rates_per_s[sibling] for sibling in pools):
                 ratio *= 1 + 1 / (WAVE_INTERVAL_S * calm_rate_per_s)
-            dropping_zones.add(zone)
+            dropping_pools.add(pool)
         return ratio

@@ -29,7 +29,7 @@ class StormReserve:
     def __init__(self, config: FleetConfig, topology: Topology) -> None:
         self._topology = topology
         probabilities = [
-            -math.expm1(-get_exposed_time_s(config, region.notice_s) / WAVE_INTERVAL_S)
+            -math.expm1(-get_exposed_time_s(config.max_load_time_s, region.notice_s) / WAVE_INTERVAL_S)
             for region in topology.regions
         ]
         clouds = topology.cloud_by_region
@@ -55,10 +55,10 @@ class StormReserve:
         return float(RESERVE_SHARES[min(index, len(RESERVE_SHARES) - 1)])
 
     def get_headroom_per_replica(
-        self, zone: int, counts_by_region: Sequence[int], extra_count: int, fleet_size: float
+        self, pool: int, units_by_region: Sequence[float], extra_units: float, fleet_size: float
     ) -> float:
-        """Return the reserve that one more replica of demand needs if it runs in `zone`."""
-        region = self._topology.region_by_pool[zone]
-        sibling_count = sum(map(counts_by_region.__getitem__, self._sibling_regions[region]))
-        correlated_count = counts_by_region[region] + extra_count + CLOUD_CORRELATION * sibling_count
-        return self._region_weights[region] * correlated_count / fleet_size
+        """Return the reserve that one more unit of demand needs if it runs in `pool`."""
+        region = self._topology.region_by_pool[pool]
+        sibling_units = sum(map(units_by_region.__getitem__, self._sibling_regions[region]))
+        correlated_units = units_by_region[region] + extra_units + CLOUD_CORRELATION * sibling_units
+        return self._region_weights[region] * correlated_units / fleet_size

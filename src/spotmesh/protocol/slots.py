@@ -22,6 +22,11 @@ class Offering(msgspec.Struct, frozen=True, order=True, cache_hash=True, omit_de
     """The capacity reservation that the machine occupies, if any. capacity_type is then `on-demand`."""
 
 
+def get_capacity_source(offering: Offering) -> str:
+    """Return `spot`, `on-demand` or `reserved`."""
+    return "reserved" if offering.reservation_id else offering.capacity_type
+
+
 class SlotRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Stored as JSON under SLOT_PREFIX + slot_id. A record is open while its key exists."""
 

@@ -10,13 +10,13 @@ import heapq
 import itertools
 import math
 import random
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Literal
 
-from spotmesh.protocol.slots import Offering
+from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, get_capacity_source
 from spotmesh.sim.market.token_bucket import TokenBucket
 from spotmesh.sim.market.types import (
     InvalidParameterError,
@@ -36,6 +36,12 @@ from spotmesh.sim.scenario.events import (
     RegionOutageEvent,
     StockoutEvent,
 )
+from spotmesh.sim.scenario.machine_types import (
+    compute_charge,
+    compute_reservation_charge,
+    get_price,
+    get_price_steps,
+)
 from spotmesh.sim.scenario.scaling import scale_count
 from spotmesh.sim.scenario.traces import iterate_capacity_changes
 
@@ -47,24 +53,32 @@ _ZoneFault = StockoutEvent | ApiOutageEvent | BootFailureEvent
 
 
 @dataclass(slots=True)
-class _Zone:
+class _Pool:
+    """The spot capacity of one machine type in one zone."""
+
     trace_capacity: int
     capacity_changes: Iterator[tuple[float, int]]
     spot_machines: dict[str, MarketMachine] = field(default_factory=dict)
     capacity_limits: list[int] = field(default_factory=list)
     """One entry per reclaim event in force."""
-    faults: list[_ZoneFault] = field(default_factory=list)
 
     @property
     def capacity(self) -> int:
         return min([self.trace_capacity, *self.capacity_limits])
 
+    def list_unselected_machines(self) -> list[MarketMachine]:
+        return [machine for machine in self.spot_machines.values() if machine.reclaim_at == math.inf]
+
+
+@dataclass(slots=True)
+class _Zone:
+    pools: dict[str, _Pool]
+    """By machine type."""
+    faults: list[_ZoneFault] = field(default_factory=list)
+
     @property
     def has_boot_failure(self) -> bool:
         return any(isinstance(fault, BootFailureEvent) for fault in self.faults)
-
-    def list_unselected_machines(self) -> list[MarketMachine]:
-        return [machine for machine in self.spot_machines.values() if machine.reclaim_at == math.inf]
 
 
 class RegionMarket:
@@ -79,16 +93,20 @@ class RegionMarket:
         self._time_zero = math.inf
         self._zones: dict[str, _Zone] = {}
         for name, zone in self.spec.zones.items():
-            changes = iterate_capacity_changes(zone)
-            self._zones[name] = _Zone(next(changes)[1], changes)
-        self._on_demand_count = 0
+            changes = {key: iterate_capacity_changes(pool) for key, pool in zone.get_pools().items()}
+            self._zones[name] = _Zone({key: _Pool(next(item)[1], item) for key, item in changes.items()})
+        self._price_steps = {
+            (machine_type, capacity_type): get_price_steps(scenario, region, machine_type, capacity_type)
+            for machine_type in self.spec.list_machine_types()
+            for capacity_type in CAPACITY_TYPES
+        }
+        self._counts_by_source: Counter[str] = Counter()
         self._launch_bucket = TokenBucket(self.spec.api_calls_per_s, self.spec.api_burst)
         other_calls_per_s = OTHER_CALLS_PER_S * max(1.0, scenario.fleet_scale)
         self._other_bucket = TokenBucket(other_calls_per_s, other_calls_per_s)
         self._parameters_by_token: dict[str, tuple[Offering, Mapping[str, str]]] = {}
         self._machines_by_token: dict[str, MarketMachine] = {}
         self._recently_terminated: deque[tuple[float, MarketMachine]] = deque()
-        self._terminated_bill = 0.0
         self._schedule: list[tuple[float, int, Callable[[float], None]]] = []
         self._sequence = itertools.count()
         self._transitions: list[Transition] = []
@@ -100,7 +118,8 @@ class RegionMarket:
         """Start traces, events, weight loads and billing at time_zero, which may be in the future."""
         self._time_zero = time_zero
         for zone in self._zones.values():
-            self._schedule_capacity_change(zone)
+            for pool in zone.pools.values():
+                self._schedule_capacity_change(pool)
         for event in self._scenario.events:
             if not isinstance(event, ReclaimEvent | RegionOutageEvent | _ZoneFault):
                 continue
@@ -130,6 +149,8 @@ class RegionMarket:
         """Return the token's machine, even if it is terminated, or launch it. Raises a MarketError."""
         if offering.region != self.region or offering.zone not in self._zones:
             raise InvalidParameterError(f"{offering.region}/{offering.zone} is not a zone of {self.region}")
+        if (offering.machine_type, offering.capacity_type) not in self._price_steps:
+            raise InvalidParameterError(f"{self.region} has no machine type {offering.machine_type!r}")
         self._admit_call(now, self._launch_bucket, offering.zone)
         parameters = (offering, tags or {})
         if self._parameters_by_token.setdefault(token, parameters) != parameters:
@@ -144,9 +165,8 @@ class RegionMarket:
         self.machines[machine_id] = self.running_machines[machine_id] = machine
         self._machines_by_token[token] = machine
         if offering.capacity_type == "spot":
-            self._zones[offering.zone].spot_machines[machine_id] = machine
-        else:
-            self._on_demand_count += 1
+            self._zones[offering.zone].pools[offering.machine_type].spot_machines[machine_id] = machine
+        self._counts_by_source[get_capacity_source(offering)] += 1
         self._transitions.append(Transition(now, "launch", machine))
         if machine.ready_at < math.inf:
             self._call_at(machine.ready_at, partial(self._finish_load, machine))
@@ -201,13 +221,16 @@ class RegionMarket:
     def count_available(self, now: float, offering: Offering) -> int:
         """Return how many more machines of this offering fit. Machines under notice occupy capacity."""
         self._run_schedule(now)
+        if offering.reservation_id:
+            return self.spec.reserved_capacity - self._counts_by_source["reserved"]
         zone = self._zones[offering.zone]
         is_spot = offering.capacity_type == "spot"
         if any(isinstance(fault, StockoutEvent) and (is_spot or fault.on_demand) for fault in zone.faults):
             return 0
         if is_spot:
-            return max(0, zone.capacity - len(zone.spot_machines))
-        return self.spec.on_demand_capacity - self._on_demand_count
+            pool = zone.pools.get(offering.machine_type)
+            return max(0, pool.capacity - len(pool.spot_machines)) if pool else 0
+        return self.spec.on_demand_capacity - self._counts_by_source["on-demand"]
 
     def count_sellable(self, now: float) -> int:
         """Return how many machines that can boot launch calls could get now, ignoring rate limits."""
@@ -216,23 +239,49 @@ class RegionMarket:
             for name, zone in self._zones.items()
             if self.get_outage_mode(now, name) != "error" and not zone.has_boot_failure
         ]
-        spot_counts, on_demand_counts = (
-            [self.count_available(now, Offering(self.region, name, capacity_type)) for name in names]
-            for capacity_type in ("spot", "on-demand")
+        spot_count = sum(
+            self.count_available(now, Offering(self.region, name, "spot", machine_type))
+            for name in names
+            for machine_type in self._zones[name].pools
         )
-        return sum(spot_counts) + max(on_demand_counts, default=0)
+        counts = [self.count_available(now, Offering(self.region, name, "on-demand")) for name in names]
+        # The service's configuration places the reservation in the first zone.
+        has_reservation = next(iter(self._zones)) in names
+        reserved_count = self.spec.reserved_capacity - self._counts_by_source["reserved"]
+        return spot_count + max(counts, default=0) + has_reservation * reserved_count
+
+    def get_prices(self, now: float) -> dict[Offering, float]:
+        return {
+            Offering(self.region, zone, capacity_type, machine_type): get_price(steps, now - self._time_zero)
+            for (machine_type, capacity_type), steps in self._price_steps.items()
+            for zone in self._zones
+        }
+
+    def fetch_prices(self, now: float) -> dict[Offering, float]:
+        """The API call: metered, and subject to outages."""
+        self._admit_call(now, self._other_bucket, None)
+        return self.get_prices(now)
 
     def compute_bill(self, now: float) -> float:
         """Return the charges from time 0 to now."""
-        self._run_schedule(now)
-        running_bill = sum(self._compute_charge(machine, now) for machine in self.running_machines.values())
-        return self._terminated_bill + running_bill
+        return sum(self.compute_bills(now).values())
 
-    def _compute_charge(self, machine: MarketMachine, end_time: float) -> float:
-        price = (
-            self.spec.spot_price if machine.offering.capacity_type == "spot" else self.spec.on_demand_price
-        )
-        return max(0.0, end_time - max(machine.launched_at, self._time_zero)) * price / 3600
+    def compute_bills(self, now: float, start_s: float = 0.0) -> dict[tuple[str, str], float]:
+        """Return the charges from start_s after time 0 to now, by source of capacity and machine type."""
+        self._run_schedule(now)
+        bills: defaultdict[tuple[str, str], float] = defaultdict(float)
+        if self.spec.reserved_capacity:
+            bills["reserved", ""] = compute_reservation_charge(self.spec, start_s, now - self._time_zero)
+        for machine in self.machines.values():
+            offering = machine.offering
+            if not offering.reservation_id:
+                ended_at = now if machine.terminated_at is None else min(machine.terminated_at, now)
+                bills[offering.capacity_type, offering.machine_type] += compute_charge(
+                    self._price_steps[offering.machine_type, offering.capacity_type],
+                    max(machine.launched_at - self._time_zero, start_s),
+                    ended_at - self._time_zero,
+                )
+        return bills
 
     def _admit_call(self, now: float, bucket: TokenBucket, zone_name: str | None) -> None:
         if self.get_outage_mode(now, zone_name) == "error":
@@ -256,29 +305,30 @@ class RegionMarket:
             time, _, action = heapq.heappop(self._schedule)
             action(time)
 
-    def _schedule_capacity_change(self, zone: _Zone) -> None:
-        if change := next(zone.capacity_changes, None):
-            self._call_at(self._time_zero + change[0], partial(self._change_capacity, zone, change[1]))
+    def _schedule_capacity_change(self, pool: _Pool) -> None:
+        if change := next(pool.capacity_changes, None):
+            self._call_at(self._time_zero + change[0], partial(self._change_capacity, pool, change[1]))
 
-    def _change_capacity(self, zone: _Zone, capacity: int, now: float) -> None:
-        zone.trace_capacity = capacity
-        machines = zone.list_unselected_machines()
-        excess_machines = self._reclaim_random.sample(machines, max(0, len(machines) - zone.capacity))
+    def _change_capacity(self, pool: _Pool, capacity: int, now: float) -> None:
+        pool.trace_capacity = capacity
+        machines = pool.list_unselected_machines()
+        excess_machines = self._reclaim_random.sample(machines, max(0, len(machines) - pool.capacity))
         self._reclaim_machines(excess_machines, now, self.spec.reclaim_spread_s, self.spec.notice_s)
-        self._schedule_capacity_change(zone)
+        self._schedule_capacity_change(pool)
 
     def _apply_reclaim(self, event: ReclaimEvent, zones: list[_Zone], now: float) -> None:
-        machines = [machine for zone in zones for machine in zone.spot_machines.values()]
+        pools = [pool for zone in zones for pool in zone.pools.values()]
+        machines = [machine for pool in pools for machine in pool.spot_machines.values()]
         selected = self._reclaim_random.sample(machines, scale_count(len(machines), event.fraction))
         notice_s = self.spec.notice_s if event.notice_s is None else event.notice_s
         self._reclaim_machines(selected, now, event.over_s, notice_s)
-        limits = [len(zone.list_unselected_machines()) for zone in zones]
-        for zone, limit in zip(zones, limits, strict=True):
-            zone.capacity_limits.append(limit)
+        limits = [len(pool.list_unselected_machines()) for pool in pools]
+        for pool, limit in zip(pools, limits, strict=True):
+            pool.capacity_limits.append(limit)
 
         def remove_limits(_: float) -> None:
-            for zone, limit in zip(zones, limits, strict=True):
-                zone.capacity_limits.remove(limit)
+            for pool, limit in zip(pools, limits, strict=True):
+                pool.capacity_limits.remove(limit)
 
         self._call_at(now + event.for_s, remove_limits)
 
@@ -323,10 +373,9 @@ class RegionMarket:
             return
         machine.terminated_at, machine.termination_cause = now, cause
         if machine.offering.capacity_type == "spot":
-            del self._zones[machine.offering.zone].spot_machines[machine.machine_id]
-        else:
-            self._on_demand_count -= 1
-        self._terminated_bill += self._compute_charge(machine, now)
+            pool = self._zones[machine.offering.zone].pools[machine.offering.machine_type]
+            del pool.spot_machines[machine.machine_id]
+        self._counts_by_source[get_capacity_source(machine.offering)] -= 1
         self._recently_terminated.append((now, machine))
         while self._recently_terminated[0][0] < now - self.spec.list_delay_s - TERMINATED_LISTING_S:
             self._recently_terminated.popleft()

@@ -7,6 +7,8 @@ from collections import Counter, deque
 
 from spotmesh.policy.backoff import OfferingBackoff
 from spotmesh.policy.base import MarketEvent, Plan, Replica
+from spotmesh.policy.prices import PRICE_INTERVAL_S
+from spotmesh.protocol.slots import Offering, get_capacity_source
 from spotmesh.sim.market.model import RegionMarket
 from spotmesh.sim.market.types import MarketMachine, RateLimitError, StockoutError, Transition
 from spotmesh.sim.scenario import Scenario
@@ -33,6 +35,7 @@ class SimulatedFleet:
         self.has_news = False
         """True if something happened after which the controller would plan at once."""
         self._drain_s = drain_s
+        self._prices_polled_at = -math.inf
         self._load_timeout_s = LOAD_TIMEOUT_FACTOR * scenario.replica.load_time_s
         self._slot_ids = map(str, itertools.count())
         self._launch_queues: dict[str, deque[Replica]] = {}
@@ -52,6 +55,15 @@ class SimulatedFleet:
             if market.next_event_time <= now:
                 self._apply_transitions(market.advance(now))
         self._send_launch_calls(now)
+
+    def poll_prices(self, now: float) -> dict[Offering, float]:
+        """Return the current prices as often as the controller fetches them, and otherwise none."""
+        if now - self._prices_polled_at < PRICE_INTERVAL_S:
+            return {}
+        self._prices_polled_at = now
+        return {
+            key: price for market in self.markets.values() for key, price in market.get_prices(now).items()
+        }
 
     def apply_plan(self, plan: Plan, now: float) -> None:
         for retirement in plan.retirements:
@@ -107,7 +119,7 @@ class SimulatedFleet:
         replica.state = "loading"
         self._machines[replica.slot_id] = machine
         self.events.append(MarketEvent(now, replica.offering, "launched"))
-        self.counters[f"{replica.offering.capacity_type}_launches"] += 1
+        self.counters[f"{get_capacity_source(replica.offering)}_launches"] += 1
         if machine.load_time_s > self._load_timeout_s:
             heapq.heappush(self._terminations, (now + self._load_timeout_s, replica.slot_id))
 

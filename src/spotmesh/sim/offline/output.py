@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from spotmesh.config.policy import PolicyConfig
-from spotmesh.sim.offline.simulator import Result
+from spotmesh.sim.offline.scoring import Result
 from spotmesh.sim.records import RunDirectory, write_json
 from spotmesh.sim.scenario import Scenario
 
@@ -40,7 +40,7 @@ def write_result(scenario: Scenario, policy: PolicyConfig, result: Result, run_d
     np.savetxt(
         run_directory / REPLICAS_FILE_NAME,
         np.column_stack(columns)[:: math.ceil(len(times_s) / MAX_ROW_COUNT)],
-        fmt=("%d", "%.2f", "%d", "%d"),
+        fmt=("%d", "%.2f", "%g", "%g"),
         delimiter=",",
         header="time_s,needed,ready,ready_on_demand",
         comments="",

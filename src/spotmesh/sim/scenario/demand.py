@@ -26,6 +26,8 @@ class OfferedLoad:
     """With conversations, only those that an infinite cache, empty at time 0, would miss."""
     needed_replicas: NDArray[np.float64]
     """The largest of the needs by streams, by prompt tokens and by KV memory, and min_ready_replicas."""
+    demand_replicas: NDArray[np.float64]
+    """The same without min_ready_replicas."""
 
 
 def compute_request_rates(scenario: Scenario) -> NDArray[np.float64]:
@@ -65,14 +67,20 @@ def compute_offered_load(scenario: Scenario) -> OfferedLoad:
     earlier_counts += np.minimum(window_starts_s, 0.0) * scenario.traffic.get_request_rate(0)
     stream_counts = arrival_counts[1:] - earlier_counts
     prompt_tokens_per_s = rates * lengths.mean_prompt_tokens * compute_miss_shares(scenario)
-    needed_replicas = np.maximum(
+    demand_replicas = np.maximum(
         np.maximum(
             stream_counts / scenario.replica.rated_streams,
             stream_counts * compute_kv_share(scenario, lengths),
         ),
         prompt_tokens_per_s / scenario.replica.prefill_tokens_per_s,
-    ).clip(min=scenario.service.min_ready_replicas)
-    return OfferedLoad(rates, stream_counts, prompt_tokens_per_s, needed_replicas)
+    )
+    needed_replicas = demand_replicas.clip(min=scenario.service.min_ready_replicas)
+    return OfferedLoad(rates, stream_counts, prompt_tokens_per_s, needed_replicas, demand_replicas)
+
+
+def get_overflow_units(scenario: Scenario) -> float:
+    """Return the overflow endpoint's limit, in replicas of the default type."""
+    return scenario.overflow.max_streams / scenario.replica.rated_streams if scenario.overflow else 0.0
 
 
 def compute_reference_bill(

@@ -1,13 +1,21 @@
 """What an operator would know about a scenario: the only part that reaches controllers and routers."""
 
 from collections.abc import Mapping
+from datetime import UTC, datetime
 
-from spotmesh.config.machines import MachineTypeConfig, RegionalTypeConfig, RegionConfig, ReplicaConfig
+from spotmesh.config.machines import (
+    MachineTypeConfig,
+    RegionalTypeConfig,
+    RegionConfig,
+    ReplicaConfig,
+    ReservationConfig,
+)
+from spotmesh.config.schedule import ScheduleConfig
 from spotmesh.config.service import FleetConfig
 from spotmesh.sim.scenario.conversations import load_conversations
 from spotmesh.sim.scenario.lengths import Lengths, load_lengths
 from spotmesh.sim.scenario.machine_types import get_price_steps, get_replica_spec
-from spotmesh.sim.scenario.schema import ReplicaSpec, Scenario
+from spotmesh.sim.scenario.schema import RegionSpec, ReplicaSpec, Scenario
 
 
 def compute_mean_stream_s(scenario: Scenario, lengths: Lengths) -> float:
@@ -68,11 +76,33 @@ def derive_fleet_config(scenario: Scenario, market_addresses: Mapping[str, str] 
                     machine_type: _derive_regional_type(scenario, name, machine_type)
                     for machine_type in region.list_machine_types()[1:]
                 },
+                reservations=_derive_reservations(region),
             )
             for name, region in scenario.regions.items()
         },
         round_trip_ms=scenario.round_trip_ms,
+        max_hourly_cost=service.max_hourly_cost,
     )
+
+
+def derive_schedules(scenario: Scenario, time_zero: float) -> dict[str, ScheduleConfig]:
+    """They are apart from the rest of the configuration, which is written before time_zero is known."""
+    return {
+        f"announced-{index}": ScheduleConfig(
+            replicas=item.replicas,
+            duration_s=item.for_s,
+            start_time=datetime.fromtimestamp(time_zero + item.at_s, UTC),
+        )
+        for index, item in enumerate(scenario.service.schedule)
+    }
+
+
+def _derive_reservations(region: RegionSpec) -> list[ReservationConfig]:
+    if not region.reserved_capacity or not region.zones:
+        return []
+    return [
+        ReservationConfig("reserved", next(iter(region.zones)), region.reserved_capacity, region.spot_price)
+    ]
 
 
 def _derive_replica_config(replica: ReplicaSpec) -> ReplicaConfig:

@@ -1,0 +1,41 @@
+"""Keeps the fleet within max_hourly_cost. The floor is exempt, with its reserve for the loss of a cloud."""
+
+from collections.abc import Iterable, Sequence
+
+from spotmesh.policy.draft import FleetDraft
+from spotmesh.policy.floor import Requirement, can_remove_replica
+
+
+def is_budget_binding(draft: FleetDraft, pools: Iterable[int]) -> bool:
+    """Return whether one of `pools` would sell a machine that the budget does not allow."""
+    return any(
+        draft.is_available(pool) and not draft.is_refusing(pool) and not draft.is_affordable(pool)
+        for pool in pools
+    )
+
+
+def retire_over_budget(
+    draft: FleetDraft, floor: Sequence[Requirement], base_floor: Sequence[Requirement], max_count: int
+) -> None:
+    """Retire the ready replicas with the highest price per unit until the ready ones fit the budget.
+
+    Loading replicas count once they are ready, so that a cheaper successor serves before its predecessor
+    stops. `base_floor` is what the next pass would launch base replicas for, whatever the budget.
+    """
+    topology, held = draft.topology, draft.held
+    cost = sum(len(items) * price for items, price in zip(draft.ready_replicas, topology.prices, strict=True))
+    if cost <= draft.budget:
+        return
+    for pool in sorted(range(len(topology.prices)), key=topology.get_unit_price, reverse=True):
+        region = topology.region_by_pool[pool]
+        while (
+            cost > draft.budget
+            and len(draft.retirements) < max_count
+            and topology.prices[pool]
+            and draft.ready_replicas[pool]
+            and can_remove_replica(floor, draft.ready.by_region, region)
+            and can_remove_replica(floor, held.by_region, region)
+            and (not topology.is_base[pool] or can_remove_replica(base_floor, held.base_by_region, region))
+        ):
+            draft.retire_ready(pool, "the fleet costs more than max_hourly_cost", is_over_budget=True)
+            cost -= topology.prices[pool]

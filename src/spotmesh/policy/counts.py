@@ -1,0 +1,62 @@
+"""Sums over a set of replicas: machines for the floor and max_replicas, units of capacity for the demand."""
+
+from spotmesh.policy.topology import Topology
+
+
+class Counts:
+    """`base` covers the pools of Topology.is_base: spot, reserved, and on-demand that undercuts spot."""
+
+    __slots__ = (
+        *("_topology", "base_by_region", "base_cost", "base_units", "by_pool", "by_region", "cost"),
+        *("reserved_units", "spot_units", "spot_units_by_region", "total", "units", "units_by_pool"),
+        "units_by_region",
+    )
+
+    def __init__(self, topology: Topology, by_pool: list[int]) -> None:
+        self._topology = topology
+        region_count = len(topology.regions)
+        self.total = 0
+        self.by_pool = [0] * len(by_pool)
+        self.by_region = [0] * region_count
+        self.base_by_region = [0] * region_count
+        self.units = self.base_units = self.spot_units = self.reserved_units = 0.0
+        self.units_by_pool = [0.0] * len(by_pool)
+        self.units_by_region = [0.0] * region_count
+        self.spot_units_by_region = [0.0] * region_count
+        self.cost = self.base_cost = 0.0
+        """Per hour, without the reservations."""
+        for pool, count in enumerate(by_pool):
+            if count:
+                self.add_replicas(pool, count)
+
+    @property
+    def fallback_units(self) -> float:
+        return self.units - self.base_units
+
+    @property
+    def mean_units(self) -> float:
+        return self.units / self.total if self.total > 0 else 1.0
+
+    def add_replicas(self, pool: int, count: int) -> None:
+        topology = self._topology
+        region, units, cost = (
+            topology.region_by_pool[pool],
+            count * topology.units[pool],
+            count * topology.prices[pool],
+        )
+        self.total += count
+        self.by_pool[pool] += count
+        self.by_region[region] += count
+        self.units += units
+        self.units_by_pool[pool] += units
+        self.units_by_region[region] += units
+        self.cost += cost
+        if topology.is_base[pool]:
+            self.base_by_region[region] += count
+            self.base_units += units
+            self.base_cost += cost
+        if pool < topology.spot_pool_count:
+            self.spot_units += units
+            self.spot_units_by_region[region] += units
+        elif pool in topology.reserved_counts:
+            self.reserved_units += units
