@@ -2,7 +2,10 @@ import os
 
 import pytest
 
+from tests.support.clouds.kubernetes import add_node_pools
 from tests.support.ec2 import CLOSED_ADDRESS, ZONE, run_ec2_proxy
+from tests.support.kubernetes.control_plane import run_control_plane
+from tests.support.kubernetes.kubelet import run_kubelet
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -57,3 +60,13 @@ def network_options(moto_url):
 async def ec2(tmp_path, moto_url, network_options):
     async with run_ec2_proxy(tmp_path, moto_url, network_options) as proxy:
         yield proxy
+
+
+@pytest.fixture(scope="session")
+def kubernetes_control_plane(tmp_path_factory):
+    with (
+        run_control_plane(tmp_path_factory.mktemp("control-plane")) as control_plane,
+        run_kubelet(control_plane, tmp_path_factory.mktemp("nodes")) as kubelet,
+    ):
+        add_node_pools(kubelet)
+        yield control_plane

@@ -1,0 +1,1 @@
+"""One module per provider, for the contract test. docs/providers.md describes what `run_cloud` yields."""
