@@ -15,6 +15,25 @@ unknown launches are at most what the fleet lacks of its target. If twice that d
 first 30 s. `test_restart_on_a_lost_store_keeps_max_replicas_beside_unlisted_launches` shows both cases.
 On real processes with `max_replicas` 7, e2c5e91 ran 8 machines after such a restart, and the fix 7.
 
-**Open.** If no machine is visible yet, the inputs equal those of a first start. Applying the same wait to every empty store was tried: it kept the
-cap, but delayed the first launch of each new service with `max_replicas` below twice its target by 27 s, to avoid an excess that lasts 20 s and
-needs a store loss and a restart of all controllers within a service's first 20 s. That variant of the first test is expected to fail.
+**With no machine visible yet,** the inputs equal those of a first start, so no rule can treat the two differently. 0.3.0 launched at once, and
+ran 8 machines with `max_replicas` 5. Every empty store now gets the same wait. It ends with the first complete listings from 20 s after the
+process's start, and the stored summary hands it to the next leader. A new service whose `max_replicas` is below twice its target therefore
+launches after 20 s instead of 3 s, beside a load time of minutes. The restarted variant of the first test now passes.
+
+The simulated control plane of the tests starts with a stored summary, as a service that has run before. Otherwise this wait would shift the
+faults of about ten tests of other subjects. `test_new_service_waits_for_listings_only_near_max_replicas` covers the first start.
+
+## What promise 4 does not allow
+
+Two services with one `name` and one cluster token still terminate each other's machines. Each sees a tagged machine without a record, whose
+agent never reports. So does a single service that has lost its store and has a machine with a dead agent, and promise 4 requires it to end
+that machine. A tag can separate the two cases only if its value outlives the store and never changes while machines run. Only the name and
+the cluster token do.
+
+| Tag | The machine that would stay untracked |
+| --- | --- |
+| A random ID in the control store | Any with a dead agent, after a store loss |
+| The same, sparing only machines that are younger than the store | One with a dead agent that a paused leader launched after the loss. It also protects none of the older service's machines. |
+| A digest of the admin token, or of the controllers' addresses | Any with a dead agent, after a change of that setting and a store loss |
+
+Each is a new exception to the promise, so none was built. `spotmesh init` generates a cluster token per service, so this needs a copied one.

@@ -253,9 +253,7 @@ def test_status_omits_replicas_that_became_ready_without_a_store(start_world):
         assert (controller.get_status().health, controller.get_status().ready_replicas) == ("degraded", 2)
 
 
-@pytest.mark.parametrize(
-    "is_restarted", [False, pytest.param(True, marks=pytest.mark.xfail(reason="fleet-21", strict=True))]
-)
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_loss_of_the_store_just_after_launches_buys_no_second_fleet(start_world, is_restarted):
     def delay_agent(machine):
         machine.is_silent = True
@@ -272,6 +270,23 @@ def test_loss_of_the_store_just_after_launches_buys_no_second_fleet(start_world,
     assert len(world.list_running_machines()) <= 5
     world.run_until(world.is_converged, 80)
     assert len(world.list_machines()) == 4
+
+
+@pytest.mark.parametrize(("max_replicas", "expected_delay_s"), [(7, 20), (8, 3)])
+def test_new_service_waits_for_listings_only_near_max_replicas(start_world, max_replicas, expected_delay_s):
+    world = start_world(build_config(4, max_replicas=max_replicas), is_converged=False)
+    world.store.restore({})
+    assert world.run_until(world.list_machines, 30) == pytest.approx(expected_delay_s, abs=1.5)
+
+
+def test_successor_of_a_leader_that_found_the_store_empty_waits_for_listings_too(start_world):
+    world = start_world(build_config(4, max_replicas=5), is_converged=False)
+    world.store.restore({})
+    world.run_for(7)
+    world.leader.crash()
+    world.run_for(12)
+    assert world.leader and not world.list_machines()
+    world.run_until(world.is_converged, 20)
 
 
 @pytest.mark.parametrize("loss", ["restore", "delete", "restart"])

@@ -17,6 +17,7 @@ from spotmesh.config.service import RegionConfig, ReplicaConfig, ServiceConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.controller.leader.leadership import Candidate
 from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.state.keys import SUMMARY_KEY
 from spotmesh.controller.state.settings import store_change
 from spotmesh.controller.status.builder import build_status
 from spotmesh.policy.baselines import get_scale_in_margin
@@ -73,6 +74,7 @@ class SimulatedController(Process):
             self.store,
             providers,
             lambda: world.now + clock_offset_s,
+            admin_token=world.admin_token,
             cluster_token=world.cluster_token,
         )
         rng = random.Random(world.rng.getrandbits(64))
@@ -162,8 +164,11 @@ class World:
         self.loop = SimulatedLoop(START_TIME)
         self.checker = InvariantChecker(self)
         self.store = FakeStore(self.loop.time, self.checker.check_slot_write)
+        # The service has run before. On an empty store, the first launch may wait for listings.
+        self.store.values[SUMMARY_KEY] = b"{}"
         self.markets = {region: create_market(self, region) for region in config.regions}
         self.controllers = {}
+        self.admin_token = "admin token"
         self.cluster_token = b"cluster token"
         self.timeout_rates = {}
         """By kind of call (write, launch, list, terminate): the share that takes effect without a reply."""

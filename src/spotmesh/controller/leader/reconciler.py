@@ -38,6 +38,8 @@ class Reconciler:
         sweeper: Sweeper,
     ) -> None:
         self.plan: Plan | None = None
+        self.is_store_unverified = False
+        """The store was found empty, and no listing can have shown its last launches yet."""
         self.offerings_in_backoff: set[Offering] = set()
         self._observer = observer
         self._config = observer.config
@@ -272,10 +274,17 @@ class Reconciler:
     def _has_unknown_launches_near_limit(self, now: float) -> bool:
         """Whether the store may have lost launches from before this process that max_replicas cannot absorb.
 
-        They are at most what the fleet lacks of its target, and a listing soon shows them.
+        They are at most what the fleet lacks of its target, and a listing soon shows them. A new service's
+        store cannot be told from one that has lost every record, so a new service waits too.
         """
-        listed_by = self._observer.started_at + MAX_LISTING_DELAY_S + LISTING_INTERVAL_S
-        if not self._sweeper.has_found_lost_record or now >= listed_by:
+        visible_at = self._observer.started_at + MAX_LISTING_DELAY_S
+        if now >= visible_at + LISTING_INTERVAL_S or all(
+            market.has_complete_listing and market.listing and market.listing.requested_at >= visible_at
+            for market in self._observer.markets.values()
+        ):
+            self.is_store_unverified = False
+            return False
+        if not (self.is_store_unverified or self._sweeper.has_found_lost_record):
             return False
         if self.plan is None:
             return True

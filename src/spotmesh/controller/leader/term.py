@@ -103,6 +103,7 @@ class Term:
                 terminator,
                 sweeper,
             )
+            reconciler.is_store_unverified = summary.is_store_unverified
             for record in table.records.values():
                 if record.state == "launching" and record.offering.region in observer.markets:
                     launcher.replay_inherited(record)
@@ -148,6 +149,7 @@ class Term:
         if summary.result() is None:
             # The store is empty, so a peer may have the only copy of a confirmed command.
             await self._merge_peer_settings()
+            return msgspec.structs.replace(mirror.summary, is_store_unverified=True)
         return decode_value(summary.result(), mirror.summary)
 
     def _build_summary(
@@ -168,6 +170,7 @@ class Term:
             needed_replicas=round(plan.needed_replicas, 1) if plan else previous.needed_replicas,
             target_replicas=plan.target_replicas if plan else previous.target_replicas,
             is_initial_fleet_ready=is_initial_fleet_ready,
+            is_store_unverified=reconciler.is_store_unverified,
             decisions=tuple(decisions.decisions),
             refusal_times=tuple(launcher.refusal_times.items()),
             unavailable_offerings=tuple(sorted(reconciler.offerings_in_backoff)),

@@ -51,6 +51,7 @@ class LeaderSummary(msgspec.Struct, frozen=True):
 
     needed_replicas: float | None = None
     target_replicas: int | None = None
+    is_store_unverified: bool = False
     is_initial_fleet_ready: bool = False
     decisions: tuple[Decision, ...] = ()
     refusal_times: tuple[tuple[Offering, float], ...] = ()
