@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import time
 
 import msgspec
@@ -79,3 +80,10 @@ async def test_draining_agent_reports_a_stream_while_its_worker_may_redial(tmp_p
     assert agent._build_report().stream_count == (is_draining and has_stream)
     replica.streams_lost_at -= 3
     assert agent._build_report().stream_count == 0
+
+
+async def test_slot_credential_reaches_the_controller_and_leaves_the_environment(tmp_path, monkeypatch):
+    monkeypatch.setenv(service.SLOT_CREDENTIAL_VARIABLE, "credential")
+    async with start_agent(tmp_path) as (controller, _):
+        assert controller.report.slot_credential == "credential"
+        assert service.SLOT_CREDENTIAL_VARIABLE not in os.environ

@@ -90,12 +90,3 @@ async def test_link_cannot_report_for_two_machines(tmp_path):
     reports = MagicMock(AgentReport), MagicMock(AgentReport)
     assert await is_accepted(tmp_path, ReportLink(MagicMock()), "replica", reports[0], reports[0])
     assert not await is_accepted(tmp_path, ReportLink(MagicMock()), "replica", *reports)
-
-
-@pytest.mark.xfail(reason="known-4: all replicas share one certificate", raises=AssertionError, strict=True)
-async def test_certificate_cannot_report_for_two_machines(tmp_path):
-    links = ReportLink(MagicMock()), ReportLink(MagicMock())
-    assert [await is_accepted(tmp_path, link, "replica", MagicMock(AgentReport)) for link in links] == [
-        True,
-        False,
-    ]

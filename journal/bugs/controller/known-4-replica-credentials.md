@@ -21,11 +21,6 @@ Agents send what they always did, so 0.2.0's are unaffected.
 
 **Test.** `tests/runtime/test_replica_credentials.py`, and `test_invented_replica_is_not_counted` in `tests/controller/test_boot_failures.py`.
 
-**Open.** A replica can lie about its own load, which no credential prevents. Invented replicas count while a controller has no current records or no complete listing,
-and in about its first 30 s. Replicas share one certificate, so one can report as another if it learns that one's slot ID (the expected failure).
-
-**Not kept.** A token per machine, delivered by the launch call. The slot ID already is one: it has 64 random bits, and no message to an agent carries another's.
-A second secret would help only if it were not also a tag, and the controller would have to accept reports without it for as long as machines of 0.2.0 run.
-Comparing the link's source address with the reported one would refuse every agent behind NAT or a proxy.
-
-**Cost.** A real machine that has no record, and that a complete listing omits, is no longer counted as ready.
+After that, replicas still shared one certificate. One could report as another whose slot ID it knew, and invent replicas while a controller
+lacked records or a listing. A credential per slot was then rejected, because reports without one would have to be accepted during upgrades.
+[The slot credentials](../../decisions/slot-credentials.md) solve that, and have the remainder.

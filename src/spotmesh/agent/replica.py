@@ -47,8 +47,11 @@ def _parse_prompt(request: Start) -> bytes:
 
 
 class Replica:
-    def __init__(self, config: FleetConfig, identity: MachineIdentity, engine: Engine) -> None:
+    def __init__(
+        self, config: FleetConfig, identity: MachineIdentity, engine: Engine, slot_credential: str = ""
+    ) -> None:
         self.identity = identity
+        self.slot_credential = slot_credential
         self.engine = engine
         self.monitored_engine = engine if isinstance(engine, MonitoredEngine) else None
         self.capacity = Capacity(config)
@@ -353,6 +356,7 @@ class WorkerSession:
         status.conversation_changes = self._replica.capacity.conversations.take_changes(self._account)
         if not self._has_sent_status:
             self._has_sent_status = True
+            status.slot_credential = self._replica.slot_credential
             status.checkpoint_backups = list(self._replica.checkpoint_backups.values())
         return status
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import os
 import time
 
 from spotmesh.agent.admission.credit import CREDIT_LIFETIME_S
@@ -17,9 +18,10 @@ from spotmesh.config.base import split_address
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import HUNG_SPEED, AgentReport, SettingsBackup, SlotDirective
 from spotmesh.protocol.frames import RECONNECT_GRACE_S
-from spotmesh.providers.base import LocalMachine, ReclaimForecast
+from spotmesh.providers.base import SLOT_CREDENTIAL_VARIABLE, LocalMachine, ReclaimForecast
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links, maintain_link
+from spotmesh.runtime.log_output import flush_logs
 
 CONFIRMATION_TIMEOUT_S = 45.0
 """Leaves 15 s for the termination, so that no machine runs untracked for 60 s."""
@@ -115,6 +117,7 @@ class Agent:
             request_count=sum(len(session.generations) for session in replica.sessions),
             rated_streams=self._config.replica.rated_streams,
             settings_backup=self._settings_backup,
+            slot_credential=replica.slot_credential,
         )
 
     def _report_to_controllers(self) -> None:
@@ -141,6 +144,7 @@ class Agent:
                 await self._confirmed.wait()
         except TimeoutError:
             logger.error("no controller confirmed the slot within %g s; terminating", CONFIRMATION_TIMEOUT_S)
+            flush_logs()
             await self._machine.terminate()
 
     async def _supervise_engine(self) -> None:
@@ -234,4 +238,6 @@ class Agent:
 
 
 async def serve_agent(config: ServiceConfig, machine: LocalMachine, engine: Engine) -> None:
-    await Agent(config, machine, Replica(config, machine.identity, engine)).run()
+    # The model server inherits the environment, and has no use for the credential.
+    slot_credential = os.environ.pop(SLOT_CREDENTIAL_VARIABLE, "")
+    await Agent(config, machine, Replica(config, machine.identity, engine, slot_credential)).run()

@@ -150,6 +150,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     """The agent honors Start.handle, and decodes Attach and the messages that follow it in frames.py."""
     checkpoint_backups: list[CheckpointBackup] | None = None
     """Only in a link's first Status. Agents of 0.3.0 omit it, and do not decode CheckpointBackup."""
+    slot_credential: str = ""
+    """Only in a link's first Status."""
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

@@ -51,6 +51,7 @@ class AsynchronousMarket(FakeMarket):
         machine = FakeMachine(
             MachineIdentity(request.slot_id, machine_id, offering, request.revision), world.now, math.inf
         )
+        machine.slot_credential = request.slot_credential
         self.machines.append(machine)
         delay_s = self.refusal_delay_s if is_refused else self.provisioning_s
         self._provisioned_at[machine] = world.now + delay_s

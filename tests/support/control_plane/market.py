@@ -38,6 +38,7 @@ class FakeMachine:
     rated_streams: int | None = None
     router_link_count: int | None = None
     settings_backup: object = None
+    slot_credential: str = ""
     unreachable_controllers: set = field(default_factory=set)
     connections: dict = field(default_factory=dict)
 
@@ -64,6 +65,7 @@ class FakeMachine:
             uptime_s=now - self.launched_at,
             router_link_count=self.router_link_count,
             settings_backup=self.settings_backup,
+            slot_credential=self.slot_credential,
         )
 
 
@@ -91,6 +93,7 @@ class FakeMarket:
         self.calls_per_s = self.call_burst = self._call_tokens = 1000.0
         self.fails_terminations = False
         self.launch_error = None
+        self.passes_credentials = True
         self.on_launch = lambda machine: None
         self._world = world
         self._region = region
@@ -130,6 +133,9 @@ class FakeMarket:
                 self.launch_calls.append((now, offering, "refused"))
                 raise InsufficientCapacityError("no capacity")
             self._machines_by_token[slot_id] = self.create_machine(slot_id, offering, revision)
+            self._machines_by_token[slot_id].slot_credential = (
+                request.slot_credential * self.passes_credentials
+            )
         self.launch_calls.append((now, offering, "launched"))
         machine = self._machines_by_token[slot_id]
         return Machine(machine.identity, machine.launched_at, not machine.is_running)

@@ -111,9 +111,10 @@ class Launcher:
             self._start_backoff(offering, min(refused_at, observer.get_time()))
 
     def launch_replicas(self, launch: Launch, revision: str) -> None:
+        has_credential = self._observer.authenticator.supports_credentials(revision)
         for _ in range(launch.count):
             record = SlotRecord(
-                slot_id=self._observer.slot_ids.generate_id(self._rng),
+                slot_id=self._observer.slot_ids.generate_id(self._rng, has_credential=has_credential),
                 offering=launch.offering,
                 revision=revision,
                 state="launching",
@@ -305,6 +306,7 @@ class Launcher:
             record.revision,
             record.created_at,
             is_replay=pending.uncertain_at is not None,
+            slot_credential=self._observer.slot_ids.derive_credential(record.slot_id),
         )
 
     def _close_if_excluded(self, pending: _PendingLaunch) -> None:

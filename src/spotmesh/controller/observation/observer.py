@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.demand.estimator import DemandEstimator, compute_stream_slowdown
 from spotmesh.controller.observation.agents import AgentConnection, AgentRegistry
+from spotmesh.controller.observation.authentication import ReportAuthenticator
 from spotmesh.controller.observation.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
 from spotmesh.controller.observation.routers import RouterRegistry
 from spotmesh.controller.observation.unreachable_replicas import UnreachableReplicas
@@ -54,7 +55,7 @@ class Observer:
         self.record_times = RecordTimes(get_time)
         self.mirror = StoreMirror(store, self._record_slot_change, self._record_slot_close, self.changed.set)
         self._signer = SettingsSigner(config.name, admin_token)
-        self.slot_ids = SlotIds(cluster_token)
+        self.slot_ids = SlotIds(cluster_token, admin_token)
         self.estimator = DemandEstimator(config, config.routers)
         self.routers = RouterRegistry(config)
         self.unreachable_zones = UnreachableZones(config.routers)
@@ -63,6 +64,9 @@ class Observer:
             region: Market(region, provider, get_time, self.changed.set)
             for region, provider in providers.items()
         }
+        self.authenticator = ReportAuthenticator(
+            self.slot_ids, self.mirror, self.record_times, self.registry, self.markets, get_time
+        )
 
     @property
     def revision(self) -> str:
@@ -96,7 +100,7 @@ class Observer:
         return now - (listing.requested_at if has_stalled else listing.received_at) <= MAX_LISTING_AGE_S
 
     def conflicts_with_listing(self, identity: MachineIdentity) -> bool:
-        """Any replica can send any identity. Only a slot ID is secret, so a machine ID proves nothing."""
+        """A replica can send any machine ID, because its credential proves only the slot."""
         market = self.markets.get(identity.offering.region)
         listing = market.listing if market else None
         if listing is None or not listing.is_complete or not self.is_recent_listing(listing, self.get_time()):
@@ -196,7 +200,7 @@ class Observer:
         self.closed_slots.add_record(record)
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
-        if not self._is_unknown_machine(report.identity):
+        if self.authenticator.authenticate_report(report) and not self._is_unknown_machine(report.identity):
             self.registry.record_report(connection, report)
         if settings := self._signer.read_backup(report.settings_backup):
             self.mirror.apply_settings(settings)

@@ -140,7 +140,7 @@ def _build_cost_status(observer: Observer, hourly_cost: float, summary: LeaderSu
 
 def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
     config, mirror = observer.config, observer.mirror
-    warnings = []
+    warnings = observer.authenticator.list_warnings()
     if not mirror.is_current:
         warnings.append("the control store is unreachable, so slot records may be stale")
     elif status.leader is None:

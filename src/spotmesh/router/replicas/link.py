@@ -30,6 +30,7 @@ from spotmesh.protocol.frames import (
 )
 from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Status
+from spotmesh.protocol.slot_credentials import is_slot_credential
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.http.tls_handshake import clear_tls_error
 from spotmesh.router.replicas.conversation_table import PlacementTable
@@ -86,6 +87,7 @@ class ReplicaLink(Link[AgentFrame]):
         """Outside the worker's subset: takes no new stream, and closes when it has none."""
         self.sent_at = 0.0
         self._owner = owner
+        self._is_authenticated = False
         self._stream_ids = itertools.count(1)
         self._senders: dict[int, Send] = {}
         self._queued_outputs: dict[int, bytes] = {}
@@ -270,7 +272,10 @@ class ReplicaLink(Link[AgentFrame]):
         stream.detach()
 
     def _apply_status(self, status: Status) -> None:
-        if status.slot_id != self.entry.slot_id:
+        self._is_authenticated = self._is_authenticated or is_slot_credential(
+            self.slot_id, status.slot_credential
+        )
+        if status.slot_id != self.entry.slot_id or not self._is_authenticated:
             # Another replica has taken over the address.
             self.close()
             return
