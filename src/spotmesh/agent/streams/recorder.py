@@ -1,5 +1,7 @@
 """Frames one answer's output as records (docs/resume-protocol.md), and keeps a copy. Performs no I/O."""
 
+import re
+
 import msgspec
 
 from spotmesh.agent.answer.transcript import SEAL_ENTRY
@@ -8,6 +10,7 @@ from spotmesh.protocol.envelope import BLOCK_END, CHECKPOINT_PREFIX, ENTRY_SEPAR
 from spotmesh.protocol.frames import Attached, Finish, MarkNonResumable, Start, StreamMessage, format_chunk
 
 _RECORD_FORMAT = b"%b" + CHECKPOINT_PREFIX + b"%b" + BLOCK_END
+_find_entries = re.compile(rb"^%b(.*)" % re.escape(CHECKPOINT_PREFIX), re.MULTILINE).findall
 
 
 class _FinalOutput:
@@ -25,13 +28,14 @@ _NO_OUTPUT = _FinalOutput((b"", b""))
 
 
 class Recorder:
-    """Implements OutputSource in front of `source`."""
+    """Implements OutputSource in front of `source`. The transcript travels in the records."""
 
     __slots__ = (
         "_client_transcript_size",
-        "_records",
+        "_parts",
+        "_recent",
         "_seals",
-        "_shares_transcript",
+        "_size",
         "_transcript",
         "finish",
         "source",
@@ -40,31 +44,30 @@ class Recorder:
     def __init__(self, request: Start) -> None:
         self.source: OutputSource = _NO_OUTPUT
         self.finish: Finish | None = None
-        self._records = bytearray()
+        self._recent: list[bytes] = []
+        """A list takes a record without a copy. measure_size() joins them into one of _parts."""
+        self._parts: list[bytes] = []
+        self._size = 0
         self._transcript = bytearray(request.transcript)
+        """The entries that the records lack."""
         self._client_transcript_size = request.client_transcript_size
         self._seals: list[MarkNonResumable] = []
-        self._shares_transcript = request.is_streaming and not _hides_reasoning(request.body)
-
-    @property
-    def record_size(self) -> int:
-        return len(self._records)
-
-    @property
-    def size(self) -> int:
-        finish_size = len(self.finish.end) + len(self.finish.last_output) if self.finish else 0
-        return len(self._records) + len(self._transcript) + finish_size
 
     def take_output(self) -> tuple[bytes, bytes]:
         """This is the hot path."""
         events, entries = self.source.take_output()
-        if self._shares_transcript and (events or entries):
+        if events or entries:
             events = _RECORD_FORMAT % (events, entries.replace(b"\n", ENTRY_SEPARATOR))
-        elif events:
-            events = _RECORD_FORMAT % (events, SEAL_ENTRY.replace(b"\n", ENTRY_SEPARATOR))
-        self._records += events
-        self._transcript += entries
+            self._recent.append(events)
         return events, entries
+
+    def measure_size(self) -> int:
+        if self._recent:
+            self._parts.append(b"".join(self._recent))
+            self._size += len(self._parts[-1])
+            self._recent.clear()
+        finish_size = len(self.finish.end) + len(self.finish.last_output) if self.finish else 0
+        return self._size + len(self._transcript) + finish_size
 
     def record_seal(self, seal: MarkNonResumable) -> None:
         self._seals.append(seal)
@@ -74,30 +77,53 @@ class Recorder:
 
     def clear(self) -> None:
         """No replay is possible afterwards."""
-        self._records.clear()
-        self._transcript.clear()
+        self._recent, self._parts, self._size, self._transcript = [], [], 0, bytearray()
+
+    def has_offset(self, offset: int) -> bool:
+        self.measure_size()
+        return offset <= self._size
 
     def build_replay(self, stream_id: int, offset: int) -> list[StreamMessage]:
         """Return all that follows offset bytes of records, including the output that no flush has taken."""
         self.take_output()
-        records = bytes(self._records[offset:])
-        output = records and format_chunk(records)
+        records = b"".join(self._parts + self._recent)
+        output = format_chunk(records[offset:]) if offset < len(records) else b""
         messages: list[StreamMessage] = [
-            Attached(stream_id, output, bytes(self._transcript), self._client_transcript_size),
+            Attached(stream_id, output, self._build_transcript(records), self._client_transcript_size),
             *(MarkNonResumable(stream_id, seal.may_resume) for seal in self._seals),
         ]
         if self.finish:
             messages.append(msgspec.structs.replace(self.finish, stream_id=stream_id))
         return messages
 
+    def _build_transcript(self, records: bytes) -> bytes:
+        return bytes(self._transcript) + b"".join(_find_entries(records)).replace(ENTRY_SEPARATOR, b"\n")
+
+
+class _PrivateRecorder(Recorder):
+    """For a transcript with text that the client must not see yet, or at all. Its own copy is sealed."""
+
+    __slots__ = ()
+
+    def take_output(self) -> tuple[bytes, bytes]:
+        events, entries = self.source.take_output()
+        self._transcript += entries
+        if events:
+            events = _RECORD_FORMAT % (events, SEAL_ENTRY.replace(b"\n", ENTRY_SEPARATOR))
+            self._recent.append(events)
+        return events, entries
+
+    def _build_transcript(self, records: bytes) -> bytes:
+        return bytes(self._transcript)
+
 
 class _ReasoningOption(msgspec.Struct):
     include_reasoning: object = None
 
 
-def _hides_reasoning(body: bytes) -> bool:
-    """The transcript of such an answer holds text that the client must not see."""
-    return b"include_reasoning" in body and _decode_reasoning_option(body).include_reasoning is False
-
-
-_decode_reasoning_option = msgspec.json.Decoder(_ReasoningOption).decode
+def create_recorder(request: Start) -> Recorder:
+    hides_reasoning = (
+        b"include_reasoning" in request.body
+        and msgspec.json.decode(request.body, type=_ReasoningOption).include_reasoning is False
+    )
+    return (Recorder if request.is_streaming and not hides_reasoning else _PrivateRecorder)(request)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from spotmesh.agent.engine import Engine
 from spotmesh.agent.streams.generation import ForwardedGeneration, StreamTable
 from spotmesh.agent.streams.outbox import Outbox
-from spotmesh.agent.streams.recorder import Recorder
+from spotmesh.agent.streams.recorder import Recorder, create_recorder
 from spotmesh.protocol.frames import (
     RECONNECT_GRACE_S,
     Attach,
@@ -26,7 +26,8 @@ IDLE_RECONNECT_GRACE_S = 10.0
 """Replaces RECONNECT_GRACE_S after the loss of a worker, while no other request needs the capacity."""
 MAX_RETAINED_BYTES = 256 << 20
 ANSWER_OVERHEAD_BYTES = 1024
-SWEEP_INTERVAL_S = 0.25
+SWEEP_INTERVAL_S = 1.0
+"""Deadlines and the memory cap apply at this granularity."""
 
 
 @dataclass(eq=False, slots=True)
@@ -85,7 +86,7 @@ class AnswerStore:
     def add_answer(self, generation: ForwardedGeneration, outbox: Outbox) -> None:
         """Call before the engine starts a generation whose request has a handle."""
         request = generation.request
-        generation.recorder, generation.on_end = Recorder(request), self._handle_end
+        generation.recorder, generation.on_end = create_recorder(request), self._handle_end
         self._running[request.handle] = _Answer(generation.recorder, generation, outbox, request.stream_id)
         self._schedule_sweep()
 
@@ -93,7 +94,7 @@ class AnswerStore:
         answer = self._running.get(attach.handle) or self._finished.get(attach.handle)
         if answer is not None and attach.attach_number <= answer.attach_number:
             table.outbox.add_message(Cut(attach.stream_id, "superseded"), is_urgent=True)
-        elif answer is None or not answer.is_replayable or attach.offset > answer.recorder.record_size:
+        elif answer is None or not answer.is_replayable or not answer.recorder.has_offset(attach.offset):
             table.outbox.add_message(Cut(attach.stream_id, "not_retained"), is_urgent=True)
         else:
             previous_outbox, previous_id = answer.outbox, answer.stream_id
@@ -150,7 +151,7 @@ class AnswerStore:
         self._evict_finished_answers(self.finished_at)
 
     def _update_size(self, answer: _Answer) -> None:
-        size = answer.recorder.size + ANSWER_OVERHEAD_BYTES
+        size = answer.recorder.measure_size() + ANSWER_OVERHEAD_BYTES
         self.size += size - answer.charged_size
         answer.charged_size = size
 

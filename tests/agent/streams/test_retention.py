@@ -1,0 +1,153 @@
+"""How long and how much an agent retains, and when it consents to a revocation, in simulated time."""
+
+import json
+
+import pytest
+
+from spotmesh.agent.replica import WorkerSession
+from spotmesh.agent.streams import retention
+from spotmesh.agent.streams.retention import IDLE_RECONNECT_GRACE_S, RETENTION_S
+from spotmesh.protocol.frames import (
+    RECONNECT_GRACE_S,
+    Attach,
+    Attached,
+    Cut,
+    Finish,
+    RequestRevocation,
+    RevocationConsent,
+    Start,
+)
+from spotmesh.protocol.load import Workload
+from tests.support.simulated_data_plane import simulate_data_plane
+
+SWEEP_S = 2 * retention.SWEEP_INTERVAL_S
+
+
+class Worker:
+    def __init__(self, plane):
+        self.plane, self.frames = plane, []
+        self.session = WorkerSession(plane.replicas[0], self.frames.append)
+
+    def start_answer(self, handle, token_count, **fields):
+        body = {
+            "model": "m",
+            "messages": [{"role": "user", "content": "a"}],
+            "max_tokens": token_count,
+            "stream": True,
+        }
+        stream_id = len(self.session.generations) + 1
+        start = Start(
+            stream_id, "id", "chat", json.dumps(body | fields).encode(), Workload(1, "committed"), "c", 0
+        )
+        start.handle = handle
+        self.session.start_stream(start)
+
+    def attach_answer(self, handle, attach_number=1, offset=0):
+        self.frames.clear()
+        self.session.attach_stream(Attach(100 + attach_number, handle, offset, attach_number))
+        self.plane.loop.run_for(0.01)
+        return self.list_messages()[0]
+
+    def request_consent(self, handle, attach_number):
+        self.plane.replicas[0].answers.answer_revocation_request(
+            RequestRevocation(handle, attach_number), self.session.outbox
+        )
+        self.plane.loop.run_for(0.01)
+        return RevocationConsent(0, handle) in self.list_messages()
+
+    def list_messages(self):
+        return [message for frame in self.frames for message in frame.messages]
+
+
+@pytest.fixture
+def plane(tmp_path):
+    with simulate_data_plane(tmp_path, 1, rated_streams=4) as plane:
+        yield plane
+
+
+@pytest.mark.parametrize(
+    ("is_worker_lost", "is_busy", "grace_s"),
+    [
+        (False, False, RECONNECT_GRACE_S),
+        (True, True, RECONNECT_GRACE_S),
+        (True, False, IDLE_RECONNECT_GRACE_S),
+    ],
+)
+def test_answer_without_a_client_generates_only_for_its_grace_period(plane, is_worker_lost, is_busy, grace_s):
+    worker, other_worker, replica = Worker(plane), Worker(plane), plane.replicas[0]
+    worker.start_answer(b"a", 4000)
+    for _ in range(3 * is_busy):
+        other_worker.start_answer(b"", 4000)
+    worker.session.close() if is_worker_lost else worker.session.detach_stream(1, is_worker_lost=False)
+    plane.loop.run_for(grace_s - 0.1)
+    assert replica.stream_count == 1 + 3 * is_busy
+    plane.loop.run_for(SWEEP_S)
+    assert (replica.stream_count, len(replica.answers), replica.answers.size) == (3 * is_busy, 0, 0)
+
+
+def test_attach_ends_the_grace_period(plane):
+    worker, other_worker = Worker(plane), Worker(plane)
+    worker.start_answer(b"a", 2000)
+    worker.session.close()
+    other_worker.attach_answer(b"a")
+    plane.loop.run_for(25)
+    assert other_worker.list_messages()[-1].completion_tokens == 2000
+
+
+def test_handover_ends_the_answers_that_have_no_worker(plane):
+    worker, replica = Worker(plane), plane.replicas[0]
+    worker.start_answer(b"a", 2000)
+    worker.session.close()
+    replica.cut_streams("handover")
+    assert (replica.stream_count, len(replica.answers)) == (0, 0)
+
+
+def test_finished_answer_expires_after_the_retention(plane):
+    worker, answers = Worker(plane), plane.replicas[0].answers
+    worker.start_answer(b"a", 5)
+    plane.loop.run_for(RETENTION_S)
+    assert isinstance(worker.attach_answer(b"a"), Attached) and isinstance(worker.list_messages()[1], Finish)
+    assert worker.attach_answer(b"a", 2, offset=1 << 20) == Cut(102, "not_retained")
+    plane.loop.run_for(SWEEP_S)
+    assert (worker.attach_answer(b"a", 3), answers.size) == (Cut(103, "not_retained"), 0)
+
+
+def test_memory_cap_evicts_finished_answers_before_running_ones(plane):
+    worker, answers = Worker(plane), plane.replicas[0].answers
+    answers._max_bytes = 40_000
+    for handle, token_count in ((b"long", 2000), (b"old", 5), (b"new", 10)):
+        worker.start_answer(handle, token_count)
+    plane.loop.run_for(0.5)
+    assert len(answers) == 3
+    sizes = []
+    while len(answers) > 1:
+        plane.loop.run_for(retention.SWEEP_INTERVAL_S)
+        sizes.append(answers.size)
+    assert [type(worker.attach_answer(handle)) for handle in (b"old", b"new")] == [Cut, Cut]
+    while len(answers):
+        plane.loop.run_for(retention.SWEEP_INTERVAL_S)
+        sizes.append(answers.size)
+    assert max(sizes) <= 40_000 and answers.size == 0
+    assert worker.list_messages()[-1].completion_tokens == 2000
+
+
+def test_consent_goes_only_to_the_sole_holder_of_the_finish(plane):
+    worker, other_worker = Worker(plane), Worker(plane)
+    for handle in (b"sole", b"shared", b"moved"):
+        worker.start_answer(handle, 50)
+    assert not worker.request_consent(b"sole", 0)
+    other_worker.attach_answer(b"moved")
+    plane.loop.run_for(1)
+    other_worker.attach_answer(b"shared")
+    assert not (worker.request_consent(b"shared", 0) or other_worker.request_consent(b"shared", 1))
+    assert not worker.request_consent(b"moved", 0) and other_worker.request_consent(b"moved", 1)
+    assert worker.request_consent(b"sole", 0)
+    assert other_worker.attach_answer(b"sole").cause == "not_retained"
+
+
+def test_hidden_reasoning_reaches_no_client_through_the_transcript(plane):
+    worker = Worker(plane)
+    worker.start_answer(b"a", 20, reasoning_effort="low", include_reasoning=False)
+    plane.loop.run_for(1)
+    attached = worker.attach_answer(b"a")
+    assert b"reasoning" in attached.transcript and b"reasoning" not in attached.output
