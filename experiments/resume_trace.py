@@ -67,7 +67,7 @@ def print_traces(directories: list[Path], stream_count: int) -> None:
             resume_times_s[int(record.request_key)].append(float(record.time))
     streams_by_fault: defaultdict[str, list[tuple[AttemptRecord, float]]] = defaultdict(list)
     for history in read_histories(run):
-        exposure = fault_index.find_exposure(history.attempts)
+        exposure = fault_index.find_exposure(history.attempts, history.exchanges)
         is_measured = (history.attempts.received_tokens > 0) & ~history.has_flag(Flag.SLOW_READER)
         is_measured &= np.isfinite(exposure.resume_delay_s) & ~exposure.is_call_regenerated
         for kind in ("killed", "hung"):

@@ -125,7 +125,7 @@ def test_tokens_are_batched_only_within_a_flush_and_the_answer_ends_on_time(
     replica, flush_interval_s, batch_size
 ):
     class FlushedGeneration(RecordedGeneration, ForwardedGeneration):
-        pass
+        received_at = 0.0
 
     FlushedGeneration.flush_interval_s = flush_interval_s
     generation = FlushedGeneration({"prompt": "abcd", "max_tokens": 31, "stream": True}, loop=replica.loop)
@@ -265,6 +265,8 @@ def test_log_is_exact_without_closing_the_engine(replica):
         (EngineEvent.READY, 0),
         (EngineEvent.START, request_key),
         (EngineEvent.RESUME, request_key),
+        (EngineEvent.FIRST_TOKEN, request_key),
+        (EngineEvent.FIRST_TOKEN, request_key),
         (EngineEvent.CANCEL, request_key),
     ]
 
@@ -327,3 +329,15 @@ def test_cancelled_stream_frees_its_kv_memory_at_once(replica):
     assert replica.engine.kv_used_tokens == 20
     replica.advance(1)
     assert waiting.ending == ("length", 20, 1)
+
+
+def test_log_has_the_stalls_of_the_process_and_the_slowdown_of_each_answer(replica):
+    replica.start()
+    replica.advance(0.5)
+    replica.selector.time += 0.3
+    replica.advance(0.1)
+    replica.call(replica.engine.set_speed, 0.5)
+    replica.advance(2)
+    delays_s = {kind: delay_s for kind, _, _, delay_s in replica.read_log()[1]}
+    assert delays_s[EngineEvent.STALL] == pytest.approx(0.3, abs=0.04)
+    assert delays_s[EngineEvent.FINISH] == pytest.approx(0.3, abs=0.01)

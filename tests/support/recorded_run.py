@@ -138,8 +138,8 @@ class RecordedRun:
         if closes_record:
             self.set_slot(f"slot-{machine_id}", time_s + 1, None)
 
-    def add_engine_event(self, machine_id, time_s, kind, request_key=0):
-        self.engine_logs[machine_id].append((time_s, kind, request_key))
+    def add_engine_event(self, machine_id, time_s, kind, request_key=0, delay_s=0.0):
+        self.engine_logs[machine_id].append((time_s, kind, request_key, delay_s))
 
     def add_unanswered_request(self, machine_id, time_s, request_key):
         self.unanswered_requests.append(
@@ -238,8 +238,8 @@ class RecordedRun:
             writer.close()
         for machine_id, events in self.engine_logs.items():
             log = EngineLogWriter(directory.get_engine_file(machine_id, 1))
-            for time_s, kind, request_key in events:
-                log.write(kind, request_key, at=START_TIME + time_s)
+            for time_s, kind, request_key, delay_s in events:
+                log.write(kind, request_key, delay_s, at=START_TIME + time_s)
             log.add_tokens(self.token_counts.get(machine_id, 0))
             log.add_prompt_tokens(*self.prompt_counts.get(machine_id, (0, 0)))
             log.close()

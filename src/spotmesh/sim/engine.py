@@ -6,6 +6,7 @@ replica needs no other code. One timer serves every stream, and none runs while 
 
 import asyncio
 import math
+import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -28,6 +29,7 @@ from spotmesh.sim.engine_request import parse_engine_request
 from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.prefill_queue import PrefillQueue
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
+from spotmesh.sim.records.stall_log import MIN_STALL_S
 from spotmesh.sim.tokens import TOKEN_BYTES, TOKEN_FORMAT, count_prompt_tokens
 
 UNHEALTHY_LOAD = 1.5
@@ -107,6 +109,7 @@ class SleepingEngine:
         self._engine_time_origin = 0.0
         self._loop_time_origin = 0.0
         self._timer: asyncio.TimerHandle | None = None
+        self._timer_due_time = math.inf
         self._crash_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -171,13 +174,15 @@ class SleepingEngine:
             self._end_soon(generation, partial(answer.finish, Ending(engine_request.finish_reason, 0)))
             return
         stream = EngineStream(generation, answer, engine_request, self._log)
+        if isinstance(generation, ForwardedGeneration):
+            stream.agent_wait_s = time.monotonic() - generation.received_at
         now, wait_s = self._get_engine_time(), 0.0
         if self._waiting or not self._has_memory(stream):
             self._waiting[generation] = _WaitingRequest(stream, engine_request.prompt, now)
         else:
             wait_s = self._start_prefill(stream, engine_request.prompt, now)
         kind = EngineEvent.RESUME if request.is_resume else EngineEvent.START
-        self._log.write(kind, compute_request_key(request.request_id), wait_s)
+        self._log.write(kind, stream.request_key, wait_s)
         self._update_load()
         if len(self._prefill.entries) == 1:
             self._schedule_timer()
@@ -215,7 +220,7 @@ class SleepingEngine:
             generation, now = first.stream.generation, self._get_engine_time()
             del self._waiting[generation]
             wait_s = now - first.arrival_time + self._start_prefill(first.stream, first.prompt, now)
-            self._log.write(EngineEvent.KV_WAIT, compute_request_key(generation.request.request_id), wait_s)
+            self._log.write(EngineEvent.KV_WAIT, first.stream.request_key, wait_s)
 
     def _remove_stream(self, stream: EngineStream) -> None:
         del self._streams[stream.generation]
@@ -251,10 +256,16 @@ class SleepingEngine:
         due = min(self._next_step, self._get_first_token_time())
         if due < math.inf and self._speed > 0:
             delay_s = max((due - self._get_engine_time()) / self._speed, _TIMER_RESOLUTION_S)
-            self._timer = asyncio.get_running_loop().call_later(delay_s, self._run_due_work)
+            loop = asyncio.get_running_loop()
+            # A timer that is replaced while it is overdue has been late since then.
+            self._timer_due_time = loop.time() + (due - self._get_engine_time()) / self._speed
+            self._timer = loop.call_later(delay_s, self._run_due_work)
 
     def _run_due_work(self) -> None:
         self._timer = None
+        loop_time = asyncio.get_running_loop().time()
+        if loop_time - self._timer_due_time >= MIN_STALL_S:
+            self._log.write(EngineEvent.STALL, delay_s=loop_time - self._timer_due_time)
         now = self._get_engine_time() + _TIMER_RESOLUTION_S / 2 * self._speed
         if self._next_step <= now:
             self._run_steps(now)
@@ -263,6 +274,8 @@ class SleepingEngine:
             stream = prefill.owner
             if not stream.remaining_count:
                 continue
+            stream.first_token_time = loop_time
+            self._log.write(EngineEvent.FIRST_TOKEN, stream.request_key, stream.agent_wait_s)
             self._log.add_prompt_tokens(stream.prompt_tokens, prefill.cached_tokens)
             stream.answer.record_prompt(stream.prompt_tokens, prefill.cached_tokens)
             self._emit_tokens(stream, 1)
@@ -331,6 +344,9 @@ class SleepingEngine:
         stream.emit_tokens(token_count)
         if not stream.remaining_count and stream.generation in self._streams:
             self._remove_stream(stream)
+            rated_s = (stream.count_generated_tokens() - 1) / self._spec.tokens_per_s
+            slowdown_s = asyncio.get_running_loop().time() - stream.first_token_time - rated_s
+            self._log.write(EngineEvent.FINISH, stream.request_key, slowdown_s)
             stream.finish()
 
     def _update_load(self) -> None:

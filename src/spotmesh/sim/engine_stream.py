@@ -43,13 +43,16 @@ class EngineStream:
         "_phases",
         "_token_count",
         "_tool_name",
+        "agent_wait_s",
         "answer",
         "batch_size",
         "emitted_step",
+        "first_token_time",
         "generation",
         "label",
         "prompt_tokens",
         "remaining_count",
+        "request_key",
         "sink",
         "state",
         "steady_batch_size",
@@ -59,6 +62,8 @@ class EngineStream:
         self, generation: Generation, answer: Answer, request: EngineRequest, log: EngineLogWriter
     ) -> None:
         self.generation = generation
+        self.request_key = compute_request_key(generation.request.request_id)
+        self.agent_wait_s = self.first_token_time = 0.0
         self.answer = answer
         self.state = crc32(request.prompt)
         self.prompt_tokens = count_prompt_tokens(len(request.prompt))

@@ -62,12 +62,14 @@ class ForwardedGeneration:
         "_table",
         "counts",
         "on_end",
+        "received_at",
         "recorder",
         "request",
     )
 
     def __init__(self, request: Start, outbox: Outbox, meter: ProgressMeter, owner: GenerationOwner) -> None:
         self.request = request
+        self.received_at = time.monotonic()
         self.counts: TokenCounts | None = None
         """Set before handle_end() if the answer is whole."""
         self.recorder: Recorder | None = None

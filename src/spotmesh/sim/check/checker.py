@@ -8,6 +8,7 @@ import numpy as np
 from spotmesh.config.base import ConfigError
 from spotmesh.sim.check.capacity import CapacityScores
 from spotmesh.sim.check.chain_promises import ChainPromises
+from spotmesh.sim.check.delays import DelayAttribution
 from spotmesh.sim.check.exposure import FaultIndex
 from spotmesh.sim.check.fault_scores import FaultScores
 from spotmesh.sim.check.fleet import EngineLog, Machine, build_machines, read_engine_logs
@@ -19,7 +20,9 @@ from spotmesh.sim.check.requests import RequestScores
 from spotmesh.sim.check.resources import score_resources
 from spotmesh.sim.check.run import Run, load_run
 from spotmesh.sim.check.slot_promises import check_no_double_launch, check_no_untracked
+from spotmesh.sim.check.stalls import StallIndex
 from spotmesh.sim.check.stream_promises import StreamPromises
+from spotmesh.sim.check.time_use import score_time_use
 from spotmesh.sim.records import RecordError, write_json
 from spotmesh.sim.records.engine_log import EngineEvent
 from spotmesh.sim.scenario.demand import compute_offered_load
@@ -49,7 +52,10 @@ def check_run(directories: Sequence[Path], *, draws_timeline: bool = True) -> Re
 def _build_report(run: Run, machines: list[Machine]) -> Report:
     violations = Violations()
     fault_index, fault_scores = FaultIndex(run, machines), FaultScores(run)
-    fields = _scan_engine_logs(run, machines, [fault_index.add_engine_log, fault_scores.add_engine_log])
+    stalls = StallIndex(run)
+    readers = fault_index.add_engine_log, fault_scores.add_engine_log, stalls.add_engine_log
+    fields = _scan_engine_logs(run, machines, readers)
+    delays = DelayAttribution(run, machines, stalls)
     chain_promises = ChainPromises(run, violations)
     scores, stream_promises = RequestScores(run), StreamPromises(run, violations)
     capacity = CapacityScores(run, machines)
@@ -57,11 +63,13 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
         exposure = fault_index.find_exposure(history.attempts, history.exchanges)
         fault_scores.add_history(history, exposure, *scores.add_history(history, exposure))
         chain_promises.add_history(history, exposure)
+        delays.add_history(history, exposure)
         stream_promises.add_history(history, exposure)
         capacity.add_history(history)
     load = compute_offered_load(run.scenario)
     fields |= scores.finish(capacity) | capacity.finish() | stream_promises.finish()
-    fields |= chain_promises.finish() | fault_scores.finish()
+    fields |= chain_promises.finish() | fault_scores.finish() | delays.finish()
+    fields |= score_time_use(run, machines, stalls, delays.counts_by_host)
     fields |= check_replica_floor(run, machines, violations) | check_no_untracked(run, machines, violations)
     check_no_double_launch(machines, violations)
     fields |= score_cost(run, machines, load, scores.served_stream_s)
@@ -97,7 +105,8 @@ def _scan_engine_logs(
         token_count += log.token_count
         prompt_tokens += log.prompt_tokens
         cached_tokens += log.cached_tokens
-        max_wait_s = float(log.records.queue_wait_s.max(initial=max_wait_s))
+        is_wait = np.isin(log.records.kind, [EngineEvent.START, EngineEvent.RESUME, EngineEvent.KV_WAIT])
+        max_wait_s = float(log.records.delay_s[is_wait].max(initial=max_wait_s))
         crash_count += int(np.count_nonzero(log.records.kind == EngineEvent.CRASH))
         health_failure_count += int(np.count_nonzero(log.records.kind == EngineEvent.UNHEALTHY))
         kv_wait_count += int(np.count_nonzero(log.records.kind == EngineEvent.KV_WAIT))

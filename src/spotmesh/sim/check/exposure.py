@@ -52,6 +52,18 @@ def list_faulted_routers(run: Run, fault: FaultRecord) -> list[int]:
     ]
 
 
+def join_keys(
+    sorted_keys: NDArray[np.uint64], keys: NDArray[np.uint64]
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the index in keys and the index in sorted_keys of each equal pair."""
+    # Searching for sorted keys avoids a cache miss at each step.
+    order = np.argsort(keys)
+    first_indexes = np.searchsorted(sorted_keys, keys[order], side="left")
+    counts = np.searchsorted(sorted_keys, keys[order], side="right") - first_indexes
+    offsets = np.arange(counts.sum()) - np.repeat(np.cumsum(counts) - counts, counts)
+    return np.repeat(order, counts), np.repeat(first_indexes, counts) + offsets
+
+
 class FaultIndex:
     """Add every engine log, then look up histories.
 
@@ -169,14 +181,8 @@ class FaultIndex:
             self._visits = visits.take(np.argsort(visits["request_key"]))
             self._visit_keys = np.ascontiguousarray(self._visits["request_key"])
             self._visit_parts.clear()
-        # Searching for sorted keys avoids a cache miss at each step.
-        order = np.argsort(attempts.request_key)
-        keys = attempts.request_key[order]
-        first_indexes = np.searchsorted(self._visit_keys, keys, side="left")
-        counts = np.searchsorted(self._visit_keys, keys, side="right") - first_indexes
-        attempt_indexes = np.repeat(order, counts)
-        offsets = np.arange(len(attempt_indexes)) - np.repeat(np.cumsum(counts) - counts, counts)
-        visits = self._visits.take(np.repeat(first_indexes, counts) + offsets)
+        attempt_indexes, visit_indexes = join_keys(self._visit_keys, attempts.request_key)
+        visits = self._visits.take(visit_indexes)
         onsets_s = np.maximum(visits["time"], visits["fault_start_s"])
         matches = (visits["time"] >= start_s[attempt_indexes]) & (onsets_s <= end_s[attempt_indexes])
         return attempt_indexes[matches], visits["kind"][matches], onsets_s[matches]

@@ -46,6 +46,7 @@ class Machine:
     """It got a notice, or the market took it without one."""
     faults: list[ReplicaFault] = field(default_factory=list)
     unanswered_requests: list[UnansweredRequest] = field(default_factory=list)
+    host: str = ""
     ready_intervals: list[Interval] = field(default_factory=list)
     """While its engine could generate: loaded, and neither hung nor paused."""
 
@@ -107,12 +108,16 @@ def build_machines(run: Run) -> list[Machine]:
 
 
 def read_engine_logs(run: Run, machines: list[Machine]) -> Iterator[EngineLog]:
-    """Yield the logs one at a time, since they are large, and fill in each machine's ready_intervals."""
+    """Yield the logs one at a time, since they are large, and fill in each machine's host and readiness."""
     paths: defaultdict[str, list[Path]] = defaultdict(list)
-    for directory in run.directories:
+    hosts = {}
+    for directory, host in zip(run.directories, run.host_names, strict=True):
         for path in sorted(directory.engines_directory.glob("*.*.bin")):
-            paths[path.name.rsplit(".", 2)[0]].append(path)
+            machine_id = path.name.rsplit(".", 2)[0]
+            paths[machine_id].append(path)
+            hosts[machine_id] = host
     for machine in machines:
+        machine.host = hosts.get(machine.machine_id, "")
         machine_paths = paths.pop(machine.machine_id, [])
         if not machine_paths and min(machine.end_s, run.end_s) - machine.launch_s > MAX_BOOT_S:
             run.problems.append(f"machine {machine.machine_id} has no engine log")

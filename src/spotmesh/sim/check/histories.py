@@ -29,6 +29,7 @@ MAX_STALLED_SHARE = 0.05
 
 @dataclass(frozen=True)
 class History:
+    generator_index: int
     attempts: RecordArray
     exchanges: RecordArray
     """Of the attempts that reconnected, in the order of the attempts and then of time."""
@@ -128,7 +129,7 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
         progress = read_json(directory.get_progress_file(index), TrafficProgress)
     except RecordError as error:
         run.problems.append(str(error))
-        return History(attempts, exchanges, request_keys, request_indexes, 0.0)
+        return History(index, attempts, exchanges, request_keys, request_indexes, 0.0)
     if not progress.is_finished:
         run.problems.append(f"generator {index} did not finish")
     elif (len(data), len(request_keys)) != (progress.attempt_count * RECORD.size, progress.request_count):
@@ -146,4 +147,4 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
         run.problems.append(
             f"generator {index} lacked descriptors, ports or memory {progress.local_error_count} times"
         )
-    return History(attempts, exchanges, request_keys, request_indexes, progress.cpu_s)
+    return History(index, attempts, exchanges, request_keys, request_indexes, progress.cpu_s)

@@ -107,6 +107,47 @@ class LostRouter(msgspec.Struct):
     """bad_requests, in seconds of its arrivals just before the fault."""
 
 
+class PhaseFigures(msgspec.Struct):
+    typical_s: float
+    """The median."""
+    slowest_first_token_s: float
+    """The mean of the 1% of requests with the latest first token."""
+    slowest_end_s: float
+    """The mean of the 1% whose end was furthest behind the rated speed."""
+
+
+class RoleFigures(msgspec.Struct):
+    """A share is of the lifetime of the role's processes, without supervisors."""
+
+    process_count: float
+    cores: float
+    computing_share: float
+    kernel_share: float
+    """Mostly sending and receiving."""
+    run_queue_share: float
+    """Waiting for a CPU."""
+    idle_share: float
+    """Waiting for input or a timer, or stopped."""
+    busiest_cpu_share: float
+    stalled_s: float
+    """Of routers and generators: the time in which their event loops ran 20 ms late or more."""
+    stalled_cpu_share: float | None
+    """Near 1, their own work caused those stalls. Near 0, they did not run."""
+
+
+class HostFigures(msgspec.Struct):
+    """A share is of the time of all its CPUs, and includes other programs."""
+
+    busy_share: float
+    disk_wait_share: float
+    steal_s: float
+    steal_share: float
+    peak_steal_share: float
+    """Between two samples, which are 5 s apart."""
+    delays: dict[str, int]
+    """By cause, those of Report.delays that its processes caused. A link counts at its replica."""
+
+
 class ResourceTrend(msgspec.Struct):
     """The largest value among a role's processes, in the run's second and last quarters, and overall."""
 
@@ -222,6 +263,11 @@ class Report(msgspec.Struct, kw_only=True):
     busiest_generator_cpu_share: float
     """Near 1, the generator reads late, which adds to every latency and gap that it records."""
     resources: dict[str, dict[str, ResourceTrend]]
+    delays: dict[str, dict[str, int]] = {}
+    """The long gaps, late first tokens, late ends and late refusals of the whole run, each by cause."""
+    phases: dict[str, PhaseFigures] = {}
+    roles: dict[str, RoleFigures] = {}
+    hosts: dict[str, HostFigures] = {}
     windows: list[Window]
 
     @property

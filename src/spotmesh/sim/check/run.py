@@ -14,6 +14,7 @@ from spotmesh.sim.check.intervals import find_gaps
 from spotmesh.sim.records import (
     AuditEvent,
     FaultRecord,
+    HostSample,
     ProcessSample,
     RecordError,
     ReplicaAddress,
@@ -36,6 +37,7 @@ _Timed = TypeVar(
     "_Timed",
     AuditEvent,
     FaultRecord,
+    HostSample,
     ProcessSample,
     ReplicaAddress,
     StatusSample,
@@ -60,6 +62,9 @@ class Run:
     status_samples: list[StatusSample] = field(default_factory=list)
     store_samples: list[StoreSample] = field(default_factory=list)
     process_samples: list[ProcessSample] = field(default_factory=list)
+    host_samples: list[HostSample] = field(default_factory=list)
+    host_names: list[str] = field(default_factory=list)
+    """Of each of directories."""
     addresses: list[ReplicaAddress] = field(default_factory=list)
     unanswered_requests: list[UnansweredRequest] = field(default_factory=list)
 
@@ -94,6 +99,8 @@ def load_run(paths: Sequence[Path]) -> Run:
     run.status_samples = _read_records(run, [item.status_file for item in directories], StatusSample)
     run.store_samples = _read_records(run, [item.store_file for item in directories], StoreSample)
     run.process_samples = _read_records(run, [item.processes_file for item in directories], ProcessSample)
+    run.host_names = [metadata.host for metadata in host_metadata]
+    run.host_samples = _read_records(run, [item.hosts_file for item in directories], HostSample)
     run.addresses = _read_records(run, [item.addresses_file for item in directories], ReplicaAddress)
     unanswered_files = [item.unanswered_file for item in directories]
     run.unanswered_requests = _read_records(run, unanswered_files, UnansweredRequest)

@@ -3,6 +3,8 @@
 from collections import Counter
 from itertools import groupby
 
+import msgspec
+from rich import box
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
@@ -10,6 +12,8 @@ from rich.text import Text
 from spotmesh.sim.check.report import Distribution, Report
 
 MAX_EPISODES = 12
+MAX_HOSTS = 3
+"""Those with the most steal time."""
 
 
 def print_report(report: Report, console: Console | None = None) -> None:
@@ -42,6 +46,22 @@ def print_report(report: Report, console: Console | None = None) -> None:
         verdict = "A promise was violated." if report.violations else "No promise was violated."
         validity = "The run is valid." if report.valid else "The run is not valid."
         console.print(Text(f"\n{validity} {verdict}", style="bold red"))
+
+
+def print_time_tables(report: Report, console: Console | None = None) -> None:
+    """Print where the time went, as Markdown tables."""
+    console = console or Console(width=200)
+    for title, rows in ("phase", report.phases), ("role", report.roles), ("host", report.hosts):
+        if not rows:
+            continue
+        table = Table(title, *next(iter(rows.values())).__struct_fields__, box=box.MARKDOWN)
+        for name, figures in rows.items():
+            values = msgspec.structs.astuple(figures)
+            cells = (
+                _format_counts(item) if isinstance(item, dict) else _format(item, ".4g") for item in values
+            )
+            table.add_row(Text(name), *map(Text, cells))
+        console.print(table)
 
 
 def _list_figures(report: Report) -> list[tuple[str, str]]:
@@ -90,6 +110,14 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
     }
     figures += [(name, _format_distribution(value)) for name, value in distributions.items() if value.count]
     figures.append(("gaps over 250 ms", f"{report.long_gap_share:.2%} of the streams"))
+    figures += [
+        (f"causes: {kind.replace('_', ' ')}", _format_counts(causes))
+        for kind, causes in report.delays.items()
+        if causes
+    ]
+    for name, host in sorted(report.hosts.items(), key=lambda item: -item[1].steal_share)[:MAX_HOSTS]:
+        steal = f"steal {host.steal_share:.1%} ({host.steal_s:,.0f} s, peak {host.peak_steal_share:.0%})"
+        figures.append((f"host {name}", f"busy {host.busy_share:.0%}, {steal}"))
     if report.shortage_s:
         utilization = _format(report.shortage_good_utilization, ".1%")
         figures.append(

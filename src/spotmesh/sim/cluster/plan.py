@@ -32,12 +32,13 @@ from spotmesh.sim.traffic import count_generators
 StoreKind = Literal["sqlite", "etcd"]
 STORE_ROLES = ("store", "ledger_store")
 PROMISED_FIELDS = ("ttft_target_s", "min_ready_replicas", "min_regions", "max_replicas")
-OUTPUT_DIRECTORIES = ("clients", "data", "engines", "logs", "markets", "secrets")
+OUTPUT_DIRECTORIES = ("clients", "data", "engines", "logs", "markets", "secrets", "stalls")
 OUTPUT_FILES = (
     *("cluster.json", "end.json", "report.json", "run.json", "scenario.json", "service.yaml", "timeline.png"),
     *(
         "addresses.jsonl",
         "faults.jsonl",
+        "hosts.jsonl",
         "processes.jsonl",
         "status.jsonl",
         "store.jsonl",

@@ -12,8 +12,10 @@ from spotmesh.controller.admin.client import fetch_status
 from spotmesh.protocol.slots import SLOT_PREFIX, SlotRecord, decode_slot
 from spotmesh.protocol.status import ServiceStatus
 from spotmesh.sim.cluster.host import HostProcesses
+from spotmesh.sim.cluster.plan import STORE_ROLES
 from spotmesh.sim.cluster.processes import list_group_members
-from spotmesh.sim.records import JsonLinesWriter, ProcessSample, StatusSample, StoreSampler
+from spotmesh.sim.cluster.worker_faults import list_workers
+from spotmesh.sim.records import HostSample, JsonLinesWriter, ProcessSample, StatusSample, StoreSampler
 from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
 from spotmesh.store.factory import open_store
 
@@ -52,6 +54,7 @@ class Recorder:
         pids = self._host.table.get_pids()
         samples = await asyncio.to_thread(lambda: list(self._measure_processes(pids)))
         _append_records(self._plan.directory.processes_file, *samples)
+        _append_records(self._plan.directory.hosts_file, _measure_host(self._plan.host_name))
         for name, group_id in self._host.table.get_pids().items():
             if self._host.roles[name] == "router" and pids.get(name) == group_id:
                 # A router replaces a dead worker, which would otherwise hide a crash.
@@ -87,6 +90,7 @@ class Recorder:
         groups = list_group_members(pids.values())
         for name, group_id in pids.items():
             replica_count = 0
+            workers = list_workers(group_id) if self._host.roles[name] == "router" else []
             for pid in groups[group_id]:
                 with contextlib.suppress(psutil.Error):
                     process, role = psutil.Process(pid), self._host.roles[name]
@@ -107,6 +111,11 @@ class Recorder:
                         disk_bytes=_measure_disk_usage(self._plan.data_directory / name)
                         if pid == group_id
                         else 0,
+                        kernel_s=round(cpu_times.system, 3),
+                        run_queue_s=_measure_run_queue_time(pid),
+                        is_helper=pid not in workers
+                        if role == "router"
+                        else role in STORE_ROLES and pid == group_id,
                     )
                 if replica_count == SAMPLED_REPLICAS_PER_MARKET:
                     break
@@ -123,6 +132,28 @@ def _append_records(path: Path, *records: object) -> None:
     with contextlib.closing(JsonLinesWriter(path)) as writer:
         for record in records:
             writer.write(record)
+
+
+def _measure_host(name: str) -> HostSample:
+    times = psutil.cpu_times()
+    busy_s = times.user + times.nice + times.system + times.irq + times.softirq
+    return HostSample(
+        time=time.time(),
+        host=name,
+        total_s=busy_s + times.idle + times.iowait + times.steal,
+        busy_s=busy_s,
+        disk_wait_s=times.iowait,
+        steal_s=times.steal,
+    )
+
+
+def _measure_run_queue_time(pid: int) -> float:
+    """psutil does not read the scheduler's statistics."""
+    nanoseconds = 0
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+            nanoseconds += int(path.read_bytes().split()[1])
+    return round(nanoseconds / 1e9, 3)
 
 
 def _measure_disk_usage(directory: Path) -> int:

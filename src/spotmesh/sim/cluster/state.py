@@ -4,6 +4,8 @@ It replaces one file and sends STATE_SIGNAL, so that thousands of replicas need 
 """
 
 import asyncio
+import multiprocessing
+import os
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -14,6 +16,7 @@ import uvloop
 from spotmesh.sim.network.loop import EmulatedLoop
 from spotmesh.sim.network.topology import Endpoint, Partition, Topology
 from spotmesh.sim.records import RunDirectory, read_json
+from spotmesh.sim.records.stall_log import StallLog
 
 STATE_SIGNAL = signal.SIGURG
 """Ignored by default, so it is harmless to etcd and to processes that have not installed a handler yet."""
@@ -75,14 +78,17 @@ async def wait_for_time_zero(directory: StateDirectory) -> float:
 
 
 def create_event_loop(directory: StateDirectory, endpoint: Endpoint) -> asyncio.AbstractEventLoop:
-    """Return the loop of one process: a plain one, unless it needs delays, partitions or a capture."""
-    topology = directory.read_topology()
-    has_capture = topology.captures_requests and endpoint.role == "router"
-    if not topology.is_emulated and not has_capture:
+    """Return the loop of one process: a plain one, unless it needs delays or partitions, or is a worker's."""
+    topology, run_directory = directory.read_topology(), RunDirectory(directory.path.parent)
+    if endpoint.role == "router" and multiprocessing.parent_process():
+        stall_log = StallLog(run_directory.get_stall_file(endpoint.name, os.getpid()))
+        capture_file = run_directory.unanswered_file if topology.captures_requests else None
+        loop = EmulatedLoop(topology, endpoint, capture_file, stall_log)
+        stall_log.watch_loop(loop)
+    elif topology.is_emulated:
+        loop = EmulatedLoop(topology, endpoint)
+    else:
         return uvloop.new_event_loop()
-    loop = EmulatedLoop(
-        topology, endpoint, RunDirectory(directory.path.parent).unanswered_file if has_capture else None
-    )
     if topology.has_partitions:
         loop.call_soon(subscribe_to_state, directory, lambda state: loop.set_partitions(state.partitions))
     return loop

@@ -7,6 +7,7 @@ from typing import Any, cast
 from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.sim.network.capture import RequestCapture
 from spotmesh.sim.network.channel import Channel
+from spotmesh.sim.records.stall_log import LinkMonitor
 
 SEND_BUFFER_BYTES = 256 << 10
 """What a partition holds before the writer sees backpressure, as with a kernel's send buffer."""
@@ -22,6 +23,7 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
         incoming: Channel,
         on_finished: Callable[["EmulatedConnection"], object],
         capture: RequestCapture | None = None,
+        monitor: LinkMonitor | None = None,
     ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
@@ -30,6 +32,7 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
         self._incoming = incoming
         self._on_finished = on_finished
         self._capture = capture
+        self._monitor = monitor
         self._is_connected = False
         self._is_closing = False
         self._is_incoming_cut = False
@@ -60,6 +63,8 @@ class EmulatedConnection(asyncio.Transport, SharedBufferProtocol):
     def data_received(self, data: bytes) -> None:
         if self._capture and not self._outgoing.is_blocked:
             self._capture.handle_reply()
+        if self._monitor:
+            self._monitor.handle_read()
         self._incoming.send(self._deliver_data, data)
 
     def eof_received(self) -> None:

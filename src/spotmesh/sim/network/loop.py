@@ -15,12 +15,20 @@ from spotmesh.sim.network.capture import RequestCapture
 from spotmesh.sim.network.channel import Channel, DelayQueue
 from spotmesh.sim.network.connection import EmulatedConnection
 from spotmesh.sim.network.topology import Endpoint, Partition, Topology
+from spotmesh.sim.records.stall_log import LinkMonitor, StallLog
 
 
 class EmulatedLoop(uvloop.Loop):
-    def __init__(self, topology: Topology, endpoint: Endpoint, capture_file: Path | None = None) -> None:
+    def __init__(
+        self,
+        topology: Topology,
+        endpoint: Endpoint,
+        capture_file: Path | None = None,
+        stall_log: StallLog | None = None,
+    ) -> None:
         super().__init__()
         self._capture_file = capture_file
+        self._stall_log = stall_log
         self._topology = topology
         self._endpoint = endpoint
         self._partitions: Sequence[Partition] = ()
@@ -57,10 +65,11 @@ class EmulatedLoop(uvloop.Loop):
     ) -> tuple[Any, Any]:
         """Like create_connection(), with the delay and the partitions between source and destination."""
         delay_s = self._topology.get_one_way_delay_s(source, destination) if destination else 0.0
-        capture = None
-        if self._capture_file and destination and destination.role == "replica":
-            capture = RequestCapture(self._capture_file, destination.name)
-        if destination is None or not (delay_s or self._topology.has_partitions or capture):
+        capture = monitor = None
+        if destination and destination.role == "replica":
+            capture = RequestCapture(self._capture_file, destination.name) if self._capture_file else None
+            monitor = LinkMonitor(self._stall_log, destination.name) if self._stall_log else None
+        if destination is None or not (delay_s or self._topology.has_partitions or capture or monitor):
             return await super().create_connection(protocol_factory, host, port, **options)
 
         try:
@@ -77,7 +86,7 @@ class EmulatedLoop(uvloop.Loop):
             self._delay_queues[delay_s] = DelayQueue(self, delay_s)
         queue = self._delay_queues.get(delay_s)
         connection = EmulatedConnection(
-            protocol_factory(), Channel(queue), Channel(queue), self._forget_connection, capture
+            protocol_factory(), Channel(queue), Channel(queue), self._forget_connection, capture, monitor
         )
         try:
             await super().create_connection(lambda: connection, host, port, **options)

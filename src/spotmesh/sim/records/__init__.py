@@ -9,6 +9,8 @@
 | status.jsonl              | harness   | StatusSample                           |
 | store.jsonl               | harness   | StoreSample                            |
 | processes.jsonl           | harness   | ProcessSample                          |
+| hosts.jsonl               | harness   | HostSample                             |
+| stalls/NAME.PID.bin       | process   | spotmesh.sim.records.stall_log         |
 | addresses.jsonl           | market    | ReplicaAddress                         |
 | unanswered.jsonl          | network   | UnansweredRequest                      |
 | markets/REGION.jsonl      | market    | AuditEvent                             |
@@ -26,6 +28,7 @@ from spotmesh.sim.records.files import (
 from spotmesh.sim.records.types import (
     AuditEvent,
     FaultRecord,
+    HostSample,
     ProcessSample,
     ReplicaAddress,
     RouterEndpoint,
@@ -40,6 +43,7 @@ from spotmesh.sim.records.types import (
 __all__ = [
     "AuditEvent",
     "FaultRecord",
+    "HostSample",
     "JsonLinesWriter",
     "ProcessSample",
     "RecordError",

@@ -14,7 +14,7 @@ from pathlib import Path
 HEADER = struct.Struct("<QQQQ")
 """Tokens generated, records written, prompt tokens, and how many of those were cached."""
 RECORD = struct.Struct("<BdQf")
-RECORD_FIELDS = [("kind", "u1"), ("time", "<f8"), ("request_key", "<u8"), ("queue_wait_s", "<f4")]
+RECORD_FIELDS = [("kind", "u1"), ("time", "<f8"), ("request_key", "<u8"), ("delay_s", "<f4")]
 _COUNTER = struct.Struct("<Q")
 _PROMPT_COUNTERS = struct.Struct("<QQ")
 
@@ -28,13 +28,20 @@ class EngineEvent(enum.IntEnum):
     """The health check stopped answering."""
     HEALTHY = 6
     START = 7
+    """delay_s is the wait in the prefill queue."""
     RESUME = 8
     """Like START, for a request that the router says it had admitted earlier."""
     CANCEL = 9
     CALL = 10
     """The request's first token inside a tool call."""
     KV_WAIT = 11
-    """The request starts after queue_wait_s of waiting for KV memory."""
+    """The request starts after delay_s of waiting for KV memory."""
+    FIRST_TOKEN = 12
+    """delay_s is the time for which the agent had held the request before START."""
+    FINISH = 13
+    """delay_s is the time since FIRST_TOKEN beyond that of the rated speed."""
+    STALL = 14
+    """The process, which the engine shares with its agent, ran a timer delay_s late."""
 
 
 def compute_request_key(request_id: str) -> int:
@@ -54,11 +61,9 @@ class EngineLogWriter:
         self._cached_tokens = 0
 
     def write(
-        self, kind: EngineEvent, request_key: int = 0, queue_wait_s: float = 0.0, *, at: float | None = None
+        self, kind: EngineEvent, request_key: int = 0, delay_s: float = 0.0, *, at: float | None = None
     ) -> None:
-        os.write(
-            self._descriptor, RECORD.pack(kind, time.time() if at is None else at, request_key, queue_wait_s)
-        )
+        os.write(self._descriptor, RECORD.pack(kind, time.time() if at is None else at, request_key, delay_s))
         self._record_count += 1
         _COUNTER.pack_into(self._header, _COUNTER.size, self._record_count)
 

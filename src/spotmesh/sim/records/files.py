@@ -46,6 +46,10 @@ class RunDirectory:
         return self.path / "processes.jsonl"
 
     @property
+    def hosts_file(self) -> Path:
+        return self.path / "hosts.jsonl"
+
+    @property
     def addresses_file(self) -> Path:
         return self.path / "addresses.jsonl"
 
@@ -66,6 +70,10 @@ class RunDirectory:
         return self.path / "engines"
 
     @property
+    def stalls_directory(self) -> Path:
+        return self.path / "stalls"
+
+    @property
     def clients_directory(self) -> Path:
         return self.path / "clients"
 
@@ -79,6 +87,9 @@ class RunDirectory:
 
     def get_engine_file(self, machine_id: str, pid: int) -> Path:
         return self.engines_directory / f"{machine_id}.{pid}.bin"
+
+    def get_stall_file(self, instance_name: str, pid: int) -> Path:
+        return self.stalls_directory / f"{instance_name}.{pid}.bin"
 
     def get_history_file(self, generator_index: int) -> Path:
         return self.clients_directory / f"{generator_index}.bin"

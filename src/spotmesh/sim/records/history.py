@@ -82,9 +82,11 @@ class AttemptRecord(NamedTuple):
     kind: int = Kind.TEXT
     cached_tokens: int = 0
     """As the response's usage says."""
+    max_gap_end_s: float = 0.0
+    """When the longest gap ended, from due_s."""
 
 
-_FIELD_CODES = "QdfffffIIIIIHHBHBI"
+_FIELD_CODES = "QdfffffIIIIIHHBHBIf"
 RECORD = struct.Struct("<" + _FIELD_CODES)
 RECORD_FIELDS = [(name, "<" + code) for name, code in zip(AttemptRecord._fields, _FIELD_CODES, strict=True)]
 

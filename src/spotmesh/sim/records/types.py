@@ -142,6 +142,24 @@ class ProcessSample(Record, frozen=True, kw_only=True):
     descriptor_count: int
     disk_bytes: int = 0
     """The size of a store member's data directory."""
+    kernel_s: float = 0.0
+    """The system time in cpu_s."""
+    run_queue_s: float = 0.0
+    """The time for which its threads could run, but waited for a CPU."""
+    is_helper: bool = False
+    """It supervises, and another process of the instance does the work."""
+
+
+class HostSample(Record, frozen=True, kw_only=True):
+    """The times of all of a host's CPUs since it started."""
+
+    time: float
+    host: str
+    total_s: float
+    busy_s: float
+    disk_wait_s: float
+    steal_s: float
+    """The hypervisor ran another machine."""
 
 
 class AuditEvent(Record, frozen=True, kw_only=True):

@@ -89,4 +89,5 @@ def create_attempt_record(
         flag_bits=flags,
         kind=arrival.kind,
         cached_tokens=cached_tokens,
+        max_gap_end_s=exchange.max_gap_end_time - request.due_time,
     )

@@ -51,6 +51,7 @@ class Exchange(asyncio.Protocol):
         "is_reusable",
         "last_read_time",
         "last_token_time",
+        "max_gap_end_time",
         "max_gap_s",
         "status",
         "timeout_s",
@@ -88,6 +89,7 @@ class Exchange(asyncio.Protocol):
         self.first_token_time = math.nan
         self.last_token_time = -math.inf
         self.max_gap_s = 0.0
+        self.max_gap_end_time = self.last_read_time
         self.end_time = math.nan
         self.ending: Outcome | None = None
         self.is_reusable = False
@@ -95,7 +97,8 @@ class Exchange(asyncio.Protocol):
     def continue_from(self, previous: "Exchange") -> None:
         """Take over the token times and the trigger of the exchange that was cut."""
         self.first_token_time, self.last_token_time = previous.first_token_time, previous.last_token_time
-        self.max_gap_s, self._trigger_count = previous.max_gap_s, previous._trigger_count
+        self.max_gap_s, self.max_gap_end_time = previous.max_gap_s, previous.max_gap_end_time
+        self._trigger_count = previous._trigger_count
 
     def end(self, ending: Outcome) -> None:
         if self.ending is not None:
@@ -160,7 +163,7 @@ class Exchange(asyncio.Protocol):
             if gap_s == math.inf:
                 self.first_token_time = self.last_read_time
             else:
-                self.max_gap_s = gap_s
+                self.max_gap_s, self.max_gap_end_time = gap_s, self.last_read_time
         if self._trigger_count:
             self._trigger_count = (self._trigger_count - count_tokens(data)) or -1
 

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import math
+import os
 import random
 import time
 from time import monotonic
@@ -11,6 +12,7 @@ import msgspec
 
 from spotmesh.sim.records import RunDirectory, RunMetadata, read_json, write_json
 from spotmesh.sim.records.history import HistoryWriter, TrafficProgress
+from spotmesh.sim.records.stall_log import StallLog
 from spotmesh.sim.scenario import Scenario, read_scenario
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.traffic.arrivals import ArrivalSchedule, GeneratorShare
@@ -67,6 +69,8 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
         scenario, metadata, routers, schedule.iterate_arrivals(share), history, zero_time, generator_index
     )
     poller = LoopPoller(lambda: clients.open_stream_count)
+    stall_log = StallLog(directory.get_stall_file(f"generator-{generator_index}", os.getpid()))
+    stall_log.watch_loop(asyncio.get_running_loop())
     gc.freeze()
     start_cpu_s = time.process_time()
 
