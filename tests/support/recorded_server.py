@@ -16,7 +16,12 @@ async def serve_recording(recording_file, upstream_url=None):
 
     async def handle_request(request):
         body = await request.read()
-        key = f"{request.method} {request.path} {json.dumps(json.loads(body or 'null'), sort_keys=True)}"
+        if fields := json.loads(body or "null"):
+            # These depend on the API key, and change no answer.
+            fields = {
+                name: value for name, value in fields.items() if name not in ("cache_salt", "cache_prompt")
+            }
+        key = f"{request.method} {request.path} {json.dumps(fields, sort_keys=True)}"
         if upstream_url and key not in replies:
             url, headers = upstream_url + request.path, {"Content-Type": "application/json"}
             async with aiohttp.request(request.method, url, data=body, headers=headers) as reply:
