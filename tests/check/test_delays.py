@@ -56,6 +56,13 @@ def test_long_gap_goes_to_the_longest_stall_on_its_own_path_and_stays_a_violatio
     assert not report.promises["smooth_streams"]
 
 
+@pytest.mark.parametrize(("time_s", "cause"), [(100.4, "worker"), (100.1, "unexplained")])
+def test_gap_during_a_long_flush_interval_is_the_workers(run, time_s, cause):
+    add_request(run, max_gap_s=0.3, max_gap_end_s=0.8)
+    run.add_engine_event("west-0", time_s, EngineEvent.SLOW_FLUSH, 1, 0.3)
+    assert run.check().delays["long_gap"] == {cause: 1}
+
+
 @pytest.mark.parametrize("cause", ["move", "fault"])
 def test_gap_of_a_resumed_stream(run, cause):
     add_request(run, max_gap_s=0.3, max_gap_end_s=0.8)

@@ -247,3 +247,37 @@ def test_third_ledger_server_is_placed_where_both_ends_of_a_failing_link_reach_i
     with prepare_run(scenario, RunOptions(tmp_path / "run")) as plan:
         regions = [scenario.regions[item.endpoint.region] for item in plan.layout.list_instances("ledger")]
     assert [region.geography for region in regions] == ["us-east", "us-east", "us-west"]
+
+
+@pytest.mark.parametrize("store", ["sqlite", "etcd"])
+def test_each_ledger_shard_has_its_own_servers_and_store(tmp_path, store):
+    with prepare_tiny_run(tmp_path, store=store, settings={"harness.ledger_shards": 3}) as plan:
+        shards = load_config(plan.config_file).ledger.shards
+        routes = [route for routes in plan.layout.routes.values() for route in routes if route.source]
+    assert [len(shard.servers) for shard in shards] == [2, 2, 2]
+    assert len({repr(shard.store) for shard in shards}) == 3
+    assert all(route.source.shard_index == route.destination.shard_index for route in routes)
+
+
+@pytest.mark.parametrize(
+    ("indexes", "message"),
+    [
+        ([1], None),
+        ([0], "no host has ledgers for shard 1"),
+        ([2], "ledger_shards has 2; harness.ledger_shards is 2"),
+    ],
+)
+def test_hosts_may_divide_the_ledger_shards(tmp_path, indexes, message):
+    other = {"address": "127.0.0.5", "ledgers": ["gcp-eu"], "ledger_store_members": ["gcp-eu"]}
+    hosts = HOSTS | {
+        "control": HOSTS["control"] | {"ledger_shards": [0]},
+        "other": other | {"ledger_shards": indexes},
+    }
+    with (
+        pytest.raises(ConfigError, match=message) if message else contextlib.nullcontext(),
+        prepare_host(
+            tmp_path, "other", time.time() + 100, hosts, settings={"harness.ledger_shards": 2}
+        ) as plan,
+    ):
+        assert [item.endpoint.shard_index for item in plan.local_instances] == [1, 1]
+        assert list(plan.config.ledger.shards[1].servers) == ["ledger-2"]

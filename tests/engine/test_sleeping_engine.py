@@ -135,6 +135,8 @@ def test_tokens_are_batched_only_within_a_flush_and_the_answer_ends_on_time(
     assert generation.text == "".join(generate_reference_tokens("abcd", 31))
     assert max(map(times.count, times)) == batch_size
     assert [*times[:3], times[-1]] == pytest.approx([0.201, 0.234, 0.268, 1.201], abs=0.002)
+    is_logged = EngineEvent.SLOW_FLUSH in [record[0] for record in replica.read_log()[1]]
+    assert is_logged == (flush_interval_s > 0.2)
 
 
 def test_late_timer_crosses_from_content_into_a_call(replica):

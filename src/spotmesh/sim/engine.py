@@ -39,6 +39,9 @@ MAX_CATCH_UP_S = 0.5
 """A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
 MAX_BATCH_S = 0.1
 """Below the agent's sample interval, so that every sample still sees tokens of every stream."""
+SLOW_FLUSH_S = 0.2
+"""With a longer flush interval, a token gap may exceed 250 ms although no process stalls."""
+_FLUSH_SCAN_INTERVAL_S = 0.25
 _TIMER_RESOLUTION_S = 0.001
 TRAITS = EngineTraits(
     continues_messages=True, keeps_trailing_whitespace=True, continues_reasoning=True, keeps_reasoning=True
@@ -110,6 +113,7 @@ class SleepingEngine:
         self._loop_time_origin = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._timer_due_time = math.inf
+        self._flush_scan_time = 0.0
         self._crash_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -266,6 +270,9 @@ class SleepingEngine:
         loop_time = asyncio.get_running_loop().time()
         if loop_time - self._timer_due_time >= MIN_STALL_S:
             self._log.write(EngineEvent.STALL, delay_s=loop_time - self._timer_due_time)
+        if loop_time >= self._flush_scan_time:
+            self._flush_scan_time = loop_time + _FLUSH_SCAN_INTERVAL_S
+            self._log_slow_flushes()
         now = self._get_engine_time() + _TIMER_RESOLUTION_S / 2 * self._speed
         if self._next_step <= now:
             self._run_steps(now)
@@ -290,6 +297,11 @@ class SleepingEngine:
         self._start_waiting_requests()
         self._update_load()
         self._schedule_timer()
+
+    def _log_slow_flushes(self) -> None:
+        for generation, stream in self._streams.items():
+            if isinstance(generation, ForwardedGeneration) and generation.flush_interval_s > SLOW_FLUSH_S:
+                self._log.write(EngineEvent.SLOW_FLUSH, stream.request_key, generation.flush_interval_s)
 
     def _run_steps(self, now: float) -> None:
         interval_s = self._get_step_interval()

@@ -103,6 +103,8 @@ class DelayAttribution:
         end_s = rows.due_s + rows.max_gap_end_s
         start_s = end_s - rows.max_gap_s
         evidence = self._measure_stalls(rows, times, start_s, end_s)
+        flush_interval_s = times.flush_interval_s * (times.slow_flush_s >= start_s - MAX_TOKEN_GAP_S)
+        evidence["worker"] = np.fmax(evidence["worker"], flush_interval_s)
         slowdown_s = times.slowdown_s - self._measure_lost_time(times)
         evidence["engine"] = rows.max_gap_s * slowdown_s / (times.finish_s - times.first_token_s + 1e-3)
         evidence["move"] = rows.max_gap_s * (times.resume_s >= start_s - MAX_TOKEN_GAP_S)

@@ -18,6 +18,8 @@ _TIME_FIELDS = (
     "resume_s",
     "finish_s",
     "slowdown_s",
+    "slow_flush_s",
+    "flush_interval_s",
 )
 _RECORD_FIELDS = [*RECORD_FIELDS, ("machine_index", "i4")]
 
@@ -28,7 +30,8 @@ def find_engine_times(
     """Return a record for each attempt. A time or wait that no log has is NaN.
 
     start_s, the waits and first_token_s are of the engine that had the first token, and finish_s and
-    slowdown_s of the last. machine_index (or -1) and resume_s are of the last start before until_s.
+    slowdown_s of the last. machine_index (or -1) and resume_s are of the last start before until_s,
+    and slow_flush_s and flush_interval_s of the last SLOW_FLUSH before it.
     """
     records = _read_records(run, machines, np.unique(attempts.request_key))
     indexes, record_indexes = join_keys(np.ascontiguousarray(records.request_key), attempts.request_key)
@@ -55,6 +58,8 @@ def find_engine_times(
     copy_last(records.kind == EngineEvent.FINISH, finish_s="time", slowdown_s="delay_s")
     copy_last(is_start & (records.time <= until_s[indexes]), machine_index="machine_index")
     copy_last(is_resume & (records.time <= until_s[indexes]), resume_s="time")
+    is_slow_flush = (records.kind == EngineEvent.SLOW_FLUSH) & (records.time <= until_s[indexes])
+    copy_last(is_slow_flush, slow_flush_s="time", flush_interval_s="delay_s")
     return times.view(np.recarray)
 
 

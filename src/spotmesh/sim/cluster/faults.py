@@ -6,6 +6,7 @@ end of the outage. Its market ends its machines.
 
 import asyncio
 import logging
+import random
 import signal
 import time
 from collections.abc import Callable, Iterable
@@ -14,6 +15,7 @@ from dataclasses import dataclass, field
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.sim.cluster.disks import DISKS_BY_SEVERITY, Disk, replace_disk, save_disk
 from spotmesh.sim.cluster.host import HostProcesses
+from spotmesh.sim.cluster.layout import SHARDED_ROLES
 from spotmesh.sim.cluster.plan import STORE_ROLES
 from spotmesh.sim.cluster.selection import (
     LEADER_TIMEOUT_S,
@@ -156,7 +158,11 @@ class FaultInjector:
             instances = self._plan.layout.list_instances(event.role)
             leader = None
             if event.role in ROLES_WITH_LEADER and event.count != "all":
-                leader = await find_leader(instances, self._plan.config.security)
+                # Every shard has a leader, and all hosts must choose the same one.
+                shard_count = self._plan.layout.shard_count if event.role in SHARDED_ROLES else 1
+                shard_index = random.Random(salt).randrange(shard_count)
+                candidates = self._plan.layout.list_instances(event.role, shard_index)
+                leader = await find_leader(candidates, self._plan.config.security)
                 if leader is None:
                     logger.warning("the event at %g s found no leader of role %s", event.at_s, event.role)
             names = order_targets(

@@ -2,6 +2,7 @@
 
 import socket
 from collections import Counter
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -37,8 +38,13 @@ class Host(Section, frozen=True):
     ledgers: tuple[Name, ...] = ()
     store_members: tuple[Name, ...] = ()
     ledger_store_members: tuple[Name, ...] = ()
+    ledger_shards: tuple[Annotated[int, msgspec.Meta(ge=0)], ...] | None = None
+    """The indexes of the shards that each get these ledgers and ledger_store_members. By default, all do."""
     workers_per_router: PositiveInt | None = None
     """By default, the offered load decides."""
+
+    def list_shards(self, shard_count: int) -> Sequence[int]:
+        return range(shard_count) if self.ledger_shards is None else sorted(set(self.ledger_shards))
 
 
 class HostsFile(Section, frozen=True):
@@ -116,6 +122,24 @@ def _validate_placement(hosts: dict[str, Host], scenario: Scenario) -> None:
     for geography in scenario.traffic.origins:
         if geography not in geographies:
             raise ConfigError(f"geography {geography} has clients but no router")
+
+
+def validate_shards(hosts: Mapping[str, Host], shard_count: int) -> None:
+    for name, host in hosts.items():
+        if (index := max(host.list_shards(shard_count), default=0)) >= shard_count:
+            raise ConfigError(
+                f"hosts.{name}.ledger_shards has {index}; harness.ledger_shards is {shard_count}"
+            )
+    for field in "ledgers", "ledger_store_members":
+        indexes = {
+            index
+            for host in hosts.values()
+            if getattr(host, field)
+            for index in host.list_shards(shard_count)
+        }
+        # With SQLite, no shard has store members.
+        if any(getattr(host, field) for host in hosts.values()) and len(indexes) < shard_count:
+            raise ConfigError(f"no host has {field} for shard {min(set(range(shard_count)) - indexes)}")
 
 
 def create_local_host(scenario: Scenario, fleet: FleetConfig, settings: HarnessSettings) -> Host:

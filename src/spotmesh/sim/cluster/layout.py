@@ -1,5 +1,6 @@
 """Names and ports of all processes of a run. Every host computes the same layout from the same inputs."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
@@ -22,6 +23,7 @@ SPARE_REPLICA_PORTS = 16
 
 PortName = Literal["main", "admin", "peer", "peer_proxy", "supervisor", "weight"]
 PORT_NAMES: tuple[PortName, ...] = ("main", "admin", "peer", "peer_proxy", "supervisor", "weight")
+SHARDED_ROLES = ("ledger", "ledger_store")
 STORE_CLIENT_ROLES: dict[Role, tuple[Role, ...]] = {
     "store": ("store", "controller", "router"),
     "ledger_store": ("ledger_store", "ledger"),
@@ -56,8 +58,16 @@ class Layout:
     """By host name and store role. Each entry is one proxy process."""
     topology: Topology
 
-    def list_instances(self, role: Role) -> list[Instance]:
-        return [instance for instance in self.instances if instance.endpoint.role == role]
+    @property
+    def shard_count(self) -> int:
+        return 1 + max(instance.endpoint.shard_index for instance in self.instances)
+
+    def list_instances(self, role: Role, shard_index: int | None = None) -> list[Instance]:
+        return [
+            item
+            for item in self.instances
+            if item.endpoint.role == role and shard_index in (None, item.endpoint.shard_index)
+        ]
 
 
 def create_layout(
@@ -67,6 +77,7 @@ def create_layout(
     port_allocators: Mapping[str, Callable[[int], int]],
     *,
     emulate_delays: bool,
+    shard_count: int = 1,
 ) -> Layout:
     instances = []
     replica_listeners = {}
@@ -82,11 +93,15 @@ def create_layout(
             "router": host.routers,
         }
         for role, regions in regions_by_role.items():
-            for region in regions:
+            shard_indexes = host.list_shards(shard_count) if role in SHARDED_ROLES else [0]
+            for shard_index, region in itertools.product(shard_indexes, regions):
                 prefix = f"{role}-{region}" if role in ("market", "router") else role.replace("_", "-")
                 name_counts[prefix] += 1
                 endpoint = Endpoint(
-                    role, prefix if role == "market" else f"{prefix}-{name_counts[prefix]}", region
+                    role,
+                    prefix if role == "market" else f"{prefix}-{name_counts[prefix]}",
+                    region,
+                    shard_index,
                 )
                 instances.append(Instance(endpoint, host_name, host.address, allocate_ports(len(PORT_NAMES))))
         for region in host.markets:
@@ -147,7 +162,8 @@ def _create_routes(
             )
         )
         for client in instances:
-            if client.endpoint.role in STORE_CLIENT_ROLES[role] and client != member:
+            is_same_shard = client.endpoint.shard_index == member.endpoint.shard_index
+            if client.endpoint.role in STORE_CLIENT_ROLES[role] and is_same_shard and client != member:
                 routes.setdefault((client.host_name, role), []).append(
                     Route(
                         listen_address=f"{client.host_address}:{port_allocators[client.host_name](1)}",

@@ -17,7 +17,13 @@ from spotmesh.config.policy import PolicyName
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.validation import validate_service
 from spotmesh.sim.cluster.affinity import CpuAssignment, assign_cpus
-from spotmesh.sim.cluster.hosts import LOCAL_HOST_NAME, create_local_host, load_hosts, load_local_host
+from spotmesh.sim.cluster.hosts import (
+    LOCAL_HOST_NAME,
+    create_local_host,
+    load_hosts,
+    load_local_host,
+    validate_shards,
+)
 from spotmesh.sim.cluster.layout import Instance, Layout, assign_generators, create_layout
 from spotmesh.sim.cluster.ports import LOOPBACK_HOST, PortReservation, PortSequence
 from spotmesh.sim.cluster.secrets import RunSecrets, prepare_secrets
@@ -211,7 +217,15 @@ def _create_layout(
         allocators = {
             LOCAL_HOST_NAME: stack.enter_context(contextlib.closing(PortReservation())).allocate_ports
         }
-    return create_layout(scenario, fleet, hosts, allocators, emulate_delays=settings.emulate_delays)
+    validate_shards(hosts, settings.ledger_shards)
+    return create_layout(
+        scenario,
+        fleet,
+        hosts,
+        allocators,
+        emulate_delays=settings.emulate_delays,
+        shard_count=settings.ledger_shards,
+    )
 
 
 def _is_rejoining(options: HostOptions, layout: Layout) -> bool:

@@ -32,18 +32,23 @@ def derive_service_config(
     markets = {market.endpoint.region: market.get_address() for market in layout.list_instances("market")}
     fleet = replace(derive_fleet_config(scenario, markets), policy=PolicyConfig(name=policy))
     worker_counts = count_router_workers(scenario, layout)
-    ledger_servers = {
-        server.name: LedgerServerConfig(server.get_address(), server.get_address("admin"))
-        for server in layout.list_instances("ledger")
-    }
-    ledger_store = _derive_store_config(layout, "ledger_store", data_directory)
+    shards = [
+        LedgerShardConfig(
+            _derive_store_config(layout, "ledger_store", data_directory, shard_index),
+            {
+                server.name: LedgerServerConfig(server.get_address(), server.get_address("admin"))
+                for server in layout.list_instances("ledger", shard_index)
+            },
+        )
+        for shard_index in range(layout.shard_count)
+    ]
     return ServiceConfig(
         **asdict(fleet),
         name=SERVICE_NAME,
         model=MODEL_NAME,
         security=secrets.security,
         control_store=_derive_store_config(layout, "store", data_directory),
-        ledger=LedgerConfig([LedgerShardConfig(ledger_store, ledger_servers)]),
+        ledger=LedgerConfig(shards),
         controllers={
             controller.name: ControllerConfig(controller.get_address(), controller.get_address("admin"))
             for controller in layout.list_instances("controller")
@@ -63,10 +68,13 @@ def derive_service_config(
     )
 
 
-def _derive_store_config(layout: Layout, role: Role, data_directory: Path) -> StoreConfig:
-    members = layout.list_instances(role)
+def _derive_store_config(
+    layout: Layout, role: Role, data_directory: Path, shard_index: int = 0
+) -> StoreConfig:
+    members = layout.list_instances(role, shard_index)
     if not members:
-        return SqliteConfig(str(data_directory / f"{role}.sqlite"))
+        name = f"{role}_{shard_index}" if shard_index else role
+        return SqliteConfig(str(data_directory / f"{name}.sqlite"))
     return EtcdConfig(
         {
             member.name: EtcdMemberConfig(

@@ -23,6 +23,8 @@ class HarnessSettings(Section, frozen=True):
     """Turn off where the network has real round trips."""
     store_members: PositiveInt | None = None
     ledger_store_members: PositiveInt = 3
+    ledger_shards: Annotated[int, msgspec.Meta(ge=1, le=64)] = 1
+    """Each has its own ledger servers and store."""
     generators: PositiveInt | None = None
     """Traffic generator processes in the whole run."""
     pin_cpus: bool = False

@@ -29,7 +29,11 @@ class PeerIdentifier:
             self._update_pids()
             if member := self._find_owner(inode):
                 return member
-        remote_members = [member for member, host in self._member_hosts.items() if host != listen_address[0]]
+        remote_members = [
+            member
+            for member, host in self._member_hosts.items()
+            if host != listen_address[0] and member.shard_index == route.destination.shard_index
+        ]
         if not remote_members:
             raise ConnectionError(f"no member has the connection from {peer_address} open")
         matches = [member for member in remote_members if self._member_hosts[member] == peer_address[0]]

@@ -14,6 +14,8 @@ class Endpoint(msgspec.Struct, frozen=True):
     name: str
     """Unique in a run. A replica's name is its HOST:PORT."""
     region: str
+    shard_index: int = 0
+    """Of a ledger server, or a member of its store."""
 
 
 class Listener(msgspec.Struct, frozen=True):

@@ -42,6 +42,8 @@ class EngineEvent(enum.IntEnum):
     """delay_s is the time since FIRST_TOKEN beyond that of the rated speed."""
     STALL = 14
     """The process, which the engine shares with its agent, ran a timer delay_s late."""
+    SLOW_FLUSH = 15
+    """The request's worker has asked for its tokens only every delay_s. Repeated while that lasts."""
 
 
 def compute_request_key(request_id: str) -> int:
