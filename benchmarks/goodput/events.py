@@ -1,0 +1,63 @@
+"""What can happen to the fleet. Each function schedules an event, and returns the time until it is over."""
+
+import random
+from functools import partial
+
+
+def reclaim_replicas(fleet, clients, *, share, notice_s, over_s, is_local=False):
+    """is_local takes them all from the first origin's geography, and otherwise evenly from every region."""
+    count = round(share * len(fleet.machines))
+    machines = sorted(fleet.machines, key=lambda each: (each.entry.region, random.random()))
+    if is_local:
+        regions, geography = fleet.scenario.regions, next(iter(fleet.scenario.traffic.origins))
+        machines = [each for each in machines if regions[each.entry.region].geography == geography]
+    targets = [machines[index * len(machines) // count] for index in range(count)]
+    random.shuffle(targets)
+    for index, machine in enumerate(targets):
+        fleet.loop.call_later(index * over_s / count, machine.reclaim, notice_s)
+    return over_s + notice_s
+
+
+def double_traffic(fleet, clients, *, for_s):
+    """The added requests are of new users, and are not scored."""
+    clients.surge_until = fleet.loop.now + for_s
+    return for_s
+
+
+def slow_replicas(fleet, clients, *, share, speed, for_s):
+    for machine in random.sample(fleet.machines, round(share * len(fleet.machines))):
+        machine.engine.speed = speed
+        fleet.loop.call_later(for_s, setattr, machine.engine, "speed", 1.0)
+    return for_s
+
+
+def stall_workers(fleet, clients, *, share, stall_s, for_s):
+    """Those workers are stopped for stall_s at a time, for half of the time."""
+    for worker in random.sample(fleet.workers, max(1, round(share * len(fleet.workers)))):
+        for index in range(round(for_s / stall_s / 2)):
+            start_s = fleet.loop.now + (2 * index + random.random()) * stall_s
+            fleet.loop.call_at(start_s, setattr, worker, "paused_until", start_s + stall_s)
+    return for_s
+
+
+def clear_caches(fleet, clients, *, share):
+    """The agents do not notice, and predict hits."""
+    for machine in random.sample(fleet.machines, round(share * len(fleet.machines))):
+        machine.engine.cache.clear()
+    return 0.0
+
+
+EVENTS = {
+    "none": lambda fleet, clients: 0.0,
+    "notice-8": partial(reclaim_replicas, share=0.08, notice_s=30, over_s=90, is_local=True),
+    "notice-20": partial(reclaim_replicas, share=0.2, notice_s=30, over_s=1),
+    "notice-33": partial(reclaim_replicas, share=1 / 3, notice_s=30, over_s=1),
+    "kill-2": partial(reclaim_replicas, share=0.02, notice_s=0, over_s=2, is_local=True),
+    "kill-8": partial(reclaim_replicas, share=0.08, notice_s=0, over_s=90, is_local=True),
+    "kill-20": partial(reclaim_replicas, share=0.2, notice_s=0, over_s=1),
+    "surge": partial(double_traffic, for_s=5),
+    "slow-fleet": partial(slow_replicas, share=1.0, speed=0.5, for_s=20),
+    "slow-third": partial(slow_replicas, share=1 / 3, speed=0.5, for_s=20),
+    "stall-workers": partial(stall_workers, share=1 / 6, stall_s=1.0, for_s=20),
+    "clear-caches": partial(clear_caches, share=0.2),
+}
