@@ -31,6 +31,16 @@ def slow_replicas(fleet, clients, *, share, speed, for_s):
     return for_s
 
 
+def starve_host(fleet, clients, *, for_s):
+    """As on a host that withholds CPU time: each replica stops for a second at a time, a fifth of the time."""
+    for machine in fleet.machines:
+        for _ in range(round(for_s / 5)):
+            delay_s = random.uniform(0, for_s - 1)
+            fleet.loop.call_later(delay_s, setattr, machine.engine, "speed", 0.2)
+            fleet.loop.call_later(delay_s + 1, setattr, machine.engine, "speed", 1.0)
+    return for_s
+
+
 def stall_workers(fleet, clients, *, share, stall_s, for_s):
     """Those workers are stopped for stall_s at a time, for half of the time."""
     for worker in random.sample(fleet.workers, max(1, round(share * len(fleet.workers)))):
@@ -59,5 +69,7 @@ EVENTS = {
     "slow-fleet": partial(slow_replicas, share=1.0, speed=0.5, for_s=20),
     "slow-third": partial(slow_replicas, share=1 / 3, speed=0.5, for_s=20),
     "stall-workers": partial(stall_workers, share=1 / 6, stall_s=1.0, for_s=20),
-    "clear-caches": partial(clear_caches, share=0.2),
+    "starve-host": partial(starve_host, for_s=20),
+    "clear-20": partial(clear_caches, share=0.2),
+    "clear-all": partial(clear_caches, share=1.0),
 }

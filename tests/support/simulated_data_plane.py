@@ -60,7 +60,7 @@ class Attempt:
     def __init__(self):
         self.sent_at = time.monotonic()
         self.outcome = "open"
-        self.ttft_s = self.duration_s = None
+        self.ttft_s = self.duration_s = self.stream = None
 
     def record_end(self, outcome):
         self.outcome, self.duration_s = outcome, time.monotonic() - self.sent_at
@@ -146,7 +146,7 @@ class SimulatedDataPlane:
             attempt.record_end(link.code)
         else:
             stream = RecordedStream(worker, DiscardingConnection(), request, b"id", tenant, "chatcmpl-0")
-            stream.attempt = attempt
+            stream.attempt, attempt.stream = attempt, stream
             worker.add_stream(stream, link, None)
         return attempt
 

@@ -1,183 +1,171 @@
-"""The order in which a worker refuses requests. The balancer is a stand-in that always has a replica."""
+"""The order in which a worker refuses requests, on a fleet of 1,000 rated streams in simulated time."""
 
-import time
-import uuid
-from types import SimpleNamespace
+import itertools
 from unittest.mock import patch
 
 import pytest
 
-from spotmesh.protocol.bounds import TARGET_UTILIZATION
-from spotmesh.protocol.ledger import make_request_key
 from spotmesh.protocol.load import Tenant
-from spotmesh.protocol.openai import CompletionRequest
-from spotmesh.router import errors
-from spotmesh.router.admission.decision import Admission
-from spotmesh.router.scheduling.send_queue import SendQueue
-from tests.support.data_plane import create_config
-from tests.support.stepping_clock import use_stepping_clock
+from tests.support.simulated_data_plane import simulate_data_plane
 
-HEAVY_TENANT, LIGHT_TENANT = Tenant(0, "heavy"), Tenant(0, "1")
-IDLE_TENANT = Tenant(0, "no open stream")
-LINK = object()
+HEAVY_USER, LIGHT_USER, IDLE_USER = "heavy", "1", "no open stream"
+HALF_PRESSURE_COUNT, LOW_PRESSURE_COUNT = 1039, 1019
+"""Open streams. Shedding begins at 1,018, and is total at 1,060."""
+
+
+class BusyWorker:
+    """It has 400 open streams, of which 15 are the heavy user's. Tests set its CPU's capacity and backlog."""
+
+    def __init__(self, plane):
+        self.run_for = plane.loop.run_for
+        self.dispatcher = plane.add_worker()
+        self.admission = self.dispatcher.admission
+        self._plane, self._serial_numbers = plane, itertools.count()
+        for _ in range(15):
+            self.send_request(HEAVY_USER)
+        self.fill_streams(400)
+
+    def fill_streams(self, stream_count):
+        while len(self.dispatcher.streams) < stream_count:
+            assert self.send_request(str(len(self.dispatcher.streams) - 15)) == "open"
+            self.run_for(0.001)
+        self.run_for(0.5)
+
+    def send_request(self, user=LIGHT_USER, age_s=0.0, **fields):
+        """Return its outcome so far. age_s is the time since its first refusal. None sends no request ID."""
+        request_id = None if age_s is None else str(next(self._serial_numbers))
+        fields = {"request_id": request_id, "user": user, "max_tokens": 1000} | fields
+        if age_s:
+            with self.delay_reads(60):
+                assert self._plane.send_request(self.dispatcher, **fields).outcome == "router_overloaded"
+            self.run_for(age_s)
+        return self._plane.send_request(self.dispatcher, **fields).outcome
+
+    def delay_reads(self, wait_s):
+        return patch.object(self.admission.poller, "get_wait_s", return_value=wait_s)
+
+    def run_ticks(self, count, loop_lag_s=0.0):
+        for _ in range(count):
+            self.run_for(0.001)
+            self.dispatcher.run_tick(0.0, loop_lag_s)
 
 
 @pytest.fixture
-async def admission(tmp_path, monkeypatch):
-    """It has 400 open streams, of which 15 are the heavy tenant's. The test sets its capacity."""
-    use_stepping_clock(monkeypatch)
-    balancer = SimpleNamespace(
-        links=[LINK],
-        assign_key=lambda _: False,
-        choose_for_request=lambda _: LINK,
-        choose_spare_link=lambda *_: None,
-        list_client_shares=list,
-        get_utilization=lambda: (0.5, 0.0),
-        count_free_and_total_streams=lambda: (400, 800),
-    )
-    admission = Admission(create_config(tmp_path), None, balancer, SendQueue(0.01))
-    admission.capacity.update = lambda *_, **__: None
-    for tenant in [HEAVY_TENANT] * 15 + [Tenant(0, str(index)) for index in range(385)]:
-        admission.shedder.add_stream(tenant)
-    admission.run_tick(400, 0.0)
-    return admission
-
-
-def choose_link(admission, tenant=LIGHT_TENANT, age_s=0.0, is_flex=False):
-    """age_s is the time since the worker refused the request's first attempt. None sends no request ID."""
-    key = None if age_s is None else make_request_key(b"key", uuid.uuid4().hex.encode())
-    request = CompletionRequest("completions", b"{}", "", 1, 1, True, is_flex=is_flex)
-    if age_s:
-        with (
-            patch("time.monotonic", return_value=time.monotonic() - age_s),
-            patch.object(admission.poller, "get_wait_s", return_value=60),
-        ):
-            assert admission.choose_link(request, tenant, key) is errors.ROUTER_OVERLOADED
-    return admission.choose_link(request, tenant, key)
+def worker(tmp_path):
+    with simulate_data_plane(tmp_path, 4, rated_streams=250, tokens_per_s=0.1) as plane:
+        yield BusyWorker(plane)
 
 
 @pytest.mark.parametrize(
-    ("pressure", "tenant", "age_s", "is_shed"),
+    ("stream_count", "user", "age_s", "is_shed"),
     [
-        (0.5, HEAVY_TENANT, 5, True),
-        (0.5, HEAVY_TENANT, -5, False),
-        (0.5, HEAVY_TENANT, 0, False),
-        (0.5, HEAVY_TENANT, None, False),
-        (0.5, LIGHT_TENANT, 5, False),
-        (0.01, HEAVY_TENANT, 5, True),
-        (0.5, IDLE_TENANT, 5, False),
-        (0.0, HEAVY_TENANT, 5, False),
+        (HALF_PRESSURE_COUNT, HEAVY_USER, 5, True),
+        (HALF_PRESSURE_COUNT, HEAVY_USER, 0.5, False),
+        (HALF_PRESSURE_COUNT, HEAVY_USER, 0, False),
+        (HALF_PRESSURE_COUNT, HEAVY_USER, None, False),
+        (HALF_PRESSURE_COUNT, LIGHT_USER, 5, False),
+        (HALF_PRESSURE_COUNT, IDLE_USER, 5, False),
+        (LOW_PRESSURE_COUNT, HEAVY_USER, 5, True),
+        (1010, HEAVY_USER, 5, True),
+        (1010, HEAVY_USER, 0, False),
+        (1010, IDLE_USER, 5, False),
+        (990, HEAVY_USER, 5, False),
     ],
 )
-async def test_pressure_sheds_an_overdue_request_only_of_a_heavy_tenant(
-    admission, pressure, tenant, age_s, is_shed
+def test_overdue_request_is_shed_only_above_the_rated_streams_and_of_a_heavy_tenant(
+    worker, stream_count, user, age_s, is_shed
 ):
-    admission.shedder.get_pressure = lambda _=False: pressure
-    assert (choose_link(admission, tenant, age_s) is errors.OVER_FAIR_SHARE) == is_shed
+    worker.fill_streams(stream_count)
+    assert worker.send_request(user, age_s) == ("over_fair_share" if is_shed else "open")
 
 
-async def test_retries_of_the_heavier_key_are_admitted_at_a_low_pressure(admission):
-    admission.shedder.add_stream(Tenant(1, "sole"))
-    admission.run_tick(401, 0.0)
-    admission.shedder.get_pressure = lambda: 0.01
-    assert all(choose_link(admission, IDLE_TENANT, age_s=5) is LINK for _ in range(100))
+def test_retries_of_the_heavier_key_are_admitted_at_a_low_pressure(worker):
+    worker.send_request("sole", api_key_id=1)
+    worker.fill_streams(LOW_PRESSURE_COUNT)
+    assert all(worker.send_request(IDLE_USER, age_s=1, max_tokens=1) == "open" for _ in range(100))
 
 
-@pytest.mark.parametrize(("utilization", "is_shed"), [(0.99, False), (1.01, True)])
-async def test_overdue_request_is_shed_above_the_rated_streams_before_any_pressure(
-    admission, utilization, is_shed
-):
-    admission.shedder.update_fleet(0.0, utilization / TARGET_UTILIZATION, 0.0, 40, 800)
-    assert admission.get_pressure() == 0
-    assert (choose_link(admission, HEAVY_TENANT, age_s=5) is errors.OVER_FAIR_SHARE) == is_shed
-    assert choose_link(admission, HEAVY_TENANT) is LINK
-    assert choose_link(admission, IDLE_TENANT, age_s=5) is LINK
-
-
-async def test_overdue_request_of_a_key_below_its_equal_share_is_admitted(admission):
-    tenant = Tenant(1, "sole")
+def test_overdue_request_of_a_key_below_its_equal_share_is_admitted(worker):
     for _ in range(50):
-        admission.shedder.add_stream(tenant)
-    admission.shedder.update_fleet(0.0, 0.98, 0.0, 16, 800)
-    assert choose_link(admission, tenant, age_s=5) is LINK
+        worker.send_request("sole", api_key_id=1)
+    worker.fill_streams(HALF_PRESSURE_COUNT)
+    assert worker.send_request("sole", age_s=5, api_key_id=1) == "open"
 
 
-async def test_flex_is_refused_before_any_standard_request_when_the_fleet_fills(admission):
-    assert choose_link(admission, is_flex=True) is LINK
-    admission.shedder.get_pressure = lambda _=False: 0.01
-    assert choose_link(admission, is_flex=True) is errors.OVER_CAPACITY
-    assert choose_link(admission, HEAVY_TENANT) is LINK
+def test_flex_is_refused_before_any_standard_request_when_the_fleet_fills(worker):
+    assert worker.send_request(service_tier="flex", max_tokens=1) == "open"
+    worker.fill_streams(LOW_PRESSURE_COUNT)
+    assert worker.send_request(service_tier="flex") == "over_capacity"
+    assert worker.send_request(HEAVY_USER) == "open"
 
 
-async def test_slow_worker_refuses_only_flex_and_lowers_its_weight(admission):
-    assert admission.get_weight() == 1
-    admission.capacity.load = 2.0
-    for _ in range(50):
-        admission.run_tick(400, 0.0)
-    assert choose_link(admission, is_flex=True) is errors.ROUTER_OVERLOADED
-    assert choose_link(admission, HEAVY_TENANT) is LINK
-    assert 0 < admission.get_weight() < 0.5
+def test_slow_worker_refuses_only_flex_and_lowers_its_weight(worker):
+    assert worker.admission.get_weight() == 1
+    worker.admission.capacity.load = 2.0
+    worker.run_for(5)
+    assert worker.send_request(service_tier="flex") == "router_overloaded"
+    assert worker.send_request(HEAVY_USER) == "open"
+    assert 0 < worker.admission.get_weight() < 0.5
 
 
-async def test_weight_follows_a_lasting_loop_lag_and_recovers_gradually(admission):
-    for _ in range(50):
-        admission.run_tick(400, 0.1)
-    admission.run_tick(400, 0.0)
-    assert admission.get_weight() < 0.5
-    for _ in range(300):
-        admission.run_tick(400, 0.0)
-    assert admission.get_weight() == 1
+def test_weight_follows_a_lasting_loop_lag_and_recovers_gradually(worker):
+    worker.run_ticks(50, loop_lag_s=0.1)
+    worker.run_for(0.1)
+    assert worker.admission.get_weight() < 0.5
+    worker.run_for(30)
+    assert worker.admission.get_weight() == 1
 
 
-async def test_worker_at_its_rate_refuses_the_heaviest_tenant_first(admission):
-    admission.capacity.is_surge, admission.capacity.max_admission_rate = True, 100
-    admission.run_tick(400, 0.0)
-    while (refusal := choose_link(admission, HEAVY_TENANT)) is LINK:
+def test_worker_at_its_rate_refuses_the_heaviest_tenant_first(worker):
+    capacity = worker.admission.capacity
+    capacity.is_surge, capacity.max_admission_rate = True, 100
+    worker.run_for(0.1)
+    while (outcome := worker.send_request(HEAVY_USER)) == "open":
         pass
-    assert refusal is errors.OVER_FAIR_SHARE
-    assert choose_link(admission) is LINK
-    while choose_link(admission) is LINK:
+    assert outcome == "over_fair_share"
+    assert worker.send_request() == "open"
+    while worker.send_request() == "open":
         pass
-    admission.capacity.max_admission_rate = 0
-    admission.run_tick(400, 0.0)
-    assert admission.is_overloaded()
+    capacity.max_admission_rate = 0
+    worker.run_for(0.1)
+    assert worker.admission.is_overloaded() and worker.send_request(IDLE_USER) == "router_overloaded"
 
 
-async def test_single_stall_refuses_nothing_but_a_lasting_backlog_of_requests_does(admission):
-    admission.run_tick(400, loop_lag_s=3.0)
-    assert choose_link(admission) is LINK
-    admission.poller.get_wait_s = lambda _: 1.5
-    assert admission.is_overloaded() and choose_link(admission) is errors.ROUTER_OVERLOADED
+def test_single_stall_refuses_nothing_but_a_lasting_backlog_of_requests_does(worker):
+    worker.run_ticks(1, loop_lag_s=3.0)
+    assert worker.send_request() == "open"
+    with worker.delay_reads(1.5):
+        assert worker.admission.is_overloaded() and worker.send_request() == "router_overloaded"
 
 
-async def test_request_that_can_no_longer_be_refused_in_time_is_not_shed_for_fairness(admission):
-    admission.shedder.get_pressure = lambda *_: 0.9
-    assert choose_link(admission, HEAVY_TENANT) is errors.OVER_FAIR_SHARE
-    admission.poller.get_wait_s = lambda _: 0.3
-    assert choose_link(admission, HEAVY_TENANT) is LINK
+def test_request_that_can_no_longer_be_refused_in_time_is_not_shed_for_fairness(worker):
+    worker.fill_streams(1052)
+    assert worker.send_request(HEAVY_USER) == "over_fair_share"
+    with worker.delay_reads(0.3):
+        assert worker.send_request(HEAVY_USER) == "open"
 
 
-async def test_rate_limit_admits_the_requests_that_a_backlog_has_delayed(admission):
-    admission.poller.get_wait_s = lambda _: 3.0
-    admission.capacity.max_admission_rate = 500
-    admission.run_tick(400, 0.0)
-    del admission.poller.get_wait_s
-    assert all(choose_link(admission) is LINK for _ in range(1000))
+def test_rate_limit_admits_the_requests_that_a_backlog_has_delayed(worker):
+    worker.admission.capacity.max_admission_rate = 300
+    with worker.delay_reads(3.0):
+        worker.run_for(0.1)
+    assert all(worker.send_request(str(index)) == "open" for index in range(600))
 
 
-async def test_lagging_worker_accepts_no_handoffs(admission):
-    admission.run_tick(400, loop_lag_s=0.3)
-    assert not admission.accepts_handoffs
-    admission.run_tick(400, loop_lag_s=0.0)
-    assert admission.accepts_handoffs
+def test_lagging_worker_accepts_no_handoffs(worker):
+    worker.run_ticks(1, loop_lag_s=0.3)
+    assert not worker.admission.accepts_handoffs
+    worker.run_for(0.1)
+    assert worker.admission.accepts_handoffs
 
 
-async def test_streams_that_wait_for_the_ledger_are_no_surge(admission):
+def test_streams_that_wait_for_the_ledger_are_no_surge(worker):
+    admission = worker.admission
     del admission.capacity.update
-    for index in range(20_000):
-        admission.shedder.add_stream(Tenant(0, str(index)))
-    admission.run_tick(400, 0.0)
+    for _ in range(20_000):
+        admission.shedder.add_stream(Tenant(0, LIGHT_USER), choice_count=0)
+    worker.run_ticks(1)
     assert admission.committing_count == 20_000
-    assert not admission.capacity.is_surge and choose_link(admission) is LINK
+    assert not admission.capacity.is_surge and worker.send_request() == "open"
     admission.run_tick(20_400, 0.0)
     assert admission.capacity.is_surge
