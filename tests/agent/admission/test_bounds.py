@@ -89,7 +89,7 @@ def test_workers_that_use_any_unexpired_grant_never_exceed_the_capacity(seed):
             grants[account].append((period, pool.grant_credit(account, capacity - used_count)))
         elif action < 0.8:
             if any(granted >= period - 1 and limit > account.used for granted, limit in grants[account]):
-                account.used += 1
+                pool.charge_account(account, 1)
                 used_count += 1
         elif action < 0.98:
             used_count = max(0, used_count - 1)
@@ -97,4 +97,6 @@ def test_workers_that_use_any_unexpired_grant_never_exceed_the_capacity(seed):
             pool.expire_grants()
             period += 1
         peak_count = max(peak_count, used_count)
+        others = [other.get_reserved() for other in accounts if other is not account]
+        assert pool.get_reserved_by_others(account) == sum(others)
     assert 0.7 * capacity <= peak_count <= capacity

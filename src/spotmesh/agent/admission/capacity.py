@@ -155,8 +155,8 @@ class Capacity:
     def charge_account(self, account: WorkerAccount, workload: Workload) -> None:
         """Call for every Start that admit_stream() does not see."""
         if workload.kind != "warm":
-            account.streams.used += workload.stream_count
-        account.prompt_tokens.used += workload.charged_token_count
+            self._stream_credit.charge_account(account.streams, workload.stream_count)
+        self._prompt_credit.charge_account(account.prompt_tokens, workload.charged_token_count)
         account.received_token_count += workload.prompt_token_count
 
     def record_first_token(self, key: Hashable, now: float) -> None:
