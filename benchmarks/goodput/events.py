@@ -32,7 +32,7 @@ def slow_replicas(fleet, clients, *, share, speed, for_s):
 
 
 def starve_host(fleet, clients, *, for_s):
-    """As on a host that withholds CPU time: each replica stops for a second at a time, a fifth of the time."""
+    """As on a host that withholds CPU time: each replica is slow for a second, a fifth of the time."""
     for machine in fleet.machines:
         for _ in range(round(for_s / 5)):
             delay_s = random.uniform(0, for_s - 1)
