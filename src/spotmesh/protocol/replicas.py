@@ -2,6 +2,7 @@
 
 import msgspec
 
+from spotmesh.config.machines import DEFAULT_MACHINE_TYPE
 from spotmesh.protocol.slots import SlotRecord
 
 REPLICAS_PATH = "/replicas"
@@ -13,11 +14,12 @@ class ReplicaEntry(msgspec.Struct, frozen=True, array_like=True):
     region: str
     address: str
     has_notice: bool = False
+    machine_type: str = DEFAULT_MACHINE_TYPE
 
 
 def create_replica_entry(record: SlotRecord) -> ReplicaEntry | None:
     """Return None unless the replica is ready."""
     if record.state != "ready" or not record.address:
         return None
-    has_notice = record.notice_deadline is not None
-    return ReplicaEntry(record.slot_id, record.offering.region, record.address, has_notice)
+    offering, has_notice = record.offering, record.notice_deadline is not None
+    return ReplicaEntry(record.slot_id, offering.region, record.address, has_notice, offering.machine_type)

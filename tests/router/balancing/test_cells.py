@@ -6,7 +6,9 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from spotmesh.config.machines import MachineTypeConfig
 from spotmesh.controller.demand.publisher import GeographyDemandPublisher
 from spotmesh.policy.base import Demand
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, decode_geography_demand
@@ -126,3 +128,17 @@ async def test_directory_forwards_stored_demand_and_ignores_a_corrupt_value(tmp_
         assert directory.build_snapshot().demand == {"g": 2}
         task.cancel()
         await asyncio.wait([task])
+
+
+def test_shares_are_divided_by_capacity_when_machine_types_differ(tmp_path):
+    config = create_global_config(tmp_path)
+    large_replica = replace(config.replica, rated_streams=1600, prefill_tokens_per_s=4e6)
+    config = replace(config, machine_types={"large": MachineTypeConfig(large_replica)})
+    entries = [
+        replace(entry, machine_type="large") if entry.region == "asia" else entry
+        for entry in create_entries(400)
+    ]
+    sizes = {entry.slot_id: 4 if entry.machine_type else 1 for entry in entries}
+    for name, share in SHARES.items():
+        plan = Cell(config, f"{name}-0").compute_plan(entries, scale_shares(600))
+        assert sum(sizes[slot_id] for slot_id in plan.share_slot_ids) == pytest.approx(share * 700, abs=8)

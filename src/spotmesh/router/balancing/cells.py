@@ -58,6 +58,7 @@ class Cell:
         index = next(index for index, group in enumerate(groups) if router_name in group)
         worker_count = sum(groups[index].values())
         self._worker_count = worker_count
+        self._sizes = {name: config.get_capacity_units(name) for name in config.machine_types}
         self._name = f"{self._geography} {index}"
         start_count = sum(sum(group.values()) for group in groups[:index])
         self._share_range = (start_count / total_count, (start_count + worker_count) / total_count)
@@ -65,28 +66,34 @@ class Cell:
     def compute_plan(self, entries: Collection[ReplicaEntry], demand: GeographyDemand) -> CellPlan:
         """Each geography's replicas lie on a line in hash order, and each user of them gets an interval.
 
-        So a change in demand or in the fleet changes only the ends of the intervals.
+        So a change in demand or in the fleet changes only the ends of the intervals. A replica's length is
+        its capacity in replicas of the default type, which is also the unit of demand.
         """
-        lines: dict[str, list[str]] = defaultdict(list)
+        lines: dict[str, dict[str, float]] = defaultdict(dict)
         others = []
         for entry in entries:
             if region := self._config.regions.get(entry.region):
                 round_trip_s = self._config.get_round_trip_s(self._geography, region.geography)
                 others.append((round_trip_s, _hash_text(self._name + entry.slot_id), entry.slot_id))
                 if not entry.has_notice:
-                    lines[region.geography].append(entry.slot_id)
+                    lines[region.geography][entry.slot_id] = self._sizes.get(entry.machine_type, 1.0)
         slot_ids: set[str] = set()
-        intervals = self._assign_intervals({name: len(line) for name, line in lines.items()}, demand)
+        intervals = self._assign_intervals({name: sum(line.values()) for name, line in lines.items()}, demand)
         for name, (start, end) in intervals.items():
             start, end = (round(start + share * (end - start), 3) for share in self._share_range)
-            slot_ids.update(sorted(lines[name], key=_hash_text)[int(start) : math.ceil(end)])
+            position = 0.0
+            for slot_id in sorted(lines[name], key=_hash_text):
+                next_position = position + lines[name][slot_id]
+                if position < end and next_position > start:
+                    slot_ids.add(slot_id)
+                position = next_position
         share_slot_ids = frozenset(slot_ids)
         other_ids = [slot_id for _, _, slot_id in sorted(others) if slot_id not in slot_ids]
         slot_ids.update(other_ids[: max(MIN_SHARED_REPLICAS, MIN_CELL_REPLICAS - len(slot_ids))])
         return CellPlan(frozenset(slot_ids), self._worker_count, share_slot_ids)
 
     def _assign_intervals(
-        self, replica_counts: dict[str, int], demand: GeographyDemand
+        self, replica_counts: dict[str, float], demand: GeographyDemand
     ) -> dict[str, tuple[float, float]]:
         """Return this geography's interval on each geography's line. The nearest surplus is lent first."""
         total_demand = sum(demand.values())
