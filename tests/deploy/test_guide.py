@@ -1,51 +1,23 @@
 """Runs the shell blocks of docs/deployment.md as written, except for the ports."""
 
 import contextlib
-import os
 import re
-import signal
-import subprocess
-import sys
-from pathlib import Path
 
 import aiohttp
 import pytest
 import yaml
 
 from spotmesh.sim.cluster.ports import PortReservation
+from tests.support.guide import REPOSITORY_DIRECTORY, read_commands, run_script
 from tests.support.service import API_KEY, MODEL, Release, Service
-
-REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-
-
-def read_commands(heading):
-    guide = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
-    section = guide.split(f"# {heading}\n")[1].split("\n##")[0]
-    return "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL))
-
-
-def run_script(script, directory):
-    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
-    with open(directory / "output", "w") as output:
-        command = ["bash", "-e", "-c", script]
-        shell = subprocess.Popen(
-            command, cwd=directory, env=environment, stdout=output, stderr=output, process_group=0
-        )
-    try:
-        shell.wait(240)
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(shell.pid, signal.SIGTERM)
-    text = (directory / "output").read_text()
-    assert shell.returncode == 0, text
-    return text
 
 
 @pytest.mark.external
 def test_one_machine_steps_stream_an_answer_and_log_no_error(tmp_path):
     with contextlib.closing(PortReservation()) as ports:
         output = run_script(
-            read_commands("One machine").replace("8400", str(ports.allocate_ports(8))), tmp_path
+            read_commands("deployment.md", "One machine").replace("8400", str(ports.allocate_ports(8))),
+            tmp_path,
         )
     assert '"finish_reason":"length"' in output and "data: [DONE]" in output
     for log_file in (tmp_path / "service").glob("*.log"):
@@ -67,7 +39,7 @@ async def test_initial_replica_figures_serve_a_prompt_of_20_kb(tmp_path):
 def test_several_hosts_steps_give_each_host_its_files_and_no_authority_key(tmp_path):
     (tmp_path / "deploy").symlink_to(REPOSITORY_DIRECTORY / "deploy")
     assert "spotmesh.yaml is valid" in run_script(
-        read_commands("1. Configuration and certificates"), tmp_path
+        read_commands("deployment.md", "1. Configuration and certificates"), tmp_path
     )
     key_files = (tmp_path / "production/hosts").rglob("*.key")
     assert sorted(path.name for path in key_files) == ["node.key"] * 4 + ["server.key"]

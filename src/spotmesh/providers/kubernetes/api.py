@@ -9,6 +9,7 @@ import msgspec
 from kubernetes_asyncio.client import ApiClient, Configuration
 from kubernetes_asyncio.config import ConfigException, load_incluster_config, load_kube_config
 
+from spotmesh.providers.api_time import parse_date_header
 from spotmesh.providers.base import RequestDeniedError, ThrottledError, UnknownOutcomeError
 from spotmesh.providers.kubernetes.options import KubernetesOptions
 
@@ -47,11 +48,12 @@ class KubernetesApi:
     ) -> Reply:
         try:
             async with asyncio.timeout(self._options.timeout_s):
-                http_status, content = await self._send_request(method, path, query or {}, body)
-                if http_status == 401:
+                response, content = await self._send_request(method, path, query or {}, body)
+                if response.status == 401:
                     # The token of a kubeconfig's credential plugin expires, and the call had no effect.
                     await self._load_credentials(is_renewal=True)
-                    http_status, content = await self._send_request(method, path, query or {}, body)
+                    response, content = await self._send_request(method, path, query or {}, body)
+            http_status = response.status
             if http_status < 300:
                 return msgspec.json.decode(content, type=reply_type)
             if http_status == 429:
@@ -63,13 +65,21 @@ class KubernetesApi:
             raise ApiError(http_status, status.reason, status.message)
         raise UnknownOutcomeError(f"{method} {path}: status {http_status}: {status.message}")
 
+    async def read_time(self) -> float:
+        try:
+            async with asyncio.timeout(self._options.timeout_s):
+                response, _ = await self._send_request("GET", "/version", {}, None)
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnknownOutcomeError(f"GET /version: {str(error) or 'timeout'}") from None
+        return parse_date_header(response.headers.get("Date"))
+
     async def close(self) -> None:
         if self._client is not None:
             await self._client.close()
 
     async def _send_request(
         self, method: str, path: str, query: Mapping[str, object], body: Mapping[str, Any] | None
-    ) -> tuple[int, bytes]:
+    ) -> tuple[aiohttp.ClientResponse, bytes]:
         client = self._client or await self._load_credentials(is_renewal=False)
         response = await client.call_api(
             path,
@@ -81,7 +91,7 @@ class KubernetesApi:
             _preload_content=False,
         )
         async with response:
-            return response.status, await response.read()
+            return response, await response.read()
 
     async def _load_credentials(self, *, is_renewal: bool) -> ApiClient:
         options = self._options

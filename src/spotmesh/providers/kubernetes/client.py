@@ -118,6 +118,9 @@ class KubernetesProvider:
         manifests = {request.offering: self._create_manifest(request) for request in requests}
         return await check_namespace(self._api, self._options.namespace, manifests)
 
+    async def read_api_time(self) -> float:
+        return await self._api.read_time()
+
     async def close(self) -> None:
         await self._api.close()
 
