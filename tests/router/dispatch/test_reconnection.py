@@ -202,7 +202,7 @@ async def test_forged_foreign_or_expired_cursor_gets_410_and_disturbs_nothing(tm
             change(other := copy.deepcopy(client))
             await other.run_exchange(pair.second)
             assert other.get_error() == (410, "invalid_cursor")
-        with patch("spotmesh.router.dispatch.api.time") as clock:
+        with patch("spotmesh.router.dispatch.resume_api.time") as clock:
             clock.time.return_value = time.time() + CURSOR_LIFETIME_S
             await (other := copy.deepcopy(client)).run_exchange(pair.second)
         assert other.get_error() == (410, "invalid_cursor")
@@ -306,3 +306,21 @@ async def test_silent_stream_gets_heartbeats_in_every_state(tmp_path, state):
         await wait_until(lambda: not pair.first.dispatcher.streams)
         reconnector = pair.first.dispatcher.reconnector
         assert not (reconnector.streams or reconnector.streams_by_handle)
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+async def test_router_that_reaches_no_replica_lets_its_clients_go_elsewhere(tmp_path, is_silent):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        generation.expect_silence()
+        pair.first.worker._subset._dial_candidate = lambda candidate: None
+        (link,) = pair.first.dispatcher.links
+        link.handle_message = lambda message: None
+        if not is_silent:
+            link.close()
+        await exchange
+        await client.run_exchange(pair.first)
+        assert client.get_error() == (503, "no_replicas")
+        generation.finish()
+        await client.run_exchange(pair.second)
+        assert (client.response.is_complete, pair.count_starts()) == (True, 1)

@@ -10,7 +10,6 @@ import msgspec
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import ID_SAMPLE_PERIOD, NO_REPLICA_REASON
-from spotmesh.protocol.envelope import NEW_RESPONSE, RESUME_HEADER
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.ledger import RequestKey, make_request_key
 from spotmesh.protocol.load import Tenant
@@ -18,19 +17,18 @@ from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, Completi
 from spotmesh.router import errors
 from spotmesh.router.auth.api_keys import describe_key
 from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.dispatch.resume_api import ResumeApi, has_cursor, is_resumable
 from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.memory_budget import WorkerMemory
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.http.responses import CORS_HEADERS, format_options_headers
-from spotmesh.router.streams.cursor import CursorCodec, compute_binding
-from spotmesh.router.streams.resumable import ResumableStream
+from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.streams.stream import Stream
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.router.telemetry.request_log import Outcome
 from spotmesh.router.telemetry.summary import DRAINING_REASON
 
-_RESUME_HEADER, _NEW_RESPONSE = RESUME_HEADER.lower().encode(), NEW_RESPONSE.encode()
 _COMPLETION_ID_FORMATS = {
     "chat": "chatcmpl-%x",
     "completions": "cmpl-%x",
@@ -58,7 +56,7 @@ class Api:
         self._withhold = config.engine.withhold
         self._started_at = int(time.time())
         self._dispatcher = dispatcher
-        self._codec = codec
+        self._resume_api = ResumeApi(dispatcher, codec, self._parse_request)
         self._admission = dispatcher.admission
         self._counters = dispatcher.counters
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
@@ -151,10 +149,10 @@ class Api:
                 self._reject_request(connection, request, error)
             elif request.method == b"POST":
                 key = make_request_key(request.secret, client_id) if client_id else None
-                if (resume_header := headers.get(_RESUME_HEADER, _NEW_RESPONSE).strip()) == _NEW_RESPONSE:
-                    self._admit_request(connection, request, key, trace_id, serial_number)
-                else:
-                    self._admit_reconnect(connection, request, key, resume_header)
+                if not has_cursor(request):
+                    self._admit_request(connection, request, key, serial_number)
+                elif refusal := self._resume_api.admit_reconnect(connection, request, key):
+                    self._reject_request(connection, request, refusal)
             elif request.method == b"OPTIONS":
                 connection.respond(200, b"", format_options_headers(routes.get_allowed_methods(request.path)))
             else:
@@ -163,12 +161,7 @@ class Api:
             self._reject_request(connection, request, raised)
 
     def _admit_request(
-        self,
-        connection: HttpConnection,
-        request: HttpRequest,
-        key: RequestKey | None,
-        trace_id: bytes,
-        serial_number: int,
+        self, connection: HttpConnection, request: HttpRequest, key: RequestKey | None, serial_number: int
     ) -> None:
         admission, dispatcher = self._admission, self._dispatcher
         if admission.is_overloaded():
@@ -177,8 +170,7 @@ class Api:
                 self._counters.totals["prompt_tokens"] += len(request.body) // BYTES_PER_TOKEN
             self._reject_request(connection, request, errors.ROUTER_OVERLOADED, is_flex=is_flex)
             return
-        is_resumable = _RESUME_HEADER in request.headers
-        completion = self._parse_request(request, trace_id, is_chunked=is_resumable)
+        completion = self._parse_request(request)
         is_demand = not completion.is_flex and self._count_attempt(request, key)
         demand_token_count = completion.prompt_token_count if is_demand else 0
         tenant = Tenant(completion.api_key_id, completion.user)
@@ -191,69 +183,14 @@ class Api:
         self._counters.totals["flex_admitted" if completion.is_flex else "admitted"] += 1
         completion_id = _COMPLETION_ID_FORMATS[completion.endpoint] % serial_number
         stream: Stream
-        if is_resumable:
-            binding = compute_binding(
-                request.secret, request.request_id if key else b"", request.endpoint, request.body
-            )
-            stream = self._create_resumable_stream(connection, request, completion, completion_id, binding)
+        if is_resumable(request):
+            stream = self._resume_api.create_stream(connection, request, key, completion, completion_id)
         else:
             stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
         stream.demand_token_count = demand_token_count
         dispatcher.add_stream(stream, link, key)
 
-    def _admit_reconnect(
-        self, connection: HttpConnection, request: HttpRequest, key: RequestKey | None, header: bytes
-    ) -> None:
-        """The response was admitted once, so no overload refuses it. The resume budget bounds new work."""
-        dispatcher, reconnector = self._dispatcher, self._dispatcher.reconnector
-        client_id = request.request_id if key else b""
-        reconnect = self._codec.parse_reconnect(
-            header, request.secret, client_id, request.endpoint, request.body, time.time()
-        )
-        if reconnect.is_cancel:
-            reconnector.abandon_answer(reconnect)
-            connection.respond(200, b"{}", _format_id_header(request))
-            return
-        request.body, request.scanner = reconnect.body, None
-        completion = self._parse_request(request, routes.get_trace_id(request.headers), is_chunked=True)
-        if key is not None and not dispatcher.ledger.is_available_for(key):
-            self._reject_request(connection, request, errors.LEDGER_UNAVAILABLE, completion)
-            return
-        reconnector.supersede_stream(reconnect)
-        dispatcher.balancer.assign_key(completion)
-        completion_id = reconnect.cursor.completion_id
-        stream = self._create_resumable_stream(
-            connection, request, completion, completion_id, reconnect.binding
-        )
-        stream.restore_position(reconnect)
-        dispatcher.add_stream(stream, None, key)
-        self._counters.totals["reconnects"] += 1
-        reconnector.attach_stream(stream, reconnect.cursor.replica)
-
-    def _create_resumable_stream(
-        self,
-        connection: HttpConnection,
-        request: HttpRequest,
-        completion: CompletionRequest,
-        completion_id: str,
-        binding: bytes,
-    ) -> ResumableStream:
-        dispatcher, tenant = self._dispatcher, Tenant(completion.api_key_id, completion.user)
-        stream = ResumableStream(
-            dispatcher,
-            connection,
-            completion,
-            request.request_id,
-            tenant,
-            completion_id,
-            dispatcher.reconnector,
-            self._codec,
-            binding,
-        )
-        dispatcher.reconnector.streams.add(stream)
-        return stream
-
-    def _parse_request(self, request: HttpRequest, trace_id: bytes, *, is_chunked: bool) -> CompletionRequest:
+    def _parse_request(self, request: HttpRequest) -> CompletionRequest:
         endpoint = cast(Endpoint, request.endpoint)
         completion = parse_request(
             endpoint,
@@ -264,12 +201,13 @@ class Api:
             request.scanner,
             self._withhold,
         )
-        if (completion.is_streaming or is_chunked) and request.version != "1.1":
+        if (completion.is_streaming or is_resumable(request)) and request.version != "1.1":
             message = (
                 "Streaming requires HTTP/1.1: an older client cannot tell a cut answer from a whole one."
             )
             raise ApiError(400, "http_version_not_supported", message)
-        completion.trace_id = trace_id
+        if b"x-request-id" in request.headers:
+            completion.trace_id = routes.get_trace_id(request.headers)
         return completion
 
     def _reject_request(
@@ -311,7 +249,7 @@ class Api:
         counters = self._counters
         # OpenAI's and Anthropic's SDKs number their retries, which have no ID or a transport's new one.
         is_sdk_retry = request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
-        if is_sdk_retry and (key is None or _RESUME_HEADER in request.headers):
+        if is_sdk_retry and (key is None or is_resumable(request)):
             return False
         if key is not None and (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
             counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))

@@ -47,7 +47,7 @@ class Reconnector:
             return
         if previous.reconnect and previous.reconnect.attach_number >= reconnect.attach_number:
             raise errors.create_superseded_error()
-        previous.release_client()
+        previous.cut_exchange()
 
     def attach_stream(self, stream: ResumableStream, replica: ReplicaEntry) -> None:
         self._request_link(replica, partial(self._continue_attach, stream))
@@ -55,7 +55,7 @@ class Reconnector:
     def abandon_answer(self, reconnect: Reconnect) -> None:
         cursor = reconnect.cursor
         if stream := self.streams_by_handle.get(cursor.handle):
-            stream.release_client()
+            stream.cut_exchange()
         self._send_message(cursor.replica, Abandon(stream.handle if stream else cursor.handle))
 
     def request_revocation(

@@ -1,6 +1,5 @@
 """Continues a stream on another replica, within a limit per stream and a budget per worker."""
 
-import itertools
 import time
 from collections.abc import Iterator
 
@@ -8,11 +7,12 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.frames import Cut
 from spotmesh.router import errors
 from spotmesh.router.balancing.balancer import Balancer
-from spotmesh.router.replicas.health import SILENCE_TIMEOUT_S
+from spotmesh.router.dispatch.attribution import FailureAttribution
+from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S
 from spotmesh.router.scheduling.batch_queue import BatchQueue
-from spotmesh.router.streams.failure_history import MAX_FAILURES, EngineFailure, FailureHistory
+from spotmesh.router.streams.failure_history import MAX_FAILURES, FailureHistory
 from spotmesh.router.streams.stream import Stream
 from spotmesh.router.telemetry.counters import Counters
 
@@ -46,9 +46,7 @@ class Resumer:
         """The ticks since the last one that moved streams."""
         self._queue: dict[Stream, bool] = {}
         """In order of arrival: whether the resume is charged to the budget."""
-        self._crash_candidates: set[Stream] = set()
-        """The streams that may have crashed their last engine."""
-        self._outage_indexes = itertools.count()
+        self._attribution = FailureAttribution(config, balancer)
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
 
     @property
@@ -60,7 +58,7 @@ class Resumer:
 
     def discard_stream(self, stream: Stream) -> None:
         self._queue.pop(stream, None)
-        self._crash_candidates.discard(stream)
+        self._attribution.discard_stream(stream)
 
     def run_tick(self, interval_s: float, open_count: int) -> None:
         self._budget = min(
@@ -100,7 +98,7 @@ class Resumer:
                     stream.fail(errors.create_engine_refusal(cut.message))
                 else:
                     self._resume_stream(stream, cut.cause, is_charged=True)
-            elif self._is_cause_of_engine_failure(stream, failures, link, cut):
+            elif self._attribution.is_cause_of_engine_failure(stream, failures, link, cut):
                 stream.fail(errors.create_engine_failure(cut.message))
             else:
                 self._resume_stream(stream, cut.cause, is_charged=True)
@@ -108,18 +106,26 @@ class Resumer:
     def continue_from_client(self, stream: Stream) -> None:
         """Resume a reconnected stream whose answer no reachable replica retains."""
         stream.failures = FailureHistory()
-        self._resume_stream(stream, "not_retained", is_charged=True)
+        if self._is_isolated():
+            stream.fail(errors.NO_REPLICAS)
+        else:
+            self._resume_stream(stream, "not_retained", is_charged=True)
 
     def handle_link_loss(self, link: ReplicaLink) -> None:
         if not link.is_retiring or link.streams:
-            self._record_outage(link)
+            self._attribution.record_outage(link)
         self._lost_links.add(link)
         self._batches.add_job(self._resume_lost_streams(link))
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
         cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
+        if link.health.silent_s > SILENCE_EVACUATION_S and self._is_isolated() and stream.release_client():
+            return
         if not self._move_stream(stream, link, cause) and duration_s >= self._config.limits.stall_timeout_s:
             stream.fail(errors.STREAM_STALLED)
+
+    def _is_isolated(self) -> bool:
+        return all(link.health.silent_s > SILENCE_TIMEOUT_S for link in self._links)
 
     def _move_streams(self, elapsed_s: float) -> Iterator[None]:
         yield from self._retry_queued_resumes(elapsed_s)
@@ -135,7 +141,7 @@ class Resumer:
         """Move the streams of a replica that is stalled or slow."""
         health = link.health
         if health.stalled_s:
-            self._record_outage(link)
+            self._attribution.record_outage(link)
         has_target = bool(link.streams) and any(map(self._has_spare_speed, self._balancer.links))
         for stream in _iterate_attached_streams(link):
             with stream.isolate_errors():
@@ -158,10 +164,13 @@ class Resumer:
 
     def _resume_lost_stream(self, stream: Stream, link: ReplicaLink) -> None:
         link.cancel_stream(stream)
+        # Only the link may have failed, and another router may still reach the replica.
+        if (not stream.is_resumable or self._is_isolated()) and stream.release_client():
+            return
         stream.record_replica_loss(link.entry.region)
         was_accepted = not stream.is_resume or stream.stream_id <= link.last_received_id
         stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
-        if was_accepted and self._is_cause_of_outage(stream, link):
+        if was_accepted and self._attribution.is_cause_of_outage(stream, link):
             stream.fail(errors.create_engine_failure(""))
         else:
             self._resume_stream(stream, "link_closed", is_charged=was_accepted)
@@ -176,9 +185,11 @@ class Resumer:
             return False
         link.update_transcripts()
         failures = stream.record_cut(link, was_accepted=True)
-        if link.health.stalled_s and self._is_cause_of_outage(stream, link):
+        if link.health.stalled_s and self._attribution.is_cause_of_outage(stream, link):
             return False
-        target = self._choose_working_link(stream, failures) or self._balancer.choose_for_resume(stream)
+        target = self._attribution.choose_working_link(stream, failures) or self._balancer.choose_for_resume(
+            stream
+        )
         if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
             return False
         token_count = stream.request.prompt_token_count + stream.token_count
@@ -188,58 +199,6 @@ class Resumer:
         failures.add_failure()
         self._resume_stream(stream, cause, is_charged=True)
         return True
-
-    def _is_cause_of_engine_failure(
-        self, stream: Stream, failures: FailureHistory, link: ReplicaLink, cut: Cut
-    ) -> bool:
-        if stream in self._crash_candidates and not stream.has_progress:
-            for other in self._crash_candidates.intersection(link.streams.values()):
-                if other.failures and other.is_served == stream.is_served and not other.has_progress:
-                    failures.is_ambiguous = other.failures.is_ambiguous = True
-        failure = EngineFailure(
-            time.monotonic() - stream.attached_at,
-            stream.is_served,
-            stream.has_progress,
-            cut.withheld_token_count,
-        )
-        (self._crash_candidates.add if failure.could_repeat else self._crash_candidates.discard)(stream)
-        # After a retryable error, the request would crash as many engines again.
-        return failures.add_engine_failure(failure) or failures.engine_failure_count > MAX_FAILURES
-
-    def _choose_resume_link(self, stream: Stream) -> ReplicaLink | None:
-        """A suspect prefers a replica without another, and waits for one for half of its TTFT target."""
-        if stream.failures is None:
-            return self._balancer.choose_for_resume(stream)
-        others = self._crash_candidates if stream in self._crash_candidates else ()
-        avoided_ids = {other.slot_id for other in others if other.link and not other.is_served}
-        stream.failures.avoided_slot_ids = avoided_ids
-        link = self._choose_working_link(stream, stream.failures) or self._balancer.choose_for_resume(stream)
-        max_wait_s = min(self._config.ttft_target_s, self._config.limits.stall_timeout_s) / 2
-        may_wait = time.monotonic() - stream.admitted_at < max_wait_s
-        return None if link and avoided_ids and may_wait and stream.has_left(link) else link
-
-    def _choose_working_link(self, stream: Stream, failures: FailureHistory) -> ReplicaLink | None:
-        """An idle engine may have hung unnoticed. If one more outage would be blamed on the request, return a
-        replica that has generated since its last attempt began."""
-        if stream.has_first_token or not failures.is_last_outage_next:
-            return None
-        avoided_ids, attempt_s = failures.avoided_slot_ids, time.monotonic() - stream.attached_at
-        idle_ids = {link.slot_id for link in self._balancer.links if link.health.idle_s > attempt_s}
-        failures.avoided_slot_ids = avoided_ids | idle_ids
-        link = self._balancer.choose_for_resume(stream)
-        is_working = link is not None and not stream.has_left(link)
-        failures.avoided_slot_ids = avoided_ids
-        return link if is_working else None
-
-    def _record_outage(self, link: ReplicaLink) -> None:
-        if link.health.outage_index is None:
-            link.health.outage_index = next(self._outage_indexes)
-
-    def _is_cause_of_outage(self, stream: Stream, link: ReplicaLink) -> bool:
-        index, failures = link.health.outage_index, stream.failures
-        if stream.has_first_token or index is None or failures is None:
-            return False
-        return failures.is_cause_of_outage(index)
 
     def _should_migrate(self, stream: Stream, link: ReplicaLink) -> bool:
         """Leave once slowness has cost as much as a move at its start would have.
@@ -292,9 +251,9 @@ class Resumer:
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
         if is_charged and self._budget < 1:
             return False
-        link = self._choose_resume_link(stream)
+        link = self._attribution.choose_resume_link(stream)
         if link is None and not self._has_revision(stream.revision) and stream.discard_unseen_output():
-            link = self._choose_resume_link(stream)
+            link = self._attribution.choose_resume_link(stream)
         if (link := link or self._choose_draining_link(stream)) is None:
             return False
         self._budget -= is_charged

@@ -57,9 +57,10 @@ def compute_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes
 
 
 class CursorCodec:
-    def __init__(self, cluster_token: bytes) -> None:
+    def __init__(self, admin_token: str) -> None:
+        """Replicas lack admin_token, so none can make a router dial an address of its choice."""
         # SIV needs no nonce. Random ones would reach their collision bound in days at 25,000 requests/s.
-        self._cipher = AESSIV(hmac.digest(cluster_token, b"spotmesh cursor 1", "sha256"))
+        self._cipher = AESSIV(hmac.digest(admin_token.encode(), b"spotmesh cursor 1", "sha256"))
 
     def encode_cursor(self, cursor: Cursor, binding: bytes) -> bytes:
         return base64.urlsafe_b64encode(self._cipher.encrypt(msgspec.msgpack.encode(cursor), [binding]))

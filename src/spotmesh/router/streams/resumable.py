@@ -135,15 +135,17 @@ class ResumableStream(Stream):
         super().commit(finish)
 
     def fail(self, error: ApiError) -> None:
-        if error in errors.ROUTER_FAULTS and self._binding:
-            self.release_client()
-        elif error is errors.REPLICA_FAILED and self._has_client_output and not self._has_head:
-            super().fail(errors.STREAM_LOST)
-        else:
-            super().fail(error)
+        if error in errors.ROUTER_FAULTS and self.release_client():
+            return
+        is_lost = error is errors.REPLICA_FAILED and self._has_client_output and not self._has_head
+        super().fail(errors.STREAM_LOST if is_lost else error)
 
-    def release_client(self) -> None:
-        """End this exchange as a cut, so that the client continues in another."""
+    def release_client(self) -> bool:
+        if self._binding:
+            self.cut_exchange()
+        return bool(self._binding)
+
+    def cut_exchange(self) -> None:
         if self.state is not State.ENDED:
             self._handle_hang_up()
             self._connection.abort_response(b"")

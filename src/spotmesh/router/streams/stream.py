@@ -18,11 +18,11 @@ from spotmesh.protocol.frames import Finish, Response, format_chunk
 from spotmesh.protocol.ledger import RequestKey, Verdict
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
-from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.http.connection import HttpConnection
+from spotmesh.router.streams.assignment import Assignment
+from spotmesh.router.streams.assignment import StreamLink as StreamLink
 from spotmesh.router.streams.attempt import Attempt
-from spotmesh.router.streams.failure_history import FailureHistory
 from spotmesh.router.streams.responder import Responder
 from spotmesh.router.telemetry.counters import Counters
 from spotmesh.router.telemetry.request_log import Outcome
@@ -31,7 +31,6 @@ CLAIM_TIMEOUT_S = 0.4
 """Output waits this long after admission for the claim, so that a duplicate gets a 409, not an event."""
 REFUSAL_TIMEOUT_S = 0.15
 """A refusal this long after admission still meets the promise of 200 ms."""
-TRANSCRIPT_BYTES_PER_TOKEN = 8
 KEEP_ALIVE_CHUNK = format_chunk(KEEP_ALIVE_COMMENT + BLOCK_END)
 
 Send = Callable[[bytes], int]
@@ -65,20 +64,7 @@ class StreamOwner(Protocol):
     def remove_stream(self, stream: "Stream") -> None: ...
 
 
-class StreamLink(Protocol):
-    entry: ReplicaEntry
-    revision: str
-    retains_answers: bool
-
-    @property
-    def slot_id(self) -> str: ...
-
-    def cancel_stream(self, stream: "Stream", *, may_reconnect: bool = False) -> None: ...
-
-    def discard_sender(self, stream: "Stream") -> None: ...
-
-
-class Stream:
+class Stream(Assignment):
     __slots__ = (
         "_attempt",
         "_claim_timer",
@@ -94,28 +80,13 @@ class Stream:
         "_responder",
         "_ttft_s",
         "admitted_at",
-        "attached_at",
-        "client_transcript_size",
         "completion_id",
         "created",
         "demand_token_count",
-        "entry_count",
-        "failed_link",
-        "failures",
-        "handle",
-        "is_pinned",
-        "is_resume",
-        "link",
-        "lost_region",
         "request",
         "request_id",
-        "revision",
-        "served_at",
-        "slot_id",
         "state",
-        "stream_id",
         "tenant",
-        "transcript",
     )
     responder_type = Responder
 
@@ -128,6 +99,7 @@ class Stream:
         tenant: Tenant,
         completion_id: str,
     ) -> None:
+        super().__init__()
         self.request = request
         self.request_id = request_id
         self.tenant = tenant
@@ -135,32 +107,14 @@ class Stream:
         self.created = int(time.time())
         self.demand_token_count = 0
         """Counted as demand at the first token or the end, unless the engine rejects the prompt."""
-        self.admitted_at = self.attached_at = time.monotonic()
+        self.admitted_at = self.attached_at
         self.state = State.WAITING
-        self.transcript = bytearray()
-        """The stream's link appends to it in batches, and at the latest when the stream leaves."""
-        self.handle, self.client_transcript_size = b"", 0
-        """For Start. Only a ResumableStream sets them."""
-        self.link: StreamLink | None = None
-        self.failed_link: StreamLink | None = None
-        self.failures: FailureHistory | None = None
-        self.lost_region: str | None = None
-        """The region of the last replica that died with this stream."""
-        self.is_resume = False
-        self.served_at: float | None = None
-        """When the current replica sent its first token."""
-        self.entry_count = 0
-        """The transcript's non-empty entries from the current replica."""
-        self.stream_id = 0
-        self.slot_id = self.revision = ""
         self._owner = owner
         self._connection = connection
         self._responder = self.responder_type(connection, request_id)
         self._has_head = self._has_output = self._is_sealed = self._is_claim_pending = False
         self._has_client_output = False
         """The client has the head, or output from an earlier exchange, so the answer cannot start again."""
-        self.is_pinned = False
-        """A resume may fail, so the stream leaves only a replica that has stopped serving it."""
         self._held_output = b""
         self._ttft_s: float | None = None
         self._finish: Finish | None = None
@@ -170,17 +124,8 @@ class Stream:
         connection.on_stalled = self._handle_stalled_reader
 
     @property
-    def token_count(self) -> int:
-        """An estimate of the answer's length so far, which is 0 only without any output."""
-        return -(-len(self.transcript) // TRANSCRIPT_BYTES_PER_TOKEN)
-
-    @property
     def has_first_token(self) -> bool:
         return self._ttft_s is not None
-
-    @property
-    def is_served(self) -> bool:
-        return self.served_at is not None
 
     @property
     def has_progress(self) -> bool:
@@ -196,12 +141,6 @@ class Stream:
         """Without output for the client, an eviction would be a late refusal."""
         return self.request.is_flex and self._has_output
 
-    def has_left(self, link: StreamLink) -> bool:
-        return link is self.failed_link or (
-            (failures := self.failures) is not None
-            and (link.slot_id in failures.slot_ids or link.slot_id in failures.avoided_slot_ids)
-        )
-
     def claim(self, key: RequestKey) -> None:
         self._create_attempt(key)
         self._send_claim()
@@ -215,29 +154,8 @@ class Stream:
             self.count_event("refused")
             self.fail(errors.LEDGER_UNAVAILABLE)
 
-    def attach(self, link: StreamLink, stream_id: int) -> None:
-        self.link, self.stream_id, self.slot_id, self.revision = link, stream_id, link.slot_id, link.revision
-        self.attached_at, self.served_at, self.entry_count = time.monotonic(), None, 0
-
-    def detach(self) -> None:
-        self.link = None
-
     def seal(self) -> None:
         self._is_sealed = True
-
-    def record_cut(self, link: StreamLink, *, was_accepted: bool) -> FailureHistory:
-        """Prepare for another replica, and return the history for the caller to extend."""
-        self.failed_link = link
-        self.is_resume |= was_accepted
-        if self.failures is None:
-            self.failures = FailureHistory()
-        if was_accepted:
-            self.failures.slot_ids.add(link.slot_id)
-            self.failures.queued_s = 0.0
-        return self.failures
-
-    def record_replica_loss(self, region: str) -> None:
-        self.lost_region = region
 
     def prepare_resume(self) -> None:
         """Call without a link."""
@@ -322,6 +240,10 @@ class Stream:
             self._responder.abort_stream(error.format_event(self.request.endpoint))
         else:
             self._responder.send_error(error, self.request.endpoint)
+
+    def release_client(self) -> bool:
+        """End this exchange as a cut if the client can continue at another router. Return whether it can."""
+        return False
 
     @contextlib.contextmanager
     def isolate_errors(self) -> Iterator[None]:
