@@ -2,7 +2,7 @@
 
 python -m benchmarks.retention [PAIR_COUNT]
 
-Each run sends 200 Starts through WorkerLink, which writes its frames to sockets. `http` reads the tokens from
+Each run sends 100 Starts through WorkerLink, which writes its frames to sockets. `http` reads the tokens from
 a model server in another process, as a production agent does. `sleeping` makes them in process at almost no
 cost, which is the worst case for the ratio.
 """
@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -35,7 +36,7 @@ from spotmesh.sim.engine import SleepingEngine
 from tests.support.data_plane import create_config, wait_until
 from tests.support.model_server import ModelServer
 
-STREAM_COUNT = 200
+STREAM_COUNT = 100
 WORKER_COUNT = 4
 TOKEN_COUNT = 200
 TOKENS_PER_S = 50
@@ -89,37 +90,52 @@ async def measure_run(config, engine, flush_interval_s, is_retained):
     return cpu_s / token_count, replica.answers.size / token_count
 
 
-async def compare_runs(directory, url, pair_count):
-    rated = {"rated_streams": 2 * STREAM_COUNT, "tokens_per_s": TOKENS_PER_S}
-    config = create_config(directory, replica=rated)
-    engines = {
-        "sleeping": SleepingEngine(config.replica, directory / "log", 0),
-        "http": HttpEngine(EngineConfig(url=url), "coder", "1"),
-    }
-    for name, engine in engines.items():
+async def run_engine(url, flush_interval_s, is_retained):
+    with tempfile.TemporaryDirectory() as directory:
+        rated = {"rated_streams": 2 * STREAM_COUNT, "tokens_per_s": TOKENS_PER_S}
+        config = create_config(Path(directory), replica=rated)
+        if url:
+            engine = HttpEngine(EngineConfig(url=url), "coder", "1")
+        else:
+            engine = SleepingEngine(config.replica, Path(directory) / "log", 0)
         await engine.wait_until_ready()
-        for flush_interval_s in (0.02, 0.1):
-            plain, retained = [], []
-            for _ in range(pair_count):
-                plain.append((await measure_run(config, engine, flush_interval_s, False))[0])
-                cpu_s, size = await measure_run(config, engine, flush_interval_s, True)
-                retained.append(cpu_s)
-            ratios = " ".join(f"{after / before:.2f}" for before, after in zip(plain, retained, strict=True))
-            print(
-                f"{name}, flush {flush_interval_s:g} s: {statistics.median(plain) * 1e6:.2f} µs per token, "
-                f"retained {statistics.median(retained) * 1e6:.2f} µs and {size:.0f} B; ratios {ratios}",
-                flush=True,
-            )
+        result = await measure_run(config, engine, flush_interval_s, is_retained)
         await engine.close()
+        return result
+
+
+def run_process(url, flush_interval_s, is_retained, cpu):
+    os.sched_setaffinity(0, [cpu])
+    return uvloop.run(run_engine(url, flush_interval_s, is_retained))
+
+
+def compare_runs(name, url, flush_interval_s, pair_count):
+    """The two runs of a pair share one CPU at the same time, so a change of its speed affects both."""
+    cpus, pairs = sorted(os.sched_getaffinity(0)), []
+    for index in range(pair_count):
+        with ProcessPoolExecutor(2) as pool:
+            cpu = cpus[-1 - index % len(cpus)]
+            runs = [pool.submit(run_process, url, flush_interval_s, each, cpu) for each in (False, True)]
+            (plain_s, _), (retained_s, size) = (run.result() for run in runs)
+        pairs.append((plain_s, retained_s))
+    plain_us, retained_us = (statistics.median(each) * 1e6 for each in zip(*pairs, strict=True))
+    ratios = " ".join(f"{retained_s / plain_s:.2f}" for plain_s, retained_s in pairs)
+    print(
+        f"{name}, flush {flush_interval_s:g} s: {plain_us:.2f} µs per token, "
+        f"retained {retained_us:.2f} µs and {size:.0f} B; ratios {ratios}",
+        flush=True,
+    )
 
 
 def main(pair_count=5):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     code = f"import uvloop, benchmarks.retention as module; uvloop.run(module.serve_model({port}))"
-    with subprocess.Popen([sys.executable, "-c", code]) as server, tempfile.TemporaryDirectory() as directory:
+    with subprocess.Popen([sys.executable, "-c", code]) as server:
         try:
-            uvloop.run(compare_runs(Path(directory), f"http://127.0.0.1:{port}", pair_count))
+            for name, url in (("sleeping", ""), ("http", f"http://127.0.0.1:{port}")):
+                for flush_interval_s in (0.02, 0.1):
+                    compare_runs(name, url, flush_interval_s, pair_count)
         finally:
             server.terminate()
 

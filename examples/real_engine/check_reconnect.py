@@ -2,8 +2,8 @@
 
 Usage: python check_reconnect.py CACHE_DIRECTORY (run.sh fills that directory)
 
-It needs npm, and a Python with spotmesh's development dependencies. It also runs Codex through `spotmesh proxy`
-if `codex` is on PATH.
+It needs npm, and a Python with spotmesh's development dependencies. If `codex` is on PATH, it also runs
+Codex through `spotmesh proxy`.
 """
 
 import contextlib
@@ -117,9 +117,7 @@ def check_reconnect(service, directory, name, command, *, kills_engine=False):
     )
     is_recovered = resume_count >= 1 if kills_engine else (replay_count, resume_count) == (1, 0)
     is_passed = client.returncode == 0 and text == expected and is_recovered
-    print(
-        f"{'PASS' if is_passed else 'FAIL'} {name}: {len(text)} characters, {replay_count:g} replays, {resume_count:g} resumes"
-    )
+    print(f"{'PASS' if is_passed else 'FAIL'} {name}: {replay_count:g} replays, {resume_count:g} resumes")
     if text != expected:
         print(f"     expected {expected!r}\n     received {text!r}")
     return is_passed
