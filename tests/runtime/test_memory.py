@@ -37,9 +37,10 @@ async def test_cycle_in_the_oldest_generation_is_collected():
 
 THREAD_BURST_SCRIPT = """
 import ctypes, threading, psutil
+from spotmesh.config.security import MutualTlsConfig
 from spotmesh.store.etcd import EtcdStore
 
-EtcdStore([])
+EtcdStore([], MutualTlsConfig(*["/dev/null"] * 3))
 bytearray(8_000_000)  # Freeing it raises glibc's mmap threshold.
 barrier, resident_bytes = threading.Barrier(8), psutil.Process().memory_info().rss
 threads = [threading.Thread(target=lambda n: (b"x" * n, barrier.wait()), args=[4_000_000]) for _ in range(8)]

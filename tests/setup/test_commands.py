@@ -42,8 +42,9 @@ def edit_file(path, old_text, new_text):
 
 
 def test_init_writes_distinct_secrets_that_only_the_owner_can_read(config_file):
-    paths = list((config_file.parent / "secrets").iterdir())
-    assert len({path.read_text() for path in paths}) == 3
+    paths = [path for path in (config_file.parent / "secrets").rglob("*") if path.is_file()]
+    assert config_file.parent / "secrets/store-tls/ca.key" in paths
+    assert len({path.read_text() for path in paths}) == len(paths) >= 7
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
 
 

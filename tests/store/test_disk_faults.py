@@ -11,7 +11,6 @@ import pytest
 from aetcd import rpc
 
 from spotmesh.store.base import Delete, Put, StoreFullError, StoreUnavailableError, read_value
-from spotmesh.store.etcd_endpoint import Endpoint
 from spotmesh.store.member.node import MAX_QUOTA_SHARE
 from spotmesh.store.member.process import SNAPSHOT_ENTRY_COUNT
 from spotmesh.store.member.recovery import recover_store
@@ -118,7 +117,7 @@ async def test_full_store_resumes_while_the_member_that_raised_the_alarm_is_down
         leader = await cluster.wait_until_ready()
         await fill_store(cluster)
         # Any member can be the first to exceed the quota, so give the leader an alarm of its own.
-        endpoint = Endpoint(cluster.config.members[leader].client_address, None)
+        endpoint = cluster.open_endpoint(leader)
         member_id = (await cluster.get_status(leader))["member_id"]
         async with endpoint.channel:
             request = rpc.AlarmRequest(

@@ -94,9 +94,9 @@ async def test_watch_from_a_compacted_revision_is_interrupted(etcd_cluster, pref
     await store.close()
 
 
-async def test_unreachable_store_fails_with_its_addresses():
+async def test_unreachable_store_fails_with_its_addresses(etcd_cluster):
     address = reserve_address()
-    store = EtcdStore([address])
+    store = EtcdStore([address], etcd_cluster.tls)
     calls = [read_value(store, "key"), store.commit([], []), anext(store.watch_range("a", "b", 1))]
     for error in await asyncio.gather(*calls, return_exceptions=True):
         assert isinstance(error, StoreUnavailableError)

@@ -7,16 +7,17 @@ import os
 import random
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
 from pathlib import Path
 
 from spotmesh.config.store import EtcdConfig, EtcdMemberConfig
+from spotmesh.runtime.certificates import create_authority
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.store.etcd import EtcdStore
 
-_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 RESERVED_PORTS = range(47000, 65536)
 """A server that asks for port 0 with SO_REUSEADDR gets a lower one. It may release that and bind it again."""
 MAX_RESERVATION_COUNT = 400
@@ -70,6 +71,11 @@ class EtcdCluster:
         self.config = create_etcd_config(directory, member_count)
         self.names = list(self.config.members)
         self.processes = {}
+        self.tls = create_authority(self.directory / "tls").issue_node_certificate("node", ["127.0.0.1"])
+        self._opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.tls.ca_file)),
+        )
 
     def __enter__(self):
         try:
@@ -89,7 +95,7 @@ class EtcdCluster:
 
     def open_store(self, names=None, burst_bytes=0):
         addresses = [self.config.members[name].client_address for name in names or self.names]
-        return EtcdStore(addresses, burst_bytes=burst_bytes)
+        return EtcdStore(addresses, self.tls, burst_bytes)
 
     def start_member(self, name, *flags):
         member = self.config.members[name]
@@ -98,8 +104,10 @@ class EtcdCluster:
             self.config.executable,
             f"--name={name}",
             f"--data-dir={member.data_directory}",
-            f"--listen-client-urls=http://{member.client_address}",
-            f"--advertise-client-urls=http://{member.client_address}",
+            f"--listen-client-urls=https://{member.client_address}",
+            f"--advertise-client-urls=https://{member.client_address}",
+            f"--cert-file={self.tls.certificate_file}",
+            f"--key-file={self.tls.key_file}",
             f"--listen-peer-urls=http://{member.peer_address}",
             f"--initial-advertise-peer-urls=http://{member.peer_address}",
             f"--initial-cluster={peers}",
@@ -129,8 +137,8 @@ class EtcdCluster:
 
     def call_member(self, name, path, body, timeout_s=60):
         """Call etcd's JSON gateway."""
-        url = f"http://{self.config.members[name].client_address}/v3/{path}"
-        with _OPENER.open(url, json.dumps(body).encode(), timeout=timeout_s) as response:
+        url = f"https://{self.config.members[name].client_address}/v3/{path}"
+        with self._opener.open(url, json.dumps(body).encode(), timeout=timeout_s) as response:
             return json.load(response)
 
     def wait_for_leader(self):

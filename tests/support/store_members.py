@@ -24,10 +24,11 @@ from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.process import run_process
 from spotmesh.store.base import StoreUnavailableError
-from spotmesh.store.etcd_endpoint import Endpoint
+from spotmesh.store.etcd_endpoint import Endpoint, load_channel_credentials
 from spotmesh.store.factory import open_store
 from spotmesh.store.member.peers import Peers
 from spotmesh.store.member.supervisor import supervise_member
+from spotmesh.store.tls import get_store_security, get_store_tls
 from tests.support.etcd import create_etcd_config
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -60,15 +61,15 @@ def list_thread_states(group_ids):
 
 
 async def assert_all_members_hold(cluster, key, expected):
-    for name, member in cluster.config.members.items():
-        endpoint = Endpoint(member.client_address, None)
+    for name in cluster.names:
+        endpoint = cluster.open_endpoint(name)
         async with endpoint.channel:
             response = await endpoint.kv.Range(rpc.RangeRequest(key=key.encode()), timeout=30)
         assert [item.value for item in response.kvs] == [expected], name
 
 
 def open_peers(cluster, peers_class=Peers, **security_fields):
-    security = msgspec.structs.replace(cluster.security, **security_fields)
+    security = msgspec.structs.replace(get_store_security(cluster.security), **security_fields)
     return contextlib.aclosing(peers_class(cluster.config, load_credentials(security)))
 
 
@@ -100,6 +101,10 @@ class SupervisedCluster:
     async def __aexit__(self, *_):
         self.kill_members(*self.processes)
         await self.store.close()
+
+    def open_endpoint(self, name):
+        credentials = load_channel_credentials(get_store_tls(self.security))
+        return Endpoint(self.config.members[name].client_address, credentials)
 
     def get_member_config(self, name):
         return self.config

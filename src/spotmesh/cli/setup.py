@@ -50,13 +50,16 @@ def initialize_service(
         typer.Option(min=1, max=65536 - len(PORT_NAMES), help="The client port. The next 7 are used too."),
     ] = 8400,
 ) -> None:
-    """Write a one-machine configuration, its tokens and a first API key."""
+    """Write a one-machine configuration, its tokens, a first API key and the authority for etcd stores."""
+    from msgspec.structs import replace
+
     from spotmesh.cli.keys import generate_api_key
     from spotmesh.config.document import convert_document
     from spotmesh.config.service import ServiceConfig
     from spotmesh.config.validation import validate_service
     from spotmesh.config.yaml_parser import parse_yaml
     from spotmesh.runtime.certificates import create_file
+    from spotmesh.store.tls import get_store_tls
 
     template = string.Template((resources.files("spotmesh.cli") / "spotmesh.yaml.template").read_text())
     texts = {"name": name, "model": model, "engine_url": engine_url}
@@ -79,7 +82,9 @@ def initialize_service(
     for path, secret in secret_by_path.items():
         create_file(path, f"{secret}\n".encode(), is_secret=True)
     create_file(config_file, text.encode(), is_secret=False)
-    for path in (config_file, *secret_by_path):
+    token_file = str(directory / config.security.cluster_token_file)
+    store_tls = get_store_tls(replace(config.security, cluster_token_file=token_file))
+    for path in (config_file, *secret_by_path, Path(store_tls.ca_file).parent):
         typer.echo(f"wrote {path}")
 
 

@@ -38,13 +38,15 @@ def run_recovery(
         wait_for_seed,
     )
     from spotmesh.store.member.supervisor import find_store_config
+    from spotmesh.store.tls import get_store_security
 
     config = read_config(config_file)
     store_config = find_store_config(config, name)
     names = list(store_config.members)
 
     async def report_and_recover() -> None:
-        async with contextlib.aclosing(Peers(store_config, load_credentials(config.security))) as peers:
+        credentials = load_credentials(get_store_security(config.security))
+        async with contextlib.aclosing(Peers(store_config, credentials)) as peers:
             reports = await peers.collect_reports(names)
             typer.echo("\n".join(describe_reports(names, reports)))
             check_recovery_is_possible(names, reports)

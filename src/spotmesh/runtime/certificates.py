@@ -21,6 +21,7 @@ from spotmesh.runtime.credentials import STORE_ACCESS_NAME as STORE_ACCESS_NAME
 AUTHORITY_LIFETIME = timedelta(days=3650)
 CERTIFICATE_LIFETIME = timedelta(days=825)
 MAX_CLOCK_SKEW = timedelta(hours=1)
+PERMANENT_VALIDITY = (datetime(1970, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC))
 
 
 def create_file(path: Path, content: bytes, *, is_secret: bool) -> None:
@@ -44,12 +45,13 @@ def _parse_host(host: str) -> x509.GeneralName:
 
 
 def _create_builder(
-    common_name: str, key: ec.EllipticCurvePrivateKey, issuer: x509.Name | None
+    common_name: str, key: ec.EllipticCurvePrivateKey, issuer: x509.Name | None, is_permanent: bool
 ) -> x509.CertificateBuilder:
     """Return a builder for a leaf certificate, or for a self-signed authority if issuer is None."""
     is_authority = issuer is None
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name[:64])])
-    now = datetime.now(UTC)
+    now, lifetime = datetime.now(UTC), AUTHORITY_LIFETIME if is_authority else CERTIFICATE_LIFETIME
+    start_time, end_time = PERMANENT_VALIDITY if is_permanent else (now - MAX_CLOCK_SKEW, now + lifetime)
     usage = x509.KeyUsage(
         digital_signature=True,
         content_commitment=False,
@@ -67,8 +69,8 @@ def _create_builder(
         .issuer_name(subject if issuer is None else issuer)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - MAX_CLOCK_SKEW)
-        .not_valid_after(now + (AUTHORITY_LIFETIME if is_authority else CERTIFICATE_LIFETIME))
+        .not_valid_before(start_time)
+        .not_valid_after(end_time)
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
@@ -99,9 +101,11 @@ class CertificateAuthority:
     def ca_file(self) -> str:
         return str(self.directory / "ca.crt")
 
-    def issue_node_certificate(self, name: str, hosts: Iterable[str]) -> MutualTlsConfig:
+    def issue_node_certificate(
+        self, name: str, hosts: Iterable[str], *, is_permanent: bool = False
+    ) -> MutualTlsConfig:
         """For links, admin endpoints and etcd. hosts must include the addresses of the node's members."""
-        return self._issue_internal_certificate(name, [STORE_ACCESS_NAME, *hosts])
+        return self._issue_internal_certificate(name, [STORE_ACCESS_NAME, *hosts], is_permanent)
 
     def issue_replica_certificate(self, name: str) -> MutualTlsConfig:
         """For an agent's links to routers and controllers."""
@@ -111,19 +115,21 @@ class CertificateAuthority:
         """For a router's client port. No internal listener accepts it."""
         return self._issue_certificate(name, hosts, [ExtendedKeyUsageOID.SERVER_AUTH])
 
-    def _issue_internal_certificate(self, name: str, hosts: list[str]) -> MutualTlsConfig:
+    def _issue_internal_certificate(
+        self, name: str, hosts: list[str], is_permanent: bool = False
+    ) -> MutualTlsConfig:
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-        files = self._issue_certificate(name, [INTERNAL_SERVER_NAME, *hosts], usages)
+        files = self._issue_certificate(name, [INTERNAL_SERVER_NAME, *hosts], usages, is_permanent)
         return MutualTlsConfig(files.certificate_file, files.key_file, self.ca_file)
 
     def _issue_certificate(
-        self, name: str, hosts: Iterable[str], usages: list[x509.ObjectIdentifier]
+        self, name: str, hosts: Iterable[str], usages: list[x509.ObjectIdentifier], is_permanent: bool = False
     ) -> CertificateConfig:
         key = ec.generate_private_key(ec.SECP256R1())
         names = x509.SubjectAlternativeName([_parse_host(host) for host in dict.fromkeys(hosts)])
         issuer_key = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         certificate = (
-            _create_builder(name, key, self.certificate.subject)
+            _create_builder(name, key, self.certificate.subject, is_permanent)
             .add_extension(names, critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(issuer_key, critical=False)
@@ -132,9 +138,10 @@ class CertificateAuthority:
         return _write_key_pair(self.directory, name, certificate, key)
 
 
-def create_authority(directory: Path) -> CertificateAuthority:
+def create_authority(directory: Path, *, is_permanent: bool = False) -> CertificateAuthority:
     key = ec.generate_private_key(ec.SECP256R1())
-    certificate = _create_builder("spotmesh certificate authority", key, None).sign(key, hashes.SHA256())
+    builder = _create_builder("spotmesh certificate authority", key, None, is_permanent)
+    certificate = builder.sign(key, hashes.SHA256())
     _write_key_pair(directory, "ca", certificate, key)
     return CertificateAuthority(directory, certificate, key)
 

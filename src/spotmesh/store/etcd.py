@@ -83,9 +83,7 @@ async def _allow_status(call: Awaitable[Any], status: grpc.StatusCode) -> None:
 
 
 class EtcdStore:
-    def __init__(
-        self, addresses: Sequence[str], tls: MutualTlsConfig | None = None, burst_bytes: int = 0
-    ) -> None:
+    def __init__(self, addresses: Sequence[str], tls: MutualTlsConfig, burst_bytes: int = 0) -> None:
         # Each of gRPC's 16 threads would keep the memory of the largest message that it has handled.
         limit_malloc_arenas()
         self._burst_bytes = burst_bytes

@@ -23,6 +23,7 @@ GATE_ALARM_ID = int.from_bytes(b"spotmesh")
 """The member ID of the CORRUPT alarm with which a supervisor keeps clients out of an unreplicated store."""
 
 _CHANNEL_OPTIONS = (
+    ("grpc.ssl_target_name_override", INTERNAL_SERVER_NAME),
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
     ("grpc.use_local_subchannel_pool", 1),
@@ -39,9 +40,7 @@ _CHANNEL_OPTIONS = (
 )
 
 
-def load_channel_credentials(tls: MutualTlsConfig | None) -> grpc.ChannelCredentials | None:
-    if tls is None:
-        return None
+def load_channel_credentials(tls: MutualTlsConfig) -> grpc.ChannelCredentials:
     try:
         paths = (tls.ca_file, tls.key_file, tls.certificate_file)
         return grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in paths))
@@ -52,14 +51,9 @@ def load_channel_credentials(tls: MutualTlsConfig | None) -> grpc.ChannelCredent
 class Endpoint:
     """Must be created on the event loop that uses it."""
 
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+    def __init__(self, address: str, credentials: grpc.ChannelCredentials) -> None:
         self.address = address
-        target = f"dns:///{address}"
-        if credentials is None:
-            self.channel = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
-        else:
-            options = (*_CHANNEL_OPTIONS, ("grpc.ssl_target_name_override", INTERNAL_SERVER_NAME))
-            self.channel = grpc.aio.secure_channel(target, credentials, options)
+        self.channel = grpc.aio.secure_channel(f"dns:///{address}", credentials, _CHANNEL_OPTIONS)
         self.kv = rpc.KVStub(self.channel)
         self.watch = rpc.WatchStub(self.channel)
         self.lease = rpc.LeaseStub(self.channel)

@@ -4,6 +4,7 @@ from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import SqliteConfig, StoreConfig
 from spotmesh.store.base import Store
 from spotmesh.store.sqlite import SqliteStore
+from spotmesh.store.tls import get_store_tls
 
 
 def open_store(store_config: StoreConfig, security: SecurityConfig, burst_bytes: int = 0) -> Store:
@@ -17,6 +18,5 @@ def open_store(store_config: StoreConfig, security: SecurityConfig, burst_bytes:
     # grpc starts threads and is slow to import, so SQLite deployments do not load it.
     from spotmesh.store.etcd import EtcdStore
 
-    return EtcdStore(
-        [member.client_address for member in store_config.members.values()], security.tls, burst_bytes
-    )
+    addresses = [member.client_address for member in store_config.members.values()]
+    return EtcdStore(addresses, get_store_tls(security), burst_bytes)

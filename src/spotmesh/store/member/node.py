@@ -60,15 +60,13 @@ def _get_hash_revision(response: Any) -> int:
 class Node:
     """Calls to etcd raise StoreUnavailableError."""
 
-    def __init__(
-        self, config: EtcdConfig, name: str, tls: MutualTlsConfig | None, disk: DataDirectory
-    ) -> None:
+    def __init__(self, config: EtcdConfig, name: str, tls: MutualTlsConfig, disk: DataDirectory) -> None:
         self._config = config
         self._name = name
         self._disk = disk
         self._command = build_command(config, name, tls)
         self._etcd_series = read_etcd_series(self._command[0])
-        self._peer_urls = {key: get_url(member.peer_address, tls) for key, member in config.members.items()}
+        self._peer_urls = {key: get_url(member.peer_address) for key, member in config.members.items()}
         self._credentials = load_channel_credentials(tls)
         self._process: EtcdProcess | None = None
         self._member_id = 0

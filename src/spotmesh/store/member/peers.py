@@ -1,4 +1,4 @@
-"""HTTP calls between supervisors, authenticated by the cluster token and, if configured, mutual TLS."""
+"""HTTP calls between supervisors, authenticated by the cluster token and mutual TLS."""
 
 import asyncio
 import contextlib
@@ -15,7 +15,6 @@ from spotmesh.config.base import split_address
 from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.credentials import Credentials
-from spotmesh.runtime.link import require_tls_outside_loopback
 from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.member.messages import LogEntry, LogPosition, Proposal, Report
@@ -40,8 +39,6 @@ def _get_authorization(credentials: Credentials) -> str:
 class Peers:
     def __init__(self, config: EtcdConfig, credentials: Credentials) -> None:
         self._addresses = {name: member.supervisor_address for name, member in config.members.items()}
-        for address in self._addresses.values():
-            require_tls_outside_loopback(address, credentials)
         self._context = credentials.client_context
         self._session = aiohttp.ClientSession(
             headers={"Authorization": _get_authorization(credentials)},
@@ -81,14 +78,14 @@ class Peers:
         self, name: str, call_name: str, body: object, reply_type: type[T], timeout_s: float = CALL_TIMEOUT_S
     ) -> T | None:
         # The path names the receiver, so a wrong address cannot make one member report for two.
-        url = f"{'https' if self._context else 'http'}://{self._addresses[name]}/{name}/{call_name}"
+        url = f"https://{self._addresses[name]}/{name}/{call_name}"
         try:
             async with self._session.post(
                 url,
                 data=msgspec.json.encode(body),
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
                 ssl=self._context or True,
-                server_hostname=STORE_ACCESS_NAME if self._context else None,
+                server_hostname=STORE_ACCESS_NAME,
             ) as response:
                 return msgspec.json.decode(await response.read(), type=reply_type)
         except (aiohttp.ClientResponseError, aiohttp.ClientSSLError, msgspec.DecodeError) as error:
@@ -112,9 +109,7 @@ async def serve_peers(
             raise web.HTTPUnauthorized(reason="Wrong cluster token")
         # Replicas hold the cluster token too, but their certificates lack this name.
         certificate = request.get_extra_info("peercert") or {}
-        if credentials.server_context and ("DNS", STORE_ACCESS_NAME) not in certificate.get(
-            "subjectAltName", ()
-        ):
+        if ("DNS", STORE_ACCESS_NAME) not in certificate.get("subjectAltName", ()):
             raise web.HTTPForbidden(reason=f"The client certificate lacks the name {STORE_ACCESS_NAME}")
         call_name = request.match_info["call_name"]
         if call_name not in handlers:

@@ -34,8 +34,8 @@ FREELIST_FLAG_BY_SERIES = {
 """The supported series. The supervisor edits etcd's write-ahead log, so it does not run an untested one."""
 
 
-def get_url(address: str, tls: MutualTlsConfig | None) -> str:
-    return f"{'https' if tls else 'http'}://{address}"
+def get_url(address: str) -> str:
+    return f"https://{address}"
 
 
 def _resolve_listen_address(address: str) -> str:
@@ -63,7 +63,7 @@ def read_etcd_series(executable: str) -> str:
     return series
 
 
-def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig | None) -> list[str]:
+def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig) -> list[str]:
     executable = shutil.which(config.executable)
     if executable is None:
         raise ConfigError(f"the etcd executable {config.executable!r} was not found; install etcd 3.5")
@@ -72,10 +72,10 @@ def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig | None) ->
     peer_listen_address = _resolve_listen_address(member.peer_listen_address or member.peer_address)
     flags: dict[str, object] = {
         "name": name,
-        "listen-client-urls": get_url(client_listen_address, tls),
-        "advertise-client-urls": get_url(member.client_address, tls),
-        "listen-peer-urls": get_url(peer_listen_address, tls),
-        "initial-advertise-peer-urls": get_url(member.peer_address, tls),
+        "listen-client-urls": get_url(client_listen_address),
+        "advertise-client-urls": get_url(member.client_address),
+        "listen-peer-urls": get_url(peer_listen_address),
+        "initial-advertise-peer-urls": get_url(member.peer_address),
         # Without the prepared log, etcd then fails instead of creating a cluster.
         "initial-cluster-state": "existing",
         "pre-vote": "true",
@@ -99,16 +99,16 @@ def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig | None) ->
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",
-    }
-    if tls:
-        for prefix in ("", "peer-"):
-            flags[f"{prefix}cert-file"] = tls.certificate_file
-            flags[f"{prefix}key-file"] = tls.key_file
-            flags[f"{prefix}trusted-ca-file"] = tls.ca_file
-            flags[f"{prefix}client-cert-auth"] = "true"
-        flags["client-cert-allowed-hostname"] = flags["peer-cert-allowed-hostname"] = STORE_ACCESS_NAME
+        "client-cert-allowed-hostname": STORE_ACCESS_NAME,
+        "peer-cert-allowed-hostname": STORE_ACCESS_NAME,
         # Behind NAT a peer's source address is not in its certificate; STORE_ACCESS_NAME identifies it.
-        flags["experimental-peer-skip-client-san-verification"] = "true"
+        "experimental-peer-skip-client-san-verification": "true",
+    }
+    for prefix in ("", "peer-"):
+        flags[f"{prefix}cert-file"] = tls.certificate_file
+        flags[f"{prefix}key-file"] = tls.key_file
+        flags[f"{prefix}trusted-ca-file"] = tls.ca_file
+        flags[f"{prefix}client-cert-auth"] = "true"
     return [executable, *(f"--{flag}={value}" for flag, value in flags.items())]
 
 

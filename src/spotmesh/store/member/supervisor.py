@@ -12,7 +12,7 @@ from aiohttp import web
 from prometheus_client import Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
-from spotmesh.config.base import ConfigError, is_loopback
+from spotmesh.config.base import ConfigError, is_loopback, split_address
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import EtcdConfig
@@ -24,6 +24,7 @@ from spotmesh.store.member.disk import DataDirectory
 from spotmesh.store.member.lifecycle import Lifecycle
 from spotmesh.store.member.node import Node
 from spotmesh.store.member.peers import Handlers, Peers, serve_peers
+from spotmesh.store.tls import get_store_tls
 
 LOCK_TIMEOUT_S = 10.0
 """A killed etcd holds the data directory's lock until the kernel has released its memory."""
@@ -42,9 +43,15 @@ async def serve_store_member(config: ServiceConfig, name: str) -> None:
 
 async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: str) -> None:
     member = config.members[name]
-    credentials = load_credentials(security)
-    require_tls_outside_loopback(member.client_listen_address or member.client_address, credentials)
-    require_tls_outside_loopback(member.peer_listen_address or member.peer_address, credentials)
+    # The local authority is only for one host.
+    for address in (
+        member.client_listen_address or member.client_address,
+        member.peer_listen_address or member.peer_address,
+        *(item.supervisor_address for item in config.members.values()),
+    ):
+        require_tls_outside_loopback(address, load_credentials(security))
+    tls = get_store_tls(security, split_address(member.peer_address)[0])
+    credentials = load_credentials(msgspec.structs.replace(security, tls=tls))
     if os.path.exists(Path(member.data_directory, "member")):
         raise ConfigError(
             f"data_directory {member.data_directory} holds member/, which `etcdctl snapshot restore` or "
@@ -59,7 +66,7 @@ async def supervise_member(config: EtcdConfig, security: SecurityConfig, name: s
         birth_time_ns = read_birth_time_ns(member.data_directory)
         peers = await stack.enter_async_context(contextlib.aclosing(Peers(config, credentials)))
         addresses = {key: item.supervisor_address for key, item in config.members.items()}
-        lifecycle = Lifecycle(name, addresses, Node(config, name, security.tls, disk), peers)
+        lifecycle = Lifecycle(name, addresses, Node(config, name, tls, disk), peers)
         handlers: Handlers = {
             "report": lifecycle.handle_report,
             "promise": lifecycle.handle_promise,
