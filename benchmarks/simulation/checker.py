@@ -21,11 +21,17 @@ GENERATOR_COUNT = 100
 MACHINE_COUNT = 600
 RECLAIM_PERIOD = 5
 """One machine in this many is reclaimed."""
+ENGINE_EVENTS = {
+    engine_log.EngineEvent.START: 0.01,
+    engine_log.EngineEvent.FIRST_TOKEN: 0.2,
+    engine_log.EngineEvent.FINISH: 1.2,
+}
+"""Each request's, with the time since it was due."""
 
 
 def write_run(path, request_count):
     run = RecordedRun(path)
-    run.scenario = create_scenario(duration_s=DURATION_S)
+    run.scenario = create_scenario(duration_s=DURATION_S, requests_per_s=[[0, request_count / DURATION_S]])
     run.metadata = replace(run.metadata, generator_hosts=["local"] * GENERATOR_COUNT)
     machine_ids = [f"{list(REGIONS)[index % 3]}-{index + 2}" for index in range(MACHINE_COUNT)]
     for index, machine_id in enumerate(machine_ids):
@@ -45,12 +51,12 @@ def write_run(path, request_count):
         attempts.tofile(run.directory.get_history_file(index))
         progress = history.TrafficProgress(request_count=count, attempt_count=count, is_finished=True)
         write_json(run.directory.get_progress_file(index), progress)
-        starts = np.zeros(count, engine_log.RECORD_FIELDS)
-        starts["kind"], starts["request_key"] = engine_log.EngineEvent.START, attempts["request_key"]
-        starts["time"] = START_TIME + attempts["due_s"] + 0.01
+        records = np.zeros((count, len(ENGINE_EVENTS)), engine_log.RECORD_FIELDS)
+        records["kind"], records["request_key"] = list(ENGINE_EVENTS), attempts["request_key"][:, None]
+        records["time"] = START_TIME + attempts["due_s"][:, None] + list(ENGINE_EVENTS.values())
         for offset, machine_id in enumerate(machine_ids):
             with run.directory.get_engine_file(machine_id, 1).open("ab") as file:
-                file.write(starts[offset::MACHINE_COUNT].tobytes())
+                file.write(records[offset::MACHINE_COUNT].tobytes())
 
 
 def main():

@@ -21,6 +21,7 @@ _TIME_FIELDS = (
     "slow_flush_s",
     "flush_interval_s",
 )
+_FILTER_SHIFT = 38
 _RECORD_FIELDS = [*RECORD_FIELDS, ("machine_index", "i4")]
 
 
@@ -33,7 +34,7 @@ def find_engine_times(
     slowdown_s of the last. machine_index (or -1) and resume_s are of the last start before until_s,
     and slow_flush_s and flush_interval_s of the last SLOW_FLUSH before it.
     """
-    records = _read_records(run, machines, np.unique(attempts.request_key))
+    records = _read_records(run, machines, attempts.request_key)
     indexes, record_indexes = join_keys(np.ascontiguousarray(records.request_key), attempts.request_key)
     records = records.take(record_indexes)
     sent_s, end_s = attempts.due_s + attempts.send_s, attempts.due_s + attempts.end_s
@@ -64,13 +65,15 @@ def find_engine_times(
 
 
 def _read_records(run: Run, machines: list[Machine], request_keys: NDArray[np.uint64]) -> RecordArray:
-    """Return the records of request_keys, sorted by key and time."""
+    """Return the records of request_keys and a few others, sorted by key and time."""
     machine_indexes = {machine.machine_id: index for index, machine in enumerate(machines)}
     parts = [np.zeros(0, _RECORD_FIELDS)]
+    # A table of the keys' first bits is far faster than a search. The caller's join drops its false matches.
+    is_candidate = np.zeros(1 << 64 - _FILTER_SHIFT, bool)
+    is_candidate[request_keys >> _FILTER_SHIFT] = True
     # The first pass has already noted the logs' problems.
     for log in read_engine_logs(replace(run, problems=[]), machines) if len(request_keys) else ():
-        positions = np.searchsorted(request_keys[:-1], log.records.request_key)
-        rows = log.records[request_keys[positions] == log.records.request_key]
+        rows = log.records.compress(is_candidate[log.records.request_key >> _FILTER_SHIFT])
         part = np.zeros(len(rows), _RECORD_FIELDS)
         part[[name for name, _ in RECORD_FIELDS]] = rows
         part["machine_index"] = machine_indexes[log.machine.machine_id]

@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 from numpy.typing import NDArray
 
-from spotmesh.sim.check.exposure import Exposure, Mask, list_faulted_routers
+from spotmesh.sim.check.exposure import Exposure, Mask, join_keys, list_faulted_routers
 from spotmesh.sim.check.fleet import EngineLog
 from spotmesh.sim.check.histories import History
 from spotmesh.sim.check.report import LostRouter, ReportFields, compute_ratio
@@ -107,8 +107,8 @@ class FaultScores:
     def _find_unavoidable_calls(self, history: History) -> Mask:
         """Return the requests whose call could neither end before the death nor start again in time."""
         scenario, calls = self._run.scenario, np.concatenate(self._calls)
-        calls = calls[np.isin(calls["request_key"], history.request_keys)]
-        indexes = np.searchsorted(history.request_keys, calls["request_key"])
+        call_indexes, indexes = join_keys(history.request_keys, calls["request_key"])
+        calls = calls.take(call_indexes)
         requests = history.attempts.take(history.first_indexes[indexes])
         call_s = (requests.output_tokens - requests.output_tokens // 2 - 1) / scenario.replica.tokens_per_s
         deadline_s = requests.due_s + compute_end_deadline_s(requests.output_tokens, scenario)

@@ -209,8 +209,9 @@ class RequestScores:
         offered_replicas, refusals_with_room = capacity.offered_replicas, capacity.refusals_with_room
         windows, scored_count, bad_count = [], 0, 0
         for index, rows in enumerate(np.split(np.argsort(indexes, kind="stable"), bounds[:-1])):
-            figures = _summarize_group(scores[rows])
-            scored_causes = self._select_scored(scores[rows])["cause"]
+            window_scores = scores.take(rows)
+            figures = _summarize_group(window_scores)
+            scored_causes = self._select_scored(window_scores)["cause"]
             scored_count += len(scored_causes)
             bad_count += int(np.count_nonzero(scored_causes != _GOOD))
             seconds = slice(index * self._window_s, (index + 1) * self._window_s)
