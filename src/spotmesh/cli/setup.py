@@ -137,6 +137,9 @@ def validate_config(
         int | None,
         typer.Option(min=0, max=10**8, help="Concurrent streams to plan for. Default: initial_replicas."),
     ] = None,
+    checks_clouds: Annotated[
+        bool, typer.Option("--cloud", help="Also check each cloud's credentials, permissions and quota.")
+    ] = False,
 ) -> None:
     """Check the configuration and its secrets, and print the policy's priced plan. Launches nothing."""
     from spotmesh.cli.preflight import check_service, print_priced_plan
@@ -145,6 +148,10 @@ def validate_config(
     check_service(config)
     typer.echo(f"{config_file} is valid.\n")
     print_priced_plan(config, streams)
+    if checks_clouds:
+        from spotmesh.cli.cloud_checks import check_clouds
+
+        check_clouds(config)
 
 
 def print_metrics_token(config_file: ConfigOption) -> None:
