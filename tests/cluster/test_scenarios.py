@@ -36,6 +36,18 @@ def test_overload_is_refused_without_extra_work(tmp_path):
     assert report["work_amplification"] <= 1.03
 
 
+def test_mixed_machine_types_serve_through_a_wave_and_a_scheduled_step(tmp_path):
+    run_short_scenario("machine-types", tmp_path, "sqlite")
+    events = [
+        json.loads(line)
+        for path in tmp_path.glob("markets/*.jsonl")
+        for line in path.read_text().splitlines()
+    ]
+    launches = [event for event in events if event["event"] == "launch"]
+    assert {event["machine_type"] for event in launches} == {"", "large", "slow"}
+    assert sum(bool(event["reservation_id"]) for event in launches) == 2
+
+
 def test_controller_faults_leak_no_machine(tmp_path):
     run_short_scenario("controller-faults", tmp_path)
     assert len(read_json_lines(tmp_path / "faults.jsonl")) == 6

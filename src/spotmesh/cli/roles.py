@@ -83,6 +83,7 @@ async def serve_replica(config: "ServiceConfig", region: str) -> None:
 
     provider_module = load_provider_module(config.regions[region].provider)
     machine = await provider_module.discover_local_machine(config, region)
+    config = config.select_machine_type(machine.identity.offering.machine_type)
     engine = HttpEngine(config.engine, config.model, machine.identity.revision, config.limits.max_tokens)
     await serve_agent(config, machine, engine)
 

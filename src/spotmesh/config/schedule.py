@@ -38,7 +38,8 @@ class ScheduleConfig(Section, frozen=True, kw_only=True):
         from cronsim import CronSim, CronSimError  # Most processes have no cron expression to load it for.
 
         try:
-            start_time = next(CronSim(self.cron or "", datetime.fromtimestamp(time, time_zone)), None)
+            start_times = CronSim(self.cron or "", datetime.fromtimestamp(time, time_zone))
         except CronSimError as error:
             raise ValueError(f"cron {self.cron!r} is invalid: {error}") from None
-        return start_time.timestamp() if start_time else None
+        # In the hour that daylight saving repeats, the next match on the wall clock may be in the past.
+        return next((item.timestamp() for item in start_times if item.timestamp() > time), None)

@@ -106,6 +106,12 @@ class Plan(msgspec.Struct, frozen=True):
     """The fleet is sized for the larger of this and needed_replicas."""
     unaffordable_replicas: float = 0.0
     """The capacity, in the unit of needed_replicas, that max_hourly_cost withholds from the target."""
+    mean_units: float = 1.0
+    """The capacity of the fleet's mean machine, in the unit of needed_replicas."""
+
+    @property
+    def needed_machines(self) -> float:
+        return self.needed_replicas / self.mean_units
 
 
 class Policy(Protocol):

@@ -6,12 +6,6 @@ from spotmesh.policy.topology import Topology
 class Counts:
     """`base` covers the pools of Topology.is_base: spot, reserved, and on-demand that undercuts spot."""
 
-    __slots__ = (
-        *("_topology", "base_by_region", "base_cost", "base_units", "by_pool", "by_region", "cost"),
-        *("reserved_units", "spot_units", "spot_units_by_region", "total", "units", "units_by_pool"),
-        "units_by_region",
-    )
-
     def __init__(self, topology: Topology, by_pool: list[int]) -> None:
         self._topology = topology
         region_count = len(topology.regions)
@@ -20,6 +14,8 @@ class Counts:
         self.by_region = [0] * region_count
         self.base_by_region = [0] * region_count
         self.units = self.base_units = self.spot_units = self.reserved_units = 0.0
+        self.firm_units = 0.0
+        """Base capacity that is never reclaimed."""
         self.units_by_pool = [0.0] * len(by_pool)
         self.units_by_region = [0.0] * region_count
         self.spot_units_by_region = [0.0] * region_count
@@ -55,6 +51,7 @@ class Counts:
             self.base_by_region[region] += count
             self.base_units += units
             self.base_cost += cost
+            self.firm_units += units * (pool >= topology.spot_pool_count)
         if pool < topology.spot_pool_count:
             self.spot_units += units
             self.spot_units_by_region[region] += units

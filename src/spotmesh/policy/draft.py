@@ -48,6 +48,7 @@ class FleetDraft:
         """Pools that may sell, but that the policy has closed."""
         self.budget = math.inf
         """Limits `held.cost` in the launches that follow."""
+        self._probe_cost = 0.0
         self._free_reserved_counts = dict(topology.reserved_counts)
         self._group_replicas(snapshot.replicas)
 
@@ -93,6 +94,7 @@ class FleetDraft:
                 self.starting_replicas.append((pool, replica))
             elif pool in self._refusing_pools:
                 probed_pools.add(pool)
+                self._probe_cost += self.topology.prices[pool]
             elif pool not in self._closed_pools and self.now - replica.created_at < LAUNCH_TIMEOUT_S:
                 self.starting_replicas.append((pool, replica))
                 self.has_unanswered_launches = True
@@ -120,12 +122,13 @@ class FleetDraft:
 
     def is_affordable(self, pool: int) -> bool:
         held, price = self.held, self.topology.prices[pool]
-        if held.cost + price <= self.budget or not price:
+        cost = held.cost + self._probe_cost
+        if cost + price <= self.budget or not price:
             return True
         return (
             self.topology.is_base[pool]
-            and held.base_cost + price <= self.budget
-            and held.cost <= (1 + BUDGET_SURGE_SHARE) * self.budget
+            and held.base_cost + self._probe_cost + price <= self.budget
+            and cost <= (1 + BUDGET_SURGE_SHARE) * self.budget
         )
 
     def is_refusing(self, pool: int) -> bool:
@@ -141,6 +144,7 @@ class FleetDraft:
                 self._closed_pools.add(pool)
         if pool in self._refusing_pools:
             self._closed_pools.add(pool)
+            self._probe_cost += self.topology.prices[pool]
             return False
         self.held.add_replicas(pool, 1)
         self.has_unanswered_launches = True

@@ -152,6 +152,7 @@ class Planner(abc.ABC):
             min(target_count, self._config.max_replicas),
             scheduled_replicas,
             full_size.target - size.target,
+            draft.held.mean_units,
         )
 
     def export_state(self) -> bytes:
@@ -357,7 +358,8 @@ class Planner(abc.ABC):
             region = self._topology.region_by_pool[pool]
             allowed_shortfalls = cordon_shortfalls if replica.offering.region in cordoned_regions else None
             if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_shortfalls):
-                reason = f"replaced: the other ready replicas meet the target of {size.target}"
+                cause = f" at {replica.capacity:.0%} of its rated speed" if replica.capacity < 1 else ""
+                reason = f"replaced{cause}: the other ready replicas meet the target of {size.target}"
                 draft.retirements.append(Retire(replica.slot_id, reason))
                 surplus -= replica.capacity * units[pool]
                 draft.ready.add_replicas(pool, -1)

@@ -78,8 +78,6 @@ class RiskPolicy(Planner):
         topology = self._topology
         prices = list(map(topology.get_unit_price, range(len(topology.prices))))
         mean_spot_price = statistics.fmean(prices[: topology.spot_pool_count])
-        for pool in topology.on_demand_pools:
-            topology.is_base[pool] = prices[pool] < mean_spot_price
         selling_prices = [
             prices[pool]
             for pool in topology.on_demand_pools
@@ -89,12 +87,12 @@ class RiskPolicy(Planner):
         self._fallback_price = min(
             selling_prices, default=max(prices[pool] for pool in topology.on_demand_pools)
         )
-        self._base_pools, self._fallback_pools = [], []
-        for pool, price in enumerate(prices):
-            is_first_choice = (
-                price < self._fallback_price if topology.is_spot(pool) else topology.is_base[pool]
-            )
-            (self._base_pools if is_first_choice else self._fallback_pools).append(pool)
+        topology.is_base = [
+            price < (self._fallback_price if topology.is_spot(pool) else mean_spot_price)
+            for pool, price in enumerate(prices)
+        ]
+        self._base_pools = [pool for pool, is_base in enumerate(topology.is_base) if is_base]
+        self._fallback_pools = [pool for pool, is_base in enumerate(topology.is_base) if not is_base]
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:
         held = draft.held
@@ -173,7 +171,7 @@ class RiskPolicy(Planner):
             if topology.is_spot(pool) and topology.get_unit_price(pool) <= max_price
         ]
         canary_units = sum(topology.units[pool] for pool in pools)
-        if needed - (held.base_units - held.spot_units) < CANARY_MIN_DEMAND_PER_POOL * canary_units:
+        if needed - held.firm_units < CANARY_MIN_DEMAND_PER_POOL * canary_units:
             pools = []
         self._canary_pools = set(pools)
         for pool in pools:
@@ -209,9 +207,8 @@ class RiskPolicy(Planner):
                 return
         self._sized_units = units
         self._sizer.price_ratio = self._fallback_price / self._get_mean_spot_price(units)
-        firm_units = held.base_units - held.spot_units
         self._sizer.update_headroom(
-            draft.now, self._exposure, self._storm, units, firm_units, forecast, self._overflow
+            draft.now, self._exposure, self._storm, units, held.firm_units, forecast, self._overflow
         )
 
     def _update_tolerated_size(self, now: float, size: float, deviation: float) -> None:
@@ -285,7 +282,7 @@ class RiskPolicy(Planner):
 
     def _release_fallback(self, draft: FleetDraft, size: FleetSize) -> None:
         held, ready = draft.held, draft.ready
-        pools = {pool for pool in self._topology.on_demand_pools if not self._topology.is_base[pool]}
+        pools = self._fallback_pools
         minimum = size.minimum
         if held.base_units < minimum:
             minimum += self._tolerated_size - size.target

@@ -60,7 +60,7 @@ class HeadroomSizer:
         forecast: Forecast,
         overflow: Overflow | None,
     ) -> None:
-        """`units` is the capacity in each spot pool. `firm_units` is the other base capacity."""
+        """`units` is the capacity in each spot pool. `firm_units` is as in Counts."""
         policy, spot_units = self._config.policy, sum(units)
         self._fleet_size = max(spot_units, forecast.replicas - firm_units, 1.0)
         if policy.extra_replicas is not None or forecast.replicas <= 0:

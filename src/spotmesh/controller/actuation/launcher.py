@@ -13,6 +13,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+import msgspec
+
 from spotmesh.controller.actuation.call_pacer import CallPacer
 from spotmesh.controller.health.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
@@ -21,7 +23,8 @@ from spotmesh.controller.state.decisions import DecisionLog
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.backoff import OfferingBackoff
 from spotmesh.policy.base import Launch, MarketEvent
-from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
+from spotmesh.policy.topology import list_offerings
+from spotmesh.protocol.slots import Offering, SlotRecord
 from spotmesh.providers.base import (
     InsufficientCapacityError,
     LaunchNotFoundError,
@@ -95,6 +98,7 @@ class Launcher:
         self._failures: dict[Offering, _Failure] = {}
         self._success_times: dict[Offering, float] = {}
         self._observer = observer
+        self._offerings = list_offerings(observer.config)
         self._table = table
         self._decisions = decisions
         self._events = events
@@ -368,15 +372,9 @@ class Launcher:
     def _has_other_market(self, region: str) -> bool:
         """Whether a usable region other than `region` has an offering whose last launch was not refused."""
         observer = self._observer
-        return any(
-            Offering(name, zone, capacity_type) not in self.refusal_times
-            for name, market in observer.markets.items()
-            if name != region
-            and market.is_reachable
-            and name not in observer.mirror.settings.cordoned_regions
-            for zone in observer.config.regions[name].zones
-            for capacity_type in CAPACITY_TYPES
-        )
+        regions = {name for name, market in observer.markets.items() if market.is_reachable}
+        regions -= {region, *observer.mirror.settings.cordoned_regions}
+        return any(item.region in regions and item not in self.refusal_times for item in self._offerings)
 
     def _was_refused_since(self, offering: Offering, time: float) -> bool:
         return self.refusal_times.get(offering, -math.inf) >= time
@@ -400,17 +398,18 @@ class Launcher:
 
     def _list_affected_offerings(self, offering: Offering, failure: _Failure) -> list[Offering]:
         """Return `offering`, which may be unconfigured, and those that probably share its failure."""
-        region, zones = offering.region, self._observer.config.regions[offering.region].zones
+        siblings = [item for item in self._offerings if item.region == offering.region]
         if isinstance(failure.error, ThrottledError):
-            return [offering, *(Offering(region, zone, item) for zone in zones for item in CAPACITY_TYPES)]
+            return [offering, *siblings]
         if not isinstance(failure.error, QuotaExceededError | RequestDeniedError | UnknownOutcomeError):
             return [offering]
         # A zone's own answer, received since the failure began or still pending, overrides the inference.
         pending_offerings = {pending.record.offering for pending in self._pending.values()}
         return [offering] + [
             sibling
-            for sibling in (Offering(region, zone, offering.capacity_type) for zone in zones)
-            if sibling not in pending_offerings
+            for sibling in siblings
+            if msgspec.structs.replace(sibling, zone=offering.zone) == offering
+            and sibling not in pending_offerings
             and self._success_times.get(sibling, -math.inf) < failure.started_at
         ]
 

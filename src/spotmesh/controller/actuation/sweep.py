@@ -84,7 +84,9 @@ class Sweeper:
                 return
             launched_at = agent.reported_at
             if report.state != "loading":
-                launched_at -= self._observer.config.replica.load_time_s
+                launched_at -= self._observer.config.get_replica_config(
+                    report.identity.offering.machine_type
+                ).load_time_s
             record = self._track_machine(report.identity, report.state, launched_at)
         if record is None or record.state not in ("loading", "ready"):
             return
@@ -111,7 +113,8 @@ class Sweeper:
         if self._observer.closed_slots.has_machine(identity.slot_id, identity.machine_id):
             return
         # An old machine whose agent is silent may be serving, so it must not fall under the load timeout.
-        is_old = now - machine.launched_at > self._observer.config.replica.load_time_s
+        load_time_s = self._observer.config.get_replica_config(identity.offering.machine_type).load_time_s
+        is_old = now - machine.launched_at > load_time_s
         state: SlotState = "ready" if is_old and not machine.is_provisioning else "loading"
         record = self._track_machine(
             identity, "terminating" if machine.is_stopped else state, machine.launched_at
@@ -124,7 +127,7 @@ class Sweeper:
             self._launcher.complete_provisioning(record)
         elif has_never_loaded(record) and self._observer.registry.get_agent(record) is None:
             self._launcher.provisioning_since.setdefault(record.slot_id, record.created_at)
-            timeout_s = max(self._observer.config.replica.load_time_s, MIN_PROVISIONING_TIMEOUT_S)
+            timeout_s = max(load_time_s, MIN_PROVISIONING_TIMEOUT_S)
             if now - max(record.state_changed_at, self._observer.started_at) > timeout_s:
                 message = f"no machine was provisioned within {timeout_s:.0f} s; see replica.load_time_s"
                 self._terminate_stopped_machine(record, replace(machine, refusal=LaunchRefusedError(message)))

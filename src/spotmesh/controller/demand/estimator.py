@@ -123,12 +123,12 @@ def _are_clients_blocked(reports: Sequence[DemandReport]) -> bool:
 
 
 def compute_stream_slowdown(loads: Sequence[tuple[int, float]], rated_streams: float) -> float:
-    """Return how many times longer streams last than at rated speed.
+    """Return how many times longer streams last than at the default type's rated speed.
 
-    `loads` has (stream_count, capacity) for each ready replica, with capacity as in `Replica`.
+    `loads` has (stream_count, speed) for each ready replica, with speed relative to that rated speed.
     """
     open_count = sum(stream_count for stream_count, _ in loads)
-    rated_speed_count = sum(stream_count * capacity for stream_count, capacity in loads)
+    rated_speed_count = sum(stream_count * speed for stream_count, speed in loads)
     if not rated_speed_count:
         return 1.0
     # The mean, and not each replica's own utilization: uneven load must not lower the demand.
@@ -297,7 +297,7 @@ class DemandEstimator:
     def _sample_duration(self, totals: _Totals, stream_slowdown: float) -> None:
         self._admitted_rates.appendleft(totals.admitted)
         if totals.admitted > 0:
-            self._latest_duration_s = totals.open_streams / totals.admitted / max(stream_slowdown, 1.0)
+            self._latest_duration_s = totals.open_streams / totals.admitted / stream_slowdown
             steady_count = min(math.ceil(STEADY_DURATION_COUNT * self._latest_duration_s), HISTORY_LENGTH)
             rates = list(itertools.islice(self._admitted_rates, steady_count))
             if len(rates) == steady_count and all(0.5 <= rate / totals.admitted <= 2 for rate in rates):
@@ -309,7 +309,7 @@ class DemandEstimator:
                 len(self._durations_s) >= MIN_DURATION_SAMPLES
                 or now - self._first_traffic_at >= MAX_WARM_UP_S
             )
-        return now - self._first_report_at >= max(MIN_IDLE_DURATION_S, 2 * self._config.replica.load_time_s)
+        return now - self._first_report_at >= max(MIN_IDLE_DURATION_S, 2 * self._config.max_load_time_s)
 
     def _account_for_silent_routers(
         self, live_demand: Demand, live: list[_RouterWindow], silent: list[_RouterWindow]

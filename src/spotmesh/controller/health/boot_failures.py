@@ -10,12 +10,13 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
 
-import msgspec
+from msgspec.structs import replace
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.controller.health.verification import PROVING_DURATION_S
 from spotmesh.controller.state.decisions import DecisionLog
 from spotmesh.controller.state.keys import FailureStreak
+from spotmesh.policy.topology import describe_pool
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
 
 MIN_DELAY_S = 30.0
@@ -64,7 +65,7 @@ class BootFailures:
         for streak in streaks:
             # The former leader's clock may have been ahead.
             offset_s = min(get_time() - streak.failed_at, 0.0)
-            self._streaks[streak.revision, streak.offering] = msgspec.structs.replace(
+            self._streaks[streak.revision, streak.offering] = replace(
                 streak, launched_at=streak.launched_at + offset_s, failed_at=streak.failed_at + offset_s
             )
         self._failed_slot_ids: set[str] = set()
@@ -77,7 +78,7 @@ class BootFailures:
         if record.slot_id not in self._failed_slot_ids:
             self._failed_slot_ids.add(record.slot_id)
             self._decisions.record("failed", cause, record.offering, slot_id=record.slot_id)
-            for offering in (None, *_list_zone_offerings(record.offering)):
+            for offering in (None, *self._list_zone_offerings(record.offering)):
                 self._extend_streak(record, offering, cause)
 
     def record_end(self, record: SlotRecord, failure: str | None) -> None:
@@ -105,7 +106,7 @@ class BootFailures:
         for record in records.values():
             if record.slot_id not in stable_slot_ids or record.created_at < oldest_time:
                 continue
-            for offering in (None, *_list_zone_offerings(record.offering)):
+            for offering in (None, *self._list_zone_offerings(record.offering)):
                 streak = self._streaks.get((record.revision, offering))
                 if streak is not None and record.created_at >= streak.launched_at - BATCH_DURATION_S:
                     del self._streaks[record.revision, offering]
@@ -128,7 +129,7 @@ class BootFailures:
         if is_serving:
             streaks = self._get_offering_streaks(revision)
             failure_counts = {
-                (item.region, item.zone): streaks[item].machine_count
+                describe_pool(item): streaks[item].machine_count
                 for item in self.list_fallback_offerings(revision)
             }
             is_failing = has_shortage and sum(failure_counts.values()) >= MIN_REPEATED_FAILURES
@@ -190,18 +191,18 @@ class BootFailures:
             offering = record.offering
             if offering in restrictions.probed_offerings and record.created_at > streaks[offering].failed_at:
                 restrictions.probe_slot_ids.add(record.slot_id)
-                restrictions.closed_offerings.update(streaks.keys() & _list_zone_offerings(offering))
+                restrictions.closed_offerings.update(streaks.keys() & self._list_zone_offerings(offering))
         return restrictions
 
     def list_warnings(self, revision: str, launch_revision: str) -> list[str]:
         causes = {
-            (offering.region, offering.zone): streak.cause
+            describe_pool(offering): streak.cause
             for (streak_revision, offering), streak in self._streaks.items()
             if offering is not None and streak_revision == launch_revision
         }
         zones_by_cause: dict[str, list[str]] = {}
-        for (region, zone), cause in sorted(causes.items()):
-            zones_by_cause.setdefault(cause, []).append(f"{region}/{zone}")
+        for pool, cause in sorted(causes.items()):
+            zones_by_cause.setdefault(cause, []).append(pool)
         warnings = [
             f"machines of revision {launch_revision} fail to become ready in {', '.join(zones)}: {cause}"
             for cause, zones in zones_by_cause.items()
@@ -235,12 +236,12 @@ class BootFailures:
             for (streak_revision, offering), streak in self._streaks.items()
             if offering is not None and streak_revision == revision
         }
-        zone_counts = Counter((offering.region, offering.capacity_type) for offering in streaks)
+        zone_counts = Counter(replace(offering, zone="") for offering in streaks)
         for offering, streak in list(streaks.items()):
             region = self._config.regions.get(offering.region)
-            if region is not None and zone_counts[offering.region, offering.capacity_type] > 1:
+            if region is not None and zone_counts[replace(offering, zone="")] > 1:
                 for zone in region.zones:
-                    streaks.setdefault(Offering(offering.region, zone, offering.capacity_type), streak)
+                    streaks.setdefault(replace(offering, zone=zone), streak)
         return streaks
 
     def _list_booting_slots(self, revision: str, records: Mapping[str, SlotRecord]) -> list[SlotRecord]:
@@ -276,6 +277,12 @@ class BootFailures:
         delay_s = min(MIN_DELAY_S * 2.0 ** min(streak.round_count - 1, 16), MAX_DELAY_S)
         return self._get_time() - streak.failed_at < delay_s
 
-
-def _list_zone_offerings(offering: Offering) -> list[Offering]:
-    return [Offering(offering.region, offering.zone, capacity_type) for capacity_type in CAPACITY_TYPES]
+    def _list_zone_offerings(self, offering: Offering) -> list[Offering]:
+        """Return the offerings that boot alike: its machine type in its zone, however it is paid for."""
+        region, zone, machine_type = offering.region, offering.zone, offering.machine_type
+        reservations = self._config.regions[region].reservations if region in self._config.regions else []
+        return [Offering(region, zone, capacity_type, machine_type) for capacity_type in CAPACITY_TYPES] + [
+            Offering(region, zone, "on-demand", machine_type, item.reservation_id)
+            for item in reservations
+            if (item.zone, item.machine_type) == (zone, machine_type)
+        ]

@@ -6,7 +6,7 @@ evidence and is rate-limited. Load is never evidence: a busy replica reports a s
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 
@@ -51,7 +51,7 @@ FULL_FLEET_SILENCE_TIMEOUT_S = 45.0
 """The same for a silent replica that no router reaches. The floor must return in a load time plus 60 s."""
 MAX_ENGINE_FAILURES = 3
 SLOW_SPEED_SHARE = 0.75
-"""Of the fleet's upper quartile, so that a rated speed that no replica reaches replaces none."""
+"""Of the upper quartile of its machine type, so that a rated speed that no replica reaches replaces none."""
 TERMINATION_SHARE = 0.1
 TERMINATION_PERIOD_S = 60.0
 MIN_TERMINATION_BURST = 2
@@ -97,10 +97,7 @@ def _compute_typical_working_share(agents: list[Agent]) -> float:
 
 class HealthMonitor:
     def __init__(self, observer: Observer, outages: OutageHistory) -> None:
-        load_time_s = observer.config.replica.load_time_s
-        self._overdue_after_s = 1.15 * load_time_s + 20
-        self._load_timeout_s = 1.5 * load_time_s + 60
-        self._recovery_timeout_s = max(MIN_RECOVERY_TIMEOUT_S, load_time_s)
+        self._recovery_timeout_s = max(MIN_RECOVERY_TIMEOUT_S, observer.config.max_load_time_s)
         """A hung or slow replica is kept while it may still recover before its successor is ready."""
         self._observer = observer
         self._previous = Assessment()
@@ -384,6 +381,8 @@ class HealthMonitor:
     def _assess_load(
         self, record: SlotRecord, agent: Agent | None, is_fleet_full: bool, assessment: Assessment, now: float
     ) -> None:
+        load_time_s = self._observer.config.get_replica_config(record.offering.machine_type).load_time_s
+        overdue_after_s, load_timeout_s = 1.15 * load_time_s + 20, 1.5 * load_time_s + 60
         duration_s, is_first_load = now - record.state_changed_at, has_never_loaded(record)
         # state_changed_at may be from the clock of a leader that ended before this process started.
         duration_s = min(
@@ -391,12 +390,12 @@ class HealthMonitor:
         )
         if agent is not None and agent.report.engine_error and is_first_load:
             cause = f"the engine failed at its start: {agent.report.engine_error}"
-            if duration_s <= self._overdue_after_s:
+            if duration_s <= overdue_after_s:
                 assessment.restarting.add(record.slot_id)
         elif agent is not None and agent.has_failed_start:
             cause = f"the engine failed at its restart: {agent.report.engine_error}"
-        elif duration_s > self._overdue_after_s:
-            cause = f"not ready after {self._overdue_after_s:.0f} s"
+        elif duration_s > overdue_after_s:
+            cause = f"not ready after {overdue_after_s:.0f} s"
         else:
             # Whether a restart succeeds is known only a load time later, which is too late for the floor.
             if not is_first_load and duration_s >= LOSS_TIMEOUT_S:
@@ -405,7 +404,7 @@ class HealthMonitor:
         assessment.missing.add(record.slot_id)
         if is_first_load and (agent or record.created_at >= self._observer.get_observation_start()):
             assessment.failed_boots.append((record, cause))
-        if duration_s > self._load_timeout_s:
+        if duration_s > load_timeout_s:
             is_expired = self._can_replace(record) or (
                 agent is None and record.offering.region in self._reachable_since
             )
@@ -480,14 +479,18 @@ class HealthMonitor:
         slow_since, self._slow_since = self._slow_since, {}
         if not suspects:
             return
-        speeds = sorted(
-            item.capacity for item in self._observer.registry.agents.values() if item.is_ready(now)
-        )
-        slow_speed = SLOW_SPEED_SHARE * speeds[len(speeds) * 3 // 4]
+        speeds: defaultdict[str, list[float]] = defaultdict(list)
+        for agent in self._observer.registry.agents.values():
+            if agent.is_ready(now):
+                speeds[agent.report.identity.offering.machine_type].append(agent.capacity)
+        typical_speeds = {name: sorted(items)[len(items) * 3 // 4] for name, items in speeds.items()}
         for record, agent in suspects:
             slot_id, is_at_risk = record.slot_id, agent.report.is_reclaim_likely
             assessment.capacities[slot_id] = agent.capacity
-            if agent.capacity < slow_speed:
+            if (
+                agent.capacity
+                < SLOW_SPEED_SHARE * typical_speeds[agent.report.identity.offering.machine_type]
+            ):
                 self._slow_since[slot_id] = slow_since.get(slot_id, now)
             is_persistently_slow = now - self._slow_since.get(slot_id, now) >= self._recovery_timeout_s
             if is_at_risk:

@@ -28,10 +28,12 @@ class RetirementGate:
         self.warnings: list[str] = []
         self._observer = observer
         self._routability = Routability(observer)
-        self._floor = build_floor_requirements(config, Topology(config))
+        topology = Topology(config)
+        self._units = dict(zip(topology.offerings, topology.units, strict=True))
+        self._floor = build_floor_requirements(config, topology)
         self._floor[0] = self._floor[0]._replace(replica_count=config.min_ready_replicas)
         self._region_indexes = {name: index for index, name in enumerate(config.regions)}
-        self._timescale_s = max(config.replica.load_time_s, MIN_TIMESCALE_S)
+        self._timescale_s = max(config.max_load_time_s, MIN_TIMESCALE_S)
         self._traffic_at = -math.inf
         self._inherited_ids: set[str] | None = None
         """The slots at the start of the term. From _measured_at, those that served then."""
@@ -85,12 +87,15 @@ class RetirementGate:
             item for item in durable if item.state == "ready" and item.slot_id not in retired_ids
         )
         floor = self._floor[0]
-        needed_count = min(math.ceil(plan.needed_replicas), plan.target_replicas)
+        needed_units = min(
+            math.ceil(plan.needed_replicas), math.floor(plan.target_replicas * plan.mean_units)
+        )
         if any(item.needs_replacement for item in durable):
             # A successor needs a slot, even if the demand could use them all.
-            needed_count = min(needed_count, self._observer.config.max_replicas - 1)
+            max_units = self._observer.config.max_replicas * plan.mean_units
+            needed_units = min(needed_units, math.floor(max_units - max(self._units.values())))
         inherited_count = len(inherited_ids) if is_demand_unknown else self._get_inherited_minimum(now)
-        minimum = floor._replace(replica_count=max(floor.replica_count, needed_count, inherited_count))
+        minimum = floor._replace(replica_count=max(floor.replica_count, inherited_count))
         goals = [floor._replace(replica_count=plan.target_replicas), *self._floor[1:]]
         allowed_shortfalls = [Shortfall(), *get_shortfalls(goals, planned_counts)]
 
@@ -102,7 +107,7 @@ class RetirementGate:
                     return True
                 if is_demand_unknown and record.slot_id in inherited_ids:
                     return False
-                return self._can_cancel_load(record, expected.values(), needed_count)
+                return self._can_cancel_load(record, expected.values(), needed_units)
             # An agent that does not report cannot be drained, and may be serving.
             if not self._is_serving(record, now):
                 return False
@@ -114,6 +119,13 @@ class RetirementGate:
             counts[region] += record.slot_id not in verified
             if retirement.frees_slot:
                 return counts[region] > 1 and floor.get_shortfall(counts).region_count > 0
+            if retirement.is_over_budget:
+                return can_remove_replica(self._floor, counts, region)
+            if (
+                self._sum_units(item for key, item in verified.items() if key != record.slot_id)
+                < needed_units
+            ):
+                return False
             # The policy has accepted no shortfall for a replica that it does not count.
             shortfalls = allowed_shortfalls if record.slot_id in expected else None
             return can_remove_replica([minimum, *goals], counts, region, shortfalls)
@@ -151,7 +163,7 @@ class RetirementGate:
             return 0
         return round(len(self._inherited_ids) * (1 - MAX_DECLINE_PER_TIMESCALE * elapsed_share))
 
-    def _can_cancel_load(self, record: SlotRecord, expected: Iterable[Replica], needed_count: int) -> bool:
+    def _can_cancel_load(self, record: SlotRecord, expected: Iterable[Replica], needed_units: int) -> bool:
         """Return False if the floor or the demand would then wait for a replica that started later."""
         delays = [
             (item, item.created_at - record.created_at if item.state == "loading" else 0.0)
@@ -161,12 +173,15 @@ class RetirementGate:
         region = self._region_indexes[record.offering.region]
         counts = self._count_by_region(item for item, delay_s in delays if delay_s <= 0)
         counts[region] += 1
-        timely_count = sum(delay_s <= MAX_CANCEL_DELAY_S for _, delay_s in delays)
-        return timely_count >= needed_count and can_remove_replica(self._floor[:1], counts, region)
+        timely_units = self._sum_units(item for item, delay_s in delays if delay_s <= MAX_CANCEL_DELAY_S)
+        return timely_units >= needed_units and can_remove_replica(self._floor[:1], counts, region)
 
     def _is_serving(self, record: SlotRecord, now: float) -> bool:
         agent = self._observer.registry.get_agent(record)
         return record.state == "ready" and agent is not None and agent.is_ready(now)
+
+    def _sum_units(self, replicas: Iterable[Replica]) -> float:
+        return sum(self._units[replica.offering] for replica in replicas)
 
     def _count_by_region(self, replicas: Iterable[Replica]) -> list[int]:
         counts = [0] * len(self._region_indexes)

@@ -27,7 +27,7 @@ def list_working_slots(
     observer: Observer, records: Mapping[str, SlotRecord], missing_ids: Set[str], now: float
 ) -> WorkingSlots:
     durations_s = _get_proving_durations(observer.registry)
-    warm_up_s = WARM_UP_LOAD_SHARE * observer.config.replica.load_time_s
+    warm_up_s = WARM_UP_LOAD_SHARE * observer.config.max_load_time_s
     stable_slot_ids, warm_records = set(), []
     for slot_id, record in records.items():
         agent = observer.registry.get_agent(record)

@@ -18,7 +18,8 @@ from spotmesh.controller.observation.unreachable_zones import LINK_TIMEOUT_S, fo
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import Launch, MarketEvent, Plan, Policy, Replica, Retire, Snapshot
 from spotmesh.policy.planner import get_rollout_size
-from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
+from spotmesh.policy.topology import list_offerings
+from spotmesh.protocol.slots import Offering, SlotRecord
 
 ROLLOUT_SURGE_SHARE = 0.25
 """The share of the fleet that a rollout replaces at a time, which bounds its cost and a bad revision's."""
@@ -58,19 +59,23 @@ class Reconciler:
         }
         self._lost_slot_ids = observer.record_times.observations.keys() - table.records.keys()
         """Slots that the store had, and lost before this term."""
-        self._offerings = {
-            Offering(name, zone, capacity_type)
-            for name, region in self._config.regions.items()
-            for zone in region.zones
-            for capacity_type in CAPACITY_TYPES
-        }
+        self._offerings = set(list_offerings(self._config))
 
     def list_warnings(self) -> list[str]:
         return [
             *self._boot_failures.list_warnings(self._observer.revision, self._launch_revision),
             *self._launcher.list_warnings(self._observer.get_time()),
             *self._gate.warnings,
+            *self._list_budget_warnings(),
             *list(self._terminator.errors.values())[:1],
+        ]
+
+    def _list_budget_warnings(self) -> list[str]:
+        if self.plan is None or not self.plan.unaffordable_replicas:
+            return []
+        return [
+            f"max_hourly_cost ({self._config.max_hourly_cost:g}) withholds "
+            f"{self.plan.unaffordable_replicas:g} replicas of the target"
         ]
 
     def run_pass(self) -> None:
@@ -217,6 +222,11 @@ class Reconciler:
             launch_limit=launch_limit if settings.mode == "running" else 0,
             is_paused=settings.mode != "running",
             cordoned_regions=settings.cordoned_regions,
+            prices={
+                key: price
+                for feed in self._observer.price_feeds.values()
+                for key, price in feed.prices.items()
+            },
         )
         return snapshot, restrictions
 
@@ -339,9 +349,7 @@ class Reconciler:
             if offering not in self._offerings:
                 if offering.region not in self._config.regions:
                     continue
-                # The zone was removed from the configuration, so the policy does not know it.
-                zone = self._config.regions[offering.region].zones[0]
-                offering, needs_replacement = Offering(offering.region, zone, offering.capacity_type), True
+                offering, needs_replacement = self._find_similar_offering(offering), True
             replica = Replica(record.slot_id, offering, state, record.created_at, record.notice_deadline)
             replica.needs_replacement = needs_replacement
             replica.is_reclaim_likely = record.slot_id in assessment.at_risk
@@ -362,6 +370,18 @@ class Reconciler:
             replica.needs_replacement = True
         # The policy buys successors in this order.
         return sorted(replicas, key=lambda item: ranks[item.offering.region] if item.needs_replacement else 0)
+
+    def _find_similar_offering(self, offering: Offering) -> Offering:
+        """Return one that the policy knows, for a zone, type or reservation that is no longer configured."""
+        return min(
+            (item for item in self._offerings if item.region == offering.region and not item.reservation_id),
+            key=lambda item: (
+                item.capacity_type != offering.capacity_type,
+                item.machine_type != offering.machine_type,
+                self._config.get_capacity_units(item.machine_type),
+                item,
+            ),
+        )
 
     def _is_awaiting_link(self, record: SlotRecord) -> bool:
         """Whether a replica is newly ready, and another revision may be why its zone is unreachable."""
@@ -434,8 +454,8 @@ class Reconciler:
         slot_count = max(self._count_missing_slots(snapshot, plan))
         slot_count -= sum(record.state in ("draining", "terminating") for record in records)
         # Nothing suggests that the fault of a single replica will end, so it waits only for its successor.
-        replica_timeout_s = self._config.silent_replica_timeout_s + self._config.replica.load_time_s
-        needed_count = min(math.ceil(plan.needed_replicas), get_rollout_size(self._config))
+        replica_timeout_s = self._config.silent_replica_timeout_s + self._config.max_load_time_s
+        needed_count = min(math.ceil(plan.needed_machines), get_rollout_size(self._config))
         counts = _count_durable_replicas(snapshot.replicas)
         has_successors = counts.total() >= max(needed_count, self._config.min_ready_replicas)
         retirements = []
@@ -517,7 +537,7 @@ class Reconciler:
             and slot_id not in assessment.missing
             and not self._observer.is_unusable(record)
         )
-        needed_count = self.plan.needed_replicas if self.plan else 0
+        needed_count = self.plan.needed_machines if self.plan else 0
         cordoned_regions = self._observer.mirror.settings.cordoned_regions
         clouds = {name: item.cloud for name, item in config.regions.items() if name not in cordoned_regions}
         offerings = self._boot_failures.list_fallback_offerings(self._observer.revision)

@@ -11,6 +11,7 @@ from spotmesh.controller.demand.estimator import DemandEstimator, compute_stream
 from spotmesh.controller.observation.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.observation.authentication import ReportAuthenticator
 from spotmesh.controller.observation.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
+from spotmesh.controller.observation.prices import PriceFeed
 from spotmesh.controller.observation.routers import RouterRegistry
 from spotmesh.controller.observation.unreachable_replicas import UnreachableReplicas
 from spotmesh.controller.observation.unreachable_zones import LINK_TIMEOUT_S, UnreachableZones
@@ -22,6 +23,7 @@ from spotmesh.controller.state.tombstones import Tombstones
 from spotmesh.protocol.control import AgentReport, DemandReport, MachineIdentity
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.providers.base import CloudProvider, Machine
+from spotmesh.providers.prices import PriceSource
 from spotmesh.store.base import Store
 
 UPDATE_INTERVAL_S = 1.0
@@ -60,6 +62,10 @@ class Observer:
         self.routers = RouterRegistry(config)
         self.unreachable_zones = UnreachableZones(config.routers)
         self.unreachable_replicas = UnreachableReplicas(config.routers)
+        self.price_feeds = {region: PriceFeed(config, region, get_time) for region in providers}
+        self._price_sources = {
+            name: item for name, item in providers.items() if isinstance(item, PriceSource)
+        }
         self.markets = {
             region: Market(region, provider, get_time, self.changed.set)
             for region, provider in providers.items()
@@ -169,11 +175,15 @@ class Observer:
         return record.address is not None or bool(report.router_link_count)
 
     def _compute_stream_slowdown(self) -> float:
-        now, agents = self.get_time(), self.registry.agents.values()
-        loads = [(agent.report.stream_count, agent.capacity) for agent in agents if agent.is_ready(now)]
-        default = self.config.replica.rated_streams
-        rated_counts = [agent.report.rated_streams or default for agent in agents if agent.is_ready(now)]
-        return compute_stream_slowdown(loads, statistics.fmean(rated_counts or [default]))
+        """Demand is in streams of the default type, so a slower type counts as a slow replica does."""
+        now, config, loads, rated_counts = self.get_time(), self.config, [], []
+        for agent in self.registry.agents.values():
+            if agent.is_ready(now):
+                replica = config.get_replica_config(agent.report.identity.offering.machine_type)
+                speed = agent.capacity * replica.tokens_per_s / config.replica.tokens_per_s
+                loads.append((agent.report.stream_count, speed))
+                rated_counts.append(agent.report.rated_streams or replica.rated_streams)
+        return compute_stream_slowdown(loads, statistics.fmean(rated_counts or [1]))
 
     def _count_open_requests(self) -> tuple[int, bool]:
         """Count at the replicas. Also return whether a ready one is silent, and so may serve any number."""
@@ -218,6 +228,8 @@ class Observer:
             tasks.create_task(self.mirror.run())
             for market in self.markets.values():
                 tasks.create_task(market.run())
+            for region, source in self._price_sources.items():
+                tasks.create_task(self.price_feeds[region].run(source))
             while True:
                 await asyncio.sleep(UPDATE_INTERVAL_S)
                 self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()

@@ -9,6 +9,7 @@ from spotmesh.providers.base import Machine
 from spotmesh.providers.tags import create_identity
 
 MACHINES_PATH = "/v1/machines"
+PRICES_PATH = "/v1/prices"
 METADATA_PATH = "/v1/metadata"
 NOTICE_POLL_S = 20.0
 """A notice request without a notice is answered with status 204 after this time."""

@@ -1,6 +1,6 @@
 """The controller's client for one simulated market."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 
 from spotmesh.protocol.control import MachineIdentity
+from spotmesh.protocol.slots import Offering
 from spotmesh.providers.api_time import parse_date_header
 from spotmesh.providers.base import (
     InsufficientCapacityError,
@@ -20,6 +21,7 @@ from spotmesh.providers.base import (
 )
 from spotmesh.providers.market.api import (
     MACHINES_PATH,
+    PRICES_PATH,
     ErrorReply,
     MachineDescription,
     MachinePage,
@@ -57,27 +59,31 @@ class MarketProvider:
         body = msgspec.json.encode(
             LaunchBody(request.slot_id, request.offering, tags, request.slot_credential)
         )
-        description = await self._call("POST", "", MachineDescription, body=body)
+        description = await self._call("POST", MACHINES_PATH, MachineDescription, body=body)
         return description.to_machine()
 
     async def list_machines(self) -> list[Machine]:
         async def fetch_page(token: str | None) -> Page:
             query = {"tag": f"{SERVICE_TAG}={self._service_name}"} | ({"page_token": token} if token else {})
-            page = await self._call("GET", "", MachinePage, query=query)
+            page = await self._call("GET", MACHINES_PATH, MachinePage, query=query)
             return [description.to_machine() for description in page.machines], page.next_page_token
 
         return await fetch_all_pages(fetch_page)
 
     async def get_machine(self, identity: MachineIdentity) -> Machine:
-        page = await self._call("GET", f"/{quote(identity.machine_id, safe='')}", MachinePage)
+        page = await self._call("GET", f"{MACHINES_PATH}/{quote(identity.machine_id, safe='')}", MachinePage)
         return page.machines[0].to_machine() if page.machines else Machine(identity, 0.0, is_terminated=True)
 
     async def terminate_machine(self, machine_id: str) -> bool:
-        return await self._call("POST", f"/{quote(machine_id, safe='')}/terminate", bool)
+        return await self._call("POST", f"{MACHINES_PATH}/{quote(machine_id, safe='')}/terminate", bool)
 
     async def read_api_time(self) -> float:
-        response, _ = await self._send_request("OPTIONS", "")
+        response, _ = await self._send_request("OPTIONS", MACHINES_PATH)
         return parse_date_header(response.headers.get("Date"))
+
+    async def fetch_prices(self, offerings: Sequence[Offering]) -> dict[Offering, float]:
+        prices = await self._call("GET", PRICES_PATH, list[tuple[Offering, float]])
+        return {offering: price for offering, price in prices if offering in offerings}
 
     async def close(self) -> None:
         if self._session is not None:
@@ -86,13 +92,13 @@ class MarketProvider:
     async def _call(
         self,
         method: str,
-        suffix: str,
+        path: str,
         reply_type: type[Reply],
         *,
         query: Mapping[str, str] | None = None,
         body: bytes | None = None,
     ) -> Reply:
-        response, content = await self._send_request(method, suffix, query, body)
+        response, content = await self._send_request(method, path, query, body)
         try:
             if response.ok:
                 return msgspec.json.decode(content, type=reply_type)
@@ -102,7 +108,7 @@ class MarketProvider:
         raise _ERROR_TYPES.get(reply.code, UnknownOutcomeError)(f"{reply.code}: {reply.message}")
 
     async def _send_request(
-        self, method: str, suffix: str, query: Mapping[str, str] | None = None, body: bytes | None = None
+        self, method: str, path: str, query: Mapping[str, str] | None = None, body: bytes | None = None
     ) -> tuple[aiohttp.ClientResponse, bytes]:
         tls_context = self._credentials.client_context
         if self._session is None:
@@ -118,7 +124,7 @@ class MarketProvider:
         try:
             async with self._session.request(
                 method,
-                MACHINES_PATH + suffix,
+                path,
                 params=query,
                 data=body,
                 server_hostname=INTERNAL_SERVER_NAME if tls_context else None,

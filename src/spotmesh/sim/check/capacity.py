@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotmesh.sim.check.exposure import Mask
-from spotmesh.sim.check.fleet import Machine, count_by_second, count_ready
+from spotmesh.sim.check.fleet import Machine, count_by_second, sum_ready_units
 from spotmesh.sim.check.histories import History
 from spotmesh.sim.check.report import MILLION, ReportFields, compute_ratio
 from spotmesh.sim.check.run import RecordArray, Run
@@ -99,11 +99,11 @@ def _integrate_steps(times_s: NDArray[np.float64], weights: Series | float, seco
 
 def _sum_speeds(machines: list[Machine], end_s: int) -> NDArray[np.float64]:
     """Return the sum of the ready engines' speeds at each whole second from 0 to end_s."""
-    total = count_ready(machines, end_s).astype(np.float64)
+    total = sum_ready_units(machines, end_s)
     for machine in machines:
         if slow_faults := [fault for fault in machine.faults if fault.kind == "slow"]:
             speeds = np.ones(end_s + 1)
             for fault in sorted(slow_faults, key=lambda fault: -fault.speed):
                 speeds[count_by_second([(fault.start_s, fault.end_s)], end_s) > 0] = fault.speed
-            total += count_ready([machine], end_s) * (speeds - 1)
+            total += sum_ready_units([machine], end_s) * (speeds - 1)
     return total

@@ -10,12 +10,13 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from spotmesh.protocol.slots import CapacityType
 from spotmesh.sim.check.intervals import Interval, find_gaps, merge_intervals
 from spotmesh.sim.check.run import RecordArray, Run, parse_binary_records
 from spotmesh.sim.records import FaultRecord, ReplicaAddress, UnansweredRequest
 from spotmesh.sim.records.engine_log import HEADER, RECORD_FIELDS, EngineEvent
 from spotmesh.sim.records.files import read_bytes
-from spotmesh.sim.scenario import resolve_targets
+from spotmesh.sim.scenario import derive_fleet_config, resolve_targets
 
 MAX_BOOT_S = 30.0
 """A machine that ran longer than this must have an engine log."""
@@ -38,8 +39,12 @@ class Machine:
     slot_id: str
     region: str
     zone: str
-    capacity_type: str
+    capacity_type: CapacityType
     launch_s: float
+    machine_type: str = ""
+    is_reserved: bool = False
+    units: float = 1.0
+    """Its capacity, in replicas of the default type."""
     notice_s: float = math.inf
     end_s: float = math.inf
     is_reclaimed: bool = False
@@ -73,6 +78,7 @@ class EngineLog(NamedTuple):
 def build_machines(run: Run) -> list[Machine]:
     """Return the service's machines, without ready_intervals, which read_engine_logs() adds."""
     machines: dict[tuple[str, str | None], Machine] = {}
+    config = derive_fleet_config(run.scenario)
     for region, events in run.audit_logs.items():
         for event in events:
             machine = machines.get((region, event.machine_id))
@@ -80,7 +86,15 @@ def build_machines(run: Run) -> list[Machine]:
                 continue
             if event.event == "launch" and event.machine_id and event.zone and event.capacity_type:
                 machine = Machine(
-                    event.machine_id, event.slot_id, region, event.zone, event.capacity_type, event.time
+                    event.machine_id,
+                    event.slot_id,
+                    region,
+                    event.zone,
+                    event.capacity_type,
+                    event.time,
+                    event.machine_type,
+                    bool(event.reservation_id),
+                    config.get_capacity_units(event.machine_type),
                 )
                 machines.setdefault((region, event.machine_id), machine)
             elif machine is None:
@@ -136,6 +150,13 @@ def count_by_second(intervals: list[Interval], end_s: float) -> NDArray[np.int64
 
 def count_ready(machines: list[Machine], end_s: float) -> NDArray[np.int64]:
     return count_by_second([interval for item in machines for interval in item.ready_intervals], end_s)
+
+
+def sum_ready_units(machines: list[Machine], end_s: float) -> NDArray[np.float64]:
+    total = np.zeros(math.floor(end_s) + 1)
+    for units in {machine.units for machine in machines}:
+        total += units * count_ready([item for item in machines if item.units == units], end_s)
+    return total
 
 
 def _create_replica_fault(fault: FaultRecord) -> ReplicaFault:

@@ -7,10 +7,11 @@ from collections import defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
-from spotmesh.sim.check.fleet import Machine, count_ready
+from spotmesh.sim.check.fleet import Machine, sum_ready_units
 from spotmesh.sim.check.report import ReportFields, compute_ratio, summarize_values
 from spotmesh.sim.check.run import Run
 from spotmesh.sim.scenario.demand import OfferedLoad, compute_reference_bill
+from spotmesh.sim.scenario.machine_types import compute_charge, compute_reservation_charge, get_price_steps
 
 MINUTE_S = 60.0
 MAX_REPLACEMENT_DELAY_S = 60.0
@@ -20,12 +21,17 @@ MAX_NOTICE_GAP_S = 30.0
 
 
 def score_cost(run: Run, machines: list[Machine], load: OfferedLoad, served_stream_s: float) -> ReportFields:
-    bills = {"spot": 0.0, "on-demand": 0.0}
+    scenario, start_s = run.scenario, run.scenario.score_from_s
+    reserved_bill = sum(
+        compute_reservation_charge(item, start_s, run.end_s) for item in scenario.regions.values()
+    )
+    bills = {"spot": 0.0, "on-demand": 0.0, "reserved": reserved_bill}
     for machine in machines:
-        region = run.scenario.regions[machine.region]
-        price = region.spot_price if machine.capacity_type == "spot" else region.on_demand_price
-        billed_s = min(machine.end_s, run.end_s) - max(machine.launch_s, run.scenario.score_from_s)
-        bills[machine.capacity_type] += max(0.0, billed_s) / 3600 * price
+        if not machine.is_reserved:
+            steps = get_price_steps(scenario, machine.region, machine.machine_type, machine.capacity_type)
+            bills[machine.capacity_type] += compute_charge(
+                steps, max(machine.launch_s, start_s), min(machine.end_s, run.end_s)
+            )
     reference_bill = compute_reference_bill(
         run.scenario, load.needed_replicas[: math.ceil(run.end_s)], run.scenario.score_from_s
     )
@@ -47,8 +53,8 @@ def score_shortage(
     good_streams: NDArray[np.float64],
     hang_up_streams: NDArray[np.float64],
 ) -> ReportFields:
-    ready_counts = count_ready(machines, run.end_s)
-    capacities = (ready_counts[:-1] + ready_counts[1:]) / 2 * run.scenario.replica.rated_streams
+    ready_units = sum_ready_units(machines, run.end_s)
+    capacities = (ready_units[:-1] + ready_units[1:]) / 2 * run.scenario.replica.rated_streams
     seconds = np.flatnonzero(load.stream_counts[: len(capacities)] > capacities)
     capacity, good = capacities[seconds].sum(), good_streams[seconds].sum()
     return {
@@ -98,7 +104,7 @@ def _count_stockout_calls(run: Run) -> int:
         for event in events:
             if event.event != "call" or event.operation != "launch":
                 continue
-            times_s = streaks[event.zone, event.capacity_type]
+            times_s = streaks[event.zone, event.capacity_type, event.machine_type, event.reservation_id]
             if event.result == "ok":
                 times_s.clear()
             elif times_s or event.result == "stockout":

@@ -142,7 +142,7 @@ class StreamPromises:
         prefill_tokens = attempts.prompt_tokens - attempts.cached_tokens
         wait_s = reply_s - replica.first_token_s - prefill_tokens / replica.prefill_tokens_per_s
         if not self._run.metadata.is_streaming:
-            wait_s -= attempts.output_tokens / replica.tokens_per_s
+            wait_s -= attempts.output_tokens / self._run.scenario.min_tokens_per_s
         is_admitted = ~is_refusal & (attempts.status != 409) & ~history.has_outcome(Outcome.CONNECT_FAILED)
         self._add(
             history,

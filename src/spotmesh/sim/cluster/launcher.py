@@ -29,6 +29,7 @@ from spotmesh.sim.network.topology import Endpoint
 from spotmesh.sim.records import JsonLinesWriter, ReplicaAddress
 from spotmesh.sim.scenario import Scenario, read_scenario
 from spotmesh.sim.scenario.events import RegionOutageEvent
+from spotmesh.sim.scenario.machine_types import get_replica_spec
 from spotmesh.sim.scenario.targets import resolve_whole_regions
 
 OUTAGE_LEAD_S = 0.1
@@ -48,7 +49,7 @@ class _Machine:
 class ReplicaLauncher:
     def __init__(self, spec: ProcessSpec, arguments: MarketArguments, scenario: Scenario) -> None:
         self._spec = replace(spec, config=replace(spec.config, security=arguments.replica_security))
-        self._replica = scenario.replica
+        self._scenario = scenario
         self._time_zero = math.inf
         self._outages = [
             event
@@ -72,12 +73,15 @@ class ReplicaLauncher:
     def start_machine(self, identity: MachineIdentity, load_time_s: float, slot_credential: str) -> int:
         endpoint = Endpoint("replica", self._select_address(), self._spec.endpoint.region)
         self._address_log.write(ReplicaAddress(time.time(), endpoint.name, identity.machine_id))
-        fields = asdict(replace(self._spec, endpoint=endpoint))
+        machine_type = identity.offering.machine_type
+        config = self._spec.config.select_machine_type(machine_type)
+        fields = asdict(replace(self._spec, endpoint=endpoint, config=config))
+        replica = get_replica_spec(self._scenario, machine_type)
         machine = _Machine(
             ReplicaProcessSpec(
                 **fields,
                 identity=identity,
-                replica=self._replica,
+                replica=replica,
                 load_time_s=load_time_s,
                 slot_credential=slot_credential,
             )
@@ -116,7 +120,7 @@ class ReplicaLauncher:
                 _kill_process(machine)
                 continue
             if machine.process is None:
-                machine.spec = replace(machine.spec, load_time_s=self._replica.load_time_s)
+                machine.spec = replace(machine.spec, load_time_s=machine.spec.replica.load_time_s)
                 self._start_process(machine)
             if machine.is_paused != (machine_id in state.paused_machines):
                 machine.is_paused = not machine.is_paused

@@ -115,6 +115,6 @@ async def _play_scenario(
 
 def _estimate_last_request_s(scenario: Scenario) -> float:
     """Return how long a host keeps serving after duration_s, for generators that it cannot observe."""
-    longest_answer_s = max(load_lengths(scenario).output_tokens) / scenario.replica.tokens_per_s
+    longest_answer_s = max(load_lengths(scenario).output_tokens) / scenario.min_tokens_per_s
     # One timeout for each attempt, and one more for a duplicate's delay.
     return longest_answer_s + CLIENT_TIMEOUT_S * (scenario.traffic.max_retries + 2)

@@ -13,6 +13,7 @@ from spotmesh.providers.market.api import (
     MACHINES_PATH,
     METADATA_PATH,
     NOTICE_POLL_S,
+    PRICES_PATH,
     ErrorReply,
     LaunchRequest,
     MachineDescription,
@@ -66,6 +67,7 @@ class MarketApi:
         application.add_routes(
             [
                 web.post(MACHINES_PATH, self._launch_machine),
+                web.get(PRICES_PATH, self._list_prices),
                 web.get(MACHINES_PATH, self._list_machines),
                 web.get(MACHINES_PATH + "/{machine_id}", self._get_machine),
                 web.post(MACHINES_PATH + "/{machine_id}/terminate", self._terminate_machine),
@@ -96,7 +98,12 @@ class MarketApi:
             machine.slot_credential = launch.slot_credential
             return _describe_machine(machine, machine.terminated_at is not None)
 
-        fields = {"slot_id": launch.token, "capacity_type": offering.capacity_type}
+        fields = {
+            "slot_id": launch.token,
+            "capacity_type": offering.capacity_type,
+            "machine_type": offering.machine_type,
+            "reservation_id": offering.reservation_id,
+        }
         return await self._serve_call(request, "launch", apply_launch, offering.zone, fields)
 
     async def _list_machines(self, request: web.Request) -> web.Response:
@@ -119,6 +126,12 @@ class MarketApi:
             return MachinePage(page, page[-1].machine_id if len(matches) > PAGE_SIZE else None)
 
         return await self._serve_call(request, "list", list_page, None, {})
+
+    async def _list_prices(self, request: web.Request) -> web.Response:
+        """Reply with [offering, price] pairs."""
+        return await self._serve_call(
+            request, "prices", lambda now: list(self._model.fetch_prices(now).items()), None, {}
+        )
 
     async def _get_machine(self, request: web.Request) -> web.Response:
         """Reply with a page that has the machine, or is empty for an ID that never existed."""

@@ -116,6 +116,8 @@ class LiveMarket:
             slot_id=identity.slot_id,
             zone=machine.offering.zone,
             capacity_type=machine.offering.capacity_type,
+            machine_type=machine.offering.machine_type,
+            reservation_id=machine.offering.reservation_id,
             pid=self._pids.get(machine_id),
             **details,
         )

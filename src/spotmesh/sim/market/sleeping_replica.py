@@ -22,6 +22,7 @@ from spotmesh.sim.scenario.schema import ReplicaSpec
 async def serve_sleeping_replica(config_file: str, region: str, run_directory: str, load_time_s: str) -> None:
     config = load_config(config_file)
     machine = await discover_local_machine(config, region)
+    config = config.select_machine_type(machine.identity.offering.machine_type)
     log_file = RunDirectory(Path(run_directory)).get_engine_file(machine.identity.machine_id, os.getpid())
     spec = ReplicaSpec(**msgspec.structs.asdict(config.replica))
     engine = SleepingEngine(spec, log_file, float(load_time_s), withheld=config.engine.withhold)

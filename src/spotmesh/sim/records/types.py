@@ -172,6 +172,8 @@ class AuditEvent(Record, frozen=True, kw_only=True):
     slot_id: str | None = None
     zone: str | None = None
     capacity_type: CapacityType | None = None
+    machine_type: str = ""
+    reservation_id: str = ""
     pid: int | None = None
     cause: str | None = None
     """Of `terminate`: `reclaim` if the market took the machine."""

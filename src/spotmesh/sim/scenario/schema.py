@@ -234,6 +234,12 @@ class Scenario(Spec, frozen=True, kw_only=True):
         return sorted({region.geography for region in self.regions.values()})
 
     @property
+    def min_tokens_per_s(self) -> float:
+        """Deadlines follow the slowest machine type, because a client cannot choose its replica."""
+        speeds = [item.tokens_per_s for item in self.machine_types.values() if item.tokens_per_s]
+        return min([self.replica.tokens_per_s, *speeds])
+
+    @property
     def mean_on_demand_price(self) -> float:
         """Per replica-hour, over regions."""
         return sum(region.on_demand_price for region in self.regions.values()) / len(self.regions)

@@ -10,7 +10,7 @@ END_SLACK_S = 2.0
 
 def compute_end_deadline_s(output_tokens: Any, scenario: Scenario) -> Any:
     """Return the time from when a request is due until its end marker is late."""
-    return scenario.service.ttft_target_s + output_tokens / scenario.replica.tokens_per_s + END_SLACK_S
+    return scenario.service.ttft_target_s + output_tokens / scenario.min_tokens_per_s + END_SLACK_S
 
 
 def check_deadlines(attempt: Any, scenario: Scenario, *, is_streaming: bool) -> tuple[Any, Any]:
