@@ -21,6 +21,7 @@ from spotmesh.protocol.status import (
     RegionStatus,
     RouterStatus,
     ServiceStatus,
+    SupplyStatus,
     TrafficStatus,
 )
 from spotmesh.runtime.admin import serve_admin
@@ -77,7 +78,13 @@ STATUS = msgspec.structs.replace(
     ttft_target_s=1.5,
     source_name="own",
     controller_urls={"own": "http://127.0.0.1:1", "other": "http://127.0.0.1:2"},
-    cost=CostStatus(hourly_cost=15, on_demand_hourly_cost=40, savings=0.625),
+    cost=CostStatus(
+        hourly_cost=15,
+        on_demand_hourly_cost=40,
+        savings=0.625,
+        price_age_s=12,
+        supplies=[SupplyStatus("spot", "<b>large", 3, 6, 15)],
+    ),
     decisions=[
         Decision(1, "lead", "first"),
         Decision(2, "launch", "replaces", Offering("east", "b", "spot"), 2),
@@ -147,6 +154,8 @@ async def test_page_shows_the_status(controller):
             await expect(page.locator(f"#{element_id}")).to_have_text(text)
         for state, count in {"ready": 3, "notice": 2, "loading": 3, "hung": 1, "draining": 1}.items():
             await expect(page.locator(f".replica.{state}")).to_have_count(count)
+        await expect(page.locator("#supplies td")).to_have_text(["spot<b>large", "3", "6.0", "15.00"])
+        await expect(page.locator("#price-age")).to_have_text("providers' prices, up to 12 s old")
         await expect(page.locator("#regions .badge")).to_have_text(["cordoned", "backoff"])
         await expect(page.locator("#regions td.number")).to_have_text(["5", "6", "3", "1,234", "15.00"])
         await expect(page.locator("#decisions li").first).to_contain_text("2 spot in east/b · replaces")
@@ -222,7 +231,7 @@ async def test_markup_stays_text_and_fits_a_phone(controller):
         right_edges = await page.evaluate(
             "[...document.querySelectorAll('td.number')].map((cell) => cell.getBoundingClientRect().right)"
         )
-        assert len(right_edges) == 10 and all(0 < edge <= 375 for edge in right_edges)
+        assert len(right_edges) == 13 and all(0 < edge <= 375 for edge in right_edges)
 
 
 @pytest.mark.external

@@ -189,7 +189,9 @@ def test_budget_limits_the_fleet_without_churn(name):
 
 @pytest.mark.parametrize("name", POLICY_NAMES)
 def test_budget_never_takes_the_floor(name):
-    scenario = build_scenario(60, floor=10, min_regions=3, events=[build_reclaim(100, ["gcp"], for_s=50, notice_s=0)])
+    scenario = build_scenario(
+        60, floor=10, min_regions=3, events=[build_reclaim(100, ["gcp"], for_s=50, notice_s=0)]
+    )
     result, policy = run_policy(change_service(scenario, max_hourly_cost=1), name)
     assert result.report.below_floor_s == 0
     assert not policy.list_launches(after_s=600)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import pytest
+import yaml
 from cryptography import x509
 from typer.testing import CliRunner
 
@@ -75,6 +76,28 @@ def test_validate_prices_the_policys_plan(config_file):
     output = run_command("validate", "--config", config_file, "--streams", 20)
     assert "Plan: 6 replicas, 18.00 per hour." in output
     assert "On-demand without spares: 5.0 replicas, 15.00 per hour." in output
+
+
+def test_validate_shows_types_reservations_schedules_and_what_the_budget_refuses(config_file):
+    document = yaml.safe_load(config_file.read_text())
+    replica, region = document["replica"], next(iter(document["regions"].values()))
+    doubled = {key: 2 * replica[key] for key in ("rated_streams", "prefill_tokens_per_s")}
+    document["regions"]["west"]["machine_types"] = {"large": {"spot_price": 1, "on_demand_price": 4}}
+    region["reservations"] = [
+        {"reservation_id": "cr-1", "zone": region["zones"][0], "replica_count": 2, "price": 2}
+    ]
+    document |= {
+        "machine_types": {"large": {"replica": replica | doubled}},
+        "schedules": {"launch": {"start_time": "2999-01-01T09:00:00+00:00", "duration_s": 60, "replicas": 9}},
+        "policy": {"name": "on-demand"},
+        "max_hourly_cost": 8,
+    }
+    config_file.write_text(yaml.safe_dump(document))
+    output = " ".join(run_command("validate", "--config", config_file, "--streams", 20).split())
+    assert "on-demand large 1 2.0 4.00 reserved (default) 2 2.0 4.00" in output
+    assert "Schedule launch: 9 replicas, next start 2999-01-01T09:00:00+00:00." in output
+    assert "would refuse 20% of the demand" in output
+    assert "max_hourly_cost withholds" in output
 
 
 @pytest.mark.parametrize(

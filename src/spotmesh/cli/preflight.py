@@ -6,15 +6,21 @@ import os
 import ssl
 import time
 from collections import Counter
+from datetime import datetime
+from functools import partial
+from zoneinfo import ZoneInfo
 
 import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 
+from spotmesh.cli.supply_table import build_supply_table
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import FleetConfig, ServiceConfig
-from spotmesh.policy.base import Snapshot
+from spotmesh.policy.base import Plan, Snapshot
+from spotmesh.policy.billing import compute_on_demand_cost, summarize_supplies
 from spotmesh.policy.factory import create_policy
+from spotmesh.policy.topology import get_configured_price, list_offerings
 from spotmesh.providers.base import load_provider_module
 from spotmesh.router.auth.api_keys import load_api_keys
 from spotmesh.runtime.admin import read_chain_expiry_time
@@ -68,11 +74,22 @@ def check_service(config: ServiceConfig) -> None:
     asyncio.run(_check_provider_options(config))
 
 
-def find_warnings(config: FleetConfig, target_replicas: int) -> list[str]:
+def find_warnings(config: FleetConfig, plan: Plan, capacity: float, hourly_cost: float) -> list[str]:
+    """`capacity` and `hourly_cost` are those of the planned fleet."""
     warnings = []
     if len({region.cloud for region in config.regions.values()}) == 1:
         warnings.append("all regions are in one cloud, so min_ready_replicas cannot survive its loss")
-    if target_replicas >= config.max_replicas:
+    if capacity < plan.needed_replicas:
+        warnings.append(f"the plan would refuse {1 - capacity / plan.needed_replicas:.0%} of the demand")
+    if config.max_hourly_cost is not None and hourly_cost > config.max_hourly_cost:
+        warnings.append(f"the floor and the reservations exceed max_hourly_cost ({config.max_hourly_cost:g})")
+    if plan.unaffordable_replicas:
+        warnings.append(f"max_hourly_cost withholds {plan.unaffordable_replicas:g} replicas of the target")
+    sold_types = {name for region in config.regions.values() for name in region.machine_types}
+    warnings += [
+        f"no region lists machine_types.{name}" for name in config.machine_types if name not in sold_types
+    ]
+    if plan.target_replicas >= config.max_replicas:
         warnings.append(f"max_replicas ({config.max_replicas}) leaves no room for replacements or rollouts")
     for name, region in config.regions.items():
         if any(item.spot_price >= item.on_demand_price for item in region.get_machine_types().values()):
@@ -86,21 +103,22 @@ def print_priced_plan(config: FleetConfig, stream_count: int | None) -> None:
         config = msgspec.structs.replace(config, initial_replicas=stream_count / config.replica.rated_streams)
     snapshot = Snapshot(time.time(), [], None, [], frozenset(), config.max_replicas)
     plan = create_policy(config, seed=0).plan(snapshot)
-    counts: Counter[tuple[str, str]] = Counter()
-    for launch in plan.launches:
-        counts[launch.offering.region, launch.offering.capacity_type] += launch.count
+    offerings = [launch.offering for launch in plan.launches for _ in range(launch.count)]
+    get_price = partial(get_configured_price, config)
 
     numeric_columns = (Column(title, justify="right") for title in ("spot", "on-demand", "cost/h"))
     table = Table("region", "cloud", *numeric_columns, box=None, pad_edge=False)
-    total_cost = 0.0
     for name, region in config.regions.items():
-        spot_count, on_demand_count = counts[name, "spot"], counts[name, "on-demand"]
-        cost = spot_count * region.get_price("", "spot") + on_demand_count * region.get_price("", "on-demand")
-        total_cost += cost
-        table.add_row(name, region.cloud, str(spot_count), str(on_demand_count), f"{cost:,.2f}")
+        local = [offering for offering in offerings if offering.region == name]
+        counts = Counter(offering.capacity_type for offering in local)
+        cost = sum(item.hourly_cost for item in summarize_supplies(config, [name], local, local, get_price))
+        table.add_row(name, region.cloud, str(counts["spot"]), str(counts["on-demand"]), f"{cost:,.2f}")
 
-    prices = [region.get_price("", "on-demand") for region in config.regions.values()]
+    supplies = summarize_supplies(config, config.regions, offerings, offerings, get_price)
+    total_cost = sum(supply.hourly_cost for supply in supplies)
     baseline_count = max(plan.needed_replicas, config.min_ready_replicas)
+    baseline_cost = compute_on_demand_cost(config, plan.needed_replicas, get_price)
+    max_cost = config.max_replicas * max(map(get_price, list_offerings(config))) + config.reserved_hourly_cost
     planned_stream_count = plan.needed_replicas * config.replica.rated_streams
     console = Console(markup=False, highlight=False, soft_wrap=True)
     console.print(
@@ -108,14 +126,20 @@ def print_priced_plan(config: FleetConfig, stream_count: int | None) -> None:
         f"({plan.needed_replicas:,.1f} replicas at rated load):"
     )
     console.print(table)
-    console.print(f"\nPlan: {counts.total():,} replicas, {total_cost:,.2f} per hour.")
+    console.print("", build_supply_table(supplies))
+    console.print(f"\nPlan: {len(offerings):,} replicas, {total_cost:,.2f} per hour.")
+    console.print(f"On-demand without spares: {baseline_count:,.1f} replicas, {baseline_cost:,.2f} per hour.")
+    capacity = sum(supply.ready_capacity for supply in supplies)
+    if baseline_cost and capacity >= plan.needed_replicas:
+        console.print(f"Saving against that: {1 - total_cost / baseline_cost:.0%}.")
     console.print(
-        f"On-demand without spares: {baseline_count:,.1f} replicas, "
-        f"{baseline_count * sum(prices) / len(prices):,.2f} per hour."
+        f"Upper bound: {config.max_replicas:,} on-demand replicas (max_replicas), {max_cost:,.2f} per hour."
     )
-    console.print(
-        f"Upper bound: {config.max_replicas:,} on-demand replicas (max_replicas), "
-        f"{config.max_replicas * max(prices):,.2f} per hour."
-    )
-    for warning in find_warnings(config, plan.target_replicas):
+    for name, schedule in config.schedules.items():
+        start = schedule.find_start_after(snapshot.now)
+        start_text = (
+            datetime.fromtimestamp(start, ZoneInfo(schedule.time_zone)).isoformat() if start else "never"
+        )
+        console.print(f"Schedule {name}: {schedule.replicas:g} replicas, next start {start_text}.")
+    for warning in find_warnings(config, plan, capacity, total_cost):
         console.print(f"warning: {warning}")

@@ -13,6 +13,7 @@ from spotmesh.config.policy import PolicyConfig, PolicyName
 if TYPE_CHECKING:
     from rich.progress import Progress
 
+    from spotmesh.sim.offline.scoring import Supply
     from spotmesh.sim.scenario import Scenario
 
 RunDirectoryOption = Annotated[Path, typer.Option("--run-dir", metavar="D", help="For the results.")]
@@ -61,6 +62,7 @@ def simulate_policy(
     typer.echo(f"unserved per million  {report.unserved_per_million:.1f}")
     typer.echo(f"relative cost         {report.relative_cost:.4f}")
     typer.echo(f"seconds below floor   {report.below_floor_s}")
+    _print_supplies(report.supplies)
     typer.echo(f"Wrote report.json and replicas.csv in {run_directory}")
 
 
@@ -104,7 +106,19 @@ def compare_policies(
         )
     typer.echo(f"{'clairvoyant':13}{'lower bound':30}{clairvoyant_cost:14.4f}")
     typer.echo("with flex: the cost of all work done, if enough flex requests use the spare replicas")
+    typer.echo("\nThe default policy:")
+    _print_supplies(next(point for point in points if point.policy == PolicyConfig()).supplies)
     typer.echo(f"Wrote frontier.png and frontier.json in {run_directory}")
+
+
+def _print_supplies(supplies: "list[Supply]") -> None:
+    typer.echo(f"{'source':13}{'machine type':30}{'relative cost':>14}{'mean capacity':>22}")
+    for item in supplies:
+        machine_type = "" if item.source == "overflow" else item.machine_type or "(default)"
+        typer.echo(
+            f"{item.source:13}{machine_type:30}{item.relative_cost:14.4f}{item.mean_ready_capacity:22.1f}"
+        )
+    typer.echo(f"saving against on-demand: {1 - sum(item.relative_cost for item in supplies):.1%}")
 
 
 def _prepare_run(

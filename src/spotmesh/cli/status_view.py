@@ -6,7 +6,8 @@ import typing
 from rich.console import Console
 from rich.table import Table
 
-from spotmesh.protocol.slots import SlotState
+from spotmesh.cli.supply_table import build_supply_table
+from spotmesh.protocol.slots import SlotState, describe_pool, get_capacity_source
 from spotmesh.protocol.status import Decision, RegionStatus, ServiceStatus, TrafficStatus
 from spotmesh.protocol.traffic import describe_causes
 
@@ -30,6 +31,8 @@ def print_status(status: ServiceStatus) -> None:
         console.print(f"  warning: no answer from {', '.join(status.silent_controllers)}", style="yellow")
     if status.source != "none":
         console.print(_build_overview(status))
+    if status.cost.supplies:
+        console.print("", build_supply_table(status.cost.supplies))
     if status.regions:
         console.print("", _build_region_table(status))
     if status.routers:
@@ -51,7 +54,10 @@ def _build_overview(status: ServiceStatus) -> Table:
         return table
     traffic, cost = status.traffic, status.cost
     if status.needed_replicas is not None:
-        table.add_row("Plan", f"{status.needed_replicas:g} needed, {status.target_replicas} with headroom")
+        scheduled = f" ({status.scheduled_replicas:g} scheduled)" if status.scheduled_replicas else ""
+        table.add_row(
+            "Plan", f"{status.needed_replicas:g} needed{scheduled}, {status.target_replicas} with headroom"
+        )
     offered = (
         "not yet measured" if traffic.offered_streams is None else f"{traffic.offered_streams:,.0f} streams"
     )
@@ -77,7 +83,10 @@ def _build_overview(status: ServiceStatus) -> Table:
             f"{traffic.flex_refusals_per_s:,.1f} refusals/s",
         )
     ratio = "" if cost.savings is None else f" ({1 - cost.savings:.0%} of on-demand without spares)"
-    table.add_row("Cost", f"{cost.hourly_cost:,.2f} per hour{ratio}")
+    limit = "" if cost.max_hourly_cost is None else f", limit {cost.max_hourly_cost:,.2f}"
+    table.add_row("Cost", f"{cost.hourly_cost:,.2f} per hour{ratio}{limit}")
+    age_s = cost.price_age_s
+    table.add_row("Prices", "as configured" if age_s is None else f"from providers, up to {age_s:,.0f} s old")
     others = [
         f"{count} on {name}" for name, count in status.replicas_by_revision.items() if name != status.revision
     ]
@@ -166,7 +175,7 @@ def _build_decision_table(decisions: list[Decision]) -> Table:
         table.add_row(
             "-".join(dict.fromkeys(time.strftime("%H:%M:%S", time.gmtime(item)) for item in times)),
             f"{decision.action} {decision.count}" if offering else decision.action,
-            f"{offering.region}/{offering.zone} {offering.capacity_type}" if offering else "",
+            f"{describe_pool(offering)} {get_capacity_source(offering)}" if offering else "",
             decision.reason,
         )
     return table

@@ -14,7 +14,8 @@ from collections.abc import Sequence
 import msgspec
 
 from spotmesh.policy.base import MarketEvent
-from spotmesh.policy.topology import Topology, describe_pool
+from spotmesh.policy.topology import Topology
+from spotmesh.protocol.slots import describe_pool
 
 AGE_BIN_EDGES_S = tuple(240.0 * 2**exponent for exponent in range(9))
 PRIOR_DROPS_PER_HOUR = (1.6, 1.4, 1.0, 0.7, 0.45, 0.3, 0.2, 0.12, 0.07, 0.04)

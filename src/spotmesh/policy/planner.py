@@ -413,12 +413,21 @@ class Planner(abc.ABC):
         return cancelled_units
 
     def _retire_worst(
-        self, draft: FleetDraft, units: float, pools: Iterable[int], rank: PoolRank, reason: str
+        self,
+        draft: FleetDraft,
+        units: float,
+        pools: Iterable[int],
+        rank: PoolRank,
+        reason: str,
+        max_rank_ratio: float = math.inf,
     ) -> None:
-        """Retire ready replicas of up to `units`: the slowest first, then from the pool of highest `rank`."""
+        """Retire ready replicas of up to `units`: the slowest first, then from the pool of highest `rank`.
+
+        If a replica is too large for `units`, none whose rank is lower by over max_rank_ratio goes instead.
+        """
         if units <= 0:
             return
-        count = MAX_RETIREMENTS_PER_STEP
+        count, min_rank = MAX_RETIREMENTS_PER_STEP, -math.inf
 
         def get_key(pool: int) -> tuple[float, float]:
             replicas = draft.ready_replicas[pool]
@@ -431,18 +440,22 @@ class Planner(abc.ABC):
             previous_key, pool = heap[0]
             if (key := get_key(pool)) > previous_key:
                 heapq.heapreplace(heap, (key, pool))
-            elif (
+            elif -key[1] < min_rank:
+                return
+            elif not (
                 draft.ready_replicas[pool]
-                and self._topology.units[pool] <= units
                 and self._can_release(draft, pool)
                 and can_remove_replica(
                     self._requirements, draft.ready.by_region, self._topology.region_by_pool[pool]
                 )
             ):
+                heapq.heappop(heap)
+            elif self._topology.units[pool] > units:
+                min_rank = max(min_rank, -key[1] / max_rank_ratio)
+                heapq.heappop(heap)
+            else:
                 draft.retire_ready(pool, reason)
                 count, units = count - 1, units - self._topology.units[pool]
-            else:
-                heapq.heappop(heap)
 
     def _remove_surplus(
         self, draft: FleetDraft, units: float, pools: range, minimum_ready: int, reason: str

@@ -16,8 +16,7 @@ from spotmesh.policy.locality import Locality
 from spotmesh.policy.planner import FleetSize, Planner, PolicyState
 from spotmesh.policy.sizing import HeadroomSizer
 from spotmesh.policy.storm import StormDetector
-from spotmesh.policy.topology import describe_pool
-from spotmesh.protocol.slots import CapacityType
+from spotmesh.protocol.slots import CapacityType, describe_pool
 
 MAX_SIZING_ROUNDS = 4
 RESIZE_CHANGE_SHARE = 0.01
@@ -240,7 +239,7 @@ class RiskPolicy(Planner):
         ]
         open_pools = self._base_pools
         moved_pools: list[int] = []
-        launched_units = moved_units = 0.0
+        launched_units, moved_units = max(held.base_units - self._tolerated_size, 0.0), 0.0
         while moved_units < max_units:
             used_pools = [pool for pool in used_pools if held.by_pool[pool] > (pool in self._canary_pools)]
             open_pools = [pool for pool in open_pools if draft.is_open(pool)]
@@ -278,7 +277,10 @@ class RiskPolicy(Planner):
             for pool, is_base in enumerate(topology.is_base)
             if is_base and pool not in self._predicted_preemptions
         ]
-        self._retire_worst(draft, surplus, pools, lambda pool: self._get_cost(draft, pool, 0), reason)
+        # A move would only buy back a much cheaper replica.
+        self._retire_worst(
+            draft, surplus, pools, lambda pool: self._get_cost(draft, pool, 0), reason, 1 + MIN_MOVE_SAVING
+        )
 
     def _release_fallback(self, draft: FleetDraft, size: FleetSize) -> None:
         held, ready = draft.held, draft.ready

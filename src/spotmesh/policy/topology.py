@@ -32,10 +32,6 @@ def get_configured_price(config: FleetConfig, offering: Offering) -> float:
     return config.regions[offering.region].get_price(offering.machine_type, offering.capacity_type)
 
 
-def describe_pool(offering: Offering) -> str:
-    return f"{offering.region}/{offering.zone}/{offering.machine_type}".rstrip("/")
-
-
 class Topology:
     """A pool is the index of an offering. Capacity is in units: replicas of the default machine type."""
 

@@ -22,6 +22,10 @@ class Offering(msgspec.Struct, frozen=True, order=True, cache_hash=True, omit_de
     """The capacity reservation that the machine occupies, if any. capacity_type is then `on-demand`."""
 
 
+def describe_pool(offering: Offering) -> str:
+    return f"{offering.region}/{offering.zone}/{offering.machine_type}".rstrip("/")
+
+
 def get_capacity_source(offering: Offering) -> str:
     """Return `spot`, `on-demand` or `reserved`."""
     return "reserved" if offering.reservation_id else offering.capacity_type

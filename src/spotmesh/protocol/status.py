@@ -60,11 +60,14 @@ class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
     silent_replicas: int = 0
     spot_replicas: int
     on_demand_replicas: int
+    """Those in reservations included."""
     replicas_under_notice: int
     """Open slot records, in any state."""
     ready_replicas_under_notice: int = 0
     stream_count: int
     hourly_cost: float
+    price_age_s: float | None = None
+    """As in CostStatus."""
     is_cordoned: bool
     is_api_reachable: bool
     unavailable_offerings: list[Offering]
@@ -114,12 +117,27 @@ class RouterStatus(msgspec.Struct, frozen=True, kw_only=True):
     traffic: TrafficStatus = TrafficStatus()
 
 
+class SupplyStatus(msgspec.Struct, frozen=True):
+    source: str
+    """`spot`, `on-demand` or `reserved`."""
+    machine_type: str
+    machine_count: int
+    """Billed machines, in any state."""
+    ready_capacity: float
+    """Of the ready ones, in replicas of the default type."""
+    hourly_cost: float
+
+
 class CostStatus(msgspec.Struct, frozen=True, kw_only=True):
     hourly_cost: float = 0.0
     on_demand_hourly_cost: float = 0.0
     """The needed replicas, without spares, at the mean on-demand price."""
     savings: float | None = None
     """1 - hourly_cost / on_demand_hourly_cost."""
+    max_hourly_cost: float | None = None
+    price_age_s: float | None = None
+    """Of the oldest price from a provider. None while only configured prices are in use."""
+    supplies: list[SupplyStatus] = []
 
 
 class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -143,6 +161,8 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     min_regions: int
     max_replicas: int
     needed_replicas: float | None = None
+    scheduled_replicas: float = 0.0
+    """The demand that schedules announce, now or within a load time."""
     target_replicas: int | None = None
     is_initial_fleet_ready: bool = False
     """Whether the fleet that the policy first requested has become ready. It stays True afterwards."""

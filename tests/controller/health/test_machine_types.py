@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.machines import MachineTypeConfig, RegionalTypeConfig, ReservationConfig
+from spotmesh.protocol.status import SupplyStatus
 from spotmesh.providers.base import UnknownOutcomeError
 from tests.support.control_plane.market import MarketClient
 from tests.support.control_plane.world import build_config
@@ -169,3 +170,22 @@ def test_lower_budget_drains_replicas_down_to_the_floor_and_status_says_so(start
         assert len(world.list_running_machines()) == expected_count
         assert len(world.list_machines()) == machine_count
         assert any("max_hourly_cost" in warning for warning in world.leader.get_status().warnings)
+
+
+def test_status_shows_capacity_and_cost_by_source_and_type_at_current_prices(start_world, price_by_region):
+    config = add_type(build_config(7), "slow", ["r0"], 1, tokens_per_s=15)
+    region = replace(config.regions["r1"], reservations=[ReservationConfig("cr-1", "a", 3, 20)])
+    price_by_region |= {"r0": 2.0, "r1": 0.0}
+    world = start_and_settle(start_world, replace(config, regions=config.regions | {"r1": region}))
+    price_by_region["r0"] = None
+    world.run_for(100)
+    status = world.leader.get_status()
+    assert status.cost.supplies == [
+        SupplyStatus("on-demand", "slow", 8, 4, 24),
+        SupplyStatus("reserved", "", 3, 3, 60),
+    ]
+    assert [region.hourly_cost for region in status.regions.values()] == [24, 60, 0]
+    assert status.cost.savings == pytest.approx(1 - 84 / (status.needed_replicas * (6 + 30 + 30) / 3))
+    assert status.traffic.capacity_streams == 700
+    assert status.cost.price_age_s >= 100
+    assert any("r1 keeps its previous prices: the spot price 0" in warning for warning in status.warnings)

@@ -34,6 +34,7 @@ def collect_metrics(
         "cache_hit_ratio": ("Prompt tokens found in engines' caches.", status.traffic.cache_hit_rate),
         "warnings": ("Warnings in the status.", len(status.warnings)),
         "hourly_cost": ("Price of the running machines.", status.cost.hourly_cost),
+        "price_age_seconds": ("Age of the oldest price from a provider.", status.cost.price_age_s),
         "on_demand_hourly_cost": (
             "On-demand price of the needed replicas.",
             status.cost.on_demand_hourly_cost,
@@ -42,6 +43,14 @@ def collect_metrics(
     for name, (documentation, value) in gauges.items():
         if value is not None:
             yield GaugeMetricFamily(PREFIX + name, documentation, value=float(value))
+
+    supplies = {(item.source, item.machine_type): item for item in status.cost.supplies}
+    for name, documentation in (
+        ("ready_capacity", "In replicas of the default type."),
+        ("hourly_cost", "Price of the machines or reservations."),
+    ):
+        values: dict[tuple[str, ...], float] = {key: getattr(item, name) for key, item in supplies.items()}
+        yield _create_gauge_family(f"supply_{name}", documentation, ("source", "machine_type"), values)
 
     regions = status.regions.items()
     yield _create_gauge_family(

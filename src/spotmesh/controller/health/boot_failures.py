@@ -16,8 +16,7 @@ from spotmesh.config.service import FleetConfig
 from spotmesh.controller.health.verification import PROVING_DURATION_S
 from spotmesh.controller.state.decisions import DecisionLog
 from spotmesh.controller.state.keys import FailureStreak
-from spotmesh.policy.topology import describe_pool
-from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord
+from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord, describe_pool
 
 MIN_DELAY_S = 30.0
 MAX_DELAY_S = 300.0

@@ -168,6 +168,7 @@ class Term:
             is_initial_fleet_ready = is_settled or ready_count >= plan.target_replicas
         return LeaderSummary(
             needed_replicas=round(plan.needed_replicas, 1) if plan else previous.needed_replicas,
+            scheduled_replicas=plan.scheduled_replicas if plan else previous.scheduled_replicas,
             target_replicas=plan.target_replicas if plan else previous.target_replicas,
             is_initial_fleet_ready=is_initial_fleet_ready,
             is_store_unverified=reconciler.is_store_unverified,

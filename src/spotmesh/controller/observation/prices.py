@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.policy.prices import MAX_PRICE_FACTOR, PRICE_INTERVAL_S, is_plausible_price
-from spotmesh.policy.topology import describe_pool, get_configured_price, list_offerings
-from spotmesh.protocol.slots import Offering
+from spotmesh.policy.topology import get_configured_price, list_offerings
+from spotmesh.protocol.slots import Offering, describe_pool
 from spotmesh.providers.base import ProviderError
 from spotmesh.providers.guard import convert_errors
 from spotmesh.providers.prices import PriceSource

@@ -50,6 +50,7 @@ class LeaderSummary(msgspec.Struct, frozen=True):
     """What only the leader knows. Standbys show it in their status, and the next leader continues from it."""
 
     needed_replicas: float | None = None
+    scheduled_replicas: float = 0.0
     target_replicas: int | None = None
     is_store_unverified: bool = False
     is_initial_fleet_ready: bool = False

@@ -1,6 +1,5 @@
 """Builds the status from what this controller observes. Leaders and standbys use the same code."""
 
-import statistics
 from collections import Counter, defaultdict
 
 import msgspec
@@ -8,9 +7,15 @@ import msgspec
 from spotmesh.controller.observation.markets import Market
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.keys import LeaderSummary
+from spotmesh.controller.status.cost import (
+    build_cost_status,
+    get_price_age_s,
+    list_price_warnings,
+    list_supplies,
+)
 from spotmesh.controller.status.diagnosis import list_reasons, list_traffic_warnings
 from spotmesh.protocol.slots import SlotRecord
-from spotmesh.protocol.status import CostStatus, Health, RegionStatus, ServiceStatus
+from spotmesh.protocol.status import Health, RegionStatus, ServiceStatus
 from spotmesh.providers.base import Machine
 from spotmesh.runtime.admin import get_admin_url
 
@@ -33,7 +38,7 @@ def build_status(
     }
     now, demand = observer.get_time(), observer.estimator.demand
     capacity = sum(
-        agent.capacity
+        agent.capacity * config.get_capacity_units(agent.report.identity.offering.machine_type)
         for agent in observer.registry.agents.values()
         if agent.is_ready(now) and not observer.is_unreachable(agent.report.identity)
     )
@@ -57,6 +62,7 @@ def build_status(
         min_regions=config.min_regions,
         max_replicas=config.max_replicas,
         needed_replicas=summary.needed_replicas,
+        scheduled_replicas=summary.scheduled_replicas,
         target_replicas=summary.target_replicas,
         is_initial_fleet_ready=summary.is_initial_fleet_ready,
         replicas=dict(Counter(record.state for record in mirror.records.values())),
@@ -64,7 +70,7 @@ def build_status(
         routers=observer.routers.build_router_statuses(now),
         traffic=traffic,
         ttft_target_s=config.ttft_target_s,
-        cost=_build_cost_status(observer, sum(region.hourly_cost for region in regions.values()), summary),
+        cost=build_cost_status(observer, summary.needed_replicas or 0.0),
         decisions=list(summary.decisions),
         settings=mirror.settings,
         revision=observer.revision,
@@ -78,7 +84,12 @@ def build_status(
         and observer.estimator.is_comparison_complete,
     )
     reasons = list_reasons(status)
-    warnings = [*list_traffic_warnings(status), *_list_warnings(observer, status), *summary.warnings]
+    warnings = [
+        *list_traffic_warnings(status),
+        *_list_warnings(observer, status),
+        *list_price_warnings(observer),
+        *summary.warnings,
+    ]
     health: Health = "degraded" if reasons else "healthy"
     return msgspec.structs.replace(status, health=health, reasons=reasons, warnings=warnings)
 
@@ -108,7 +119,8 @@ def _build_region_status(
             agent.is_ready(now) and agent.report.notice_remaining_s is not None for agent in loaded_agents
         ),
         stream_count=sum(agent.report.stream_count for _, agent in reporting),
-        hourly_cost=sum(count * region.get_price("", name) for name, count in billed_counts.items()),
+        hourly_cost=sum(supply.hourly_cost for supply in list_supplies(observer, [name], records)),
+        price_age_s=get_price_age_s(observer, [name]),
         is_cordoned=name in observer.mirror.settings.cordoned_regions,
         is_api_reachable=market.is_reachable,
         unavailable_offerings=[
@@ -123,19 +135,6 @@ def _build_region_status(
 
 def _list_running_machines(market: Market) -> list[Machine]:
     return [item for item in market.listing.machines if not item.is_terminated] if market.listing else []
-
-
-def _build_cost_status(observer: Observer, hourly_cost: float, summary: LeaderSummary) -> CostStatus:
-    config = observer.config
-    needed_replicas = max(summary.needed_replicas or 0.0, config.min_ready_replicas)
-    on_demand_cost = needed_replicas * statistics.fmean(
-        region.on_demand_price or 0.0 for region in config.regions.values()
-    )
-    return CostStatus(
-        hourly_cost=hourly_cost,
-        on_demand_hourly_cost=on_demand_cost,
-        savings=1 - hourly_cost / on_demand_cost if on_demand_cost and hourly_cost else None,
-    )
 
 
 def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:

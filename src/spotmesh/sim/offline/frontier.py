@@ -12,6 +12,7 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from spotmesh.config.policy import PolicyConfig
+from spotmesh.sim.offline.scoring import Supply
 from spotmesh.sim.offline.simulator import create_scenario_policy, simulate_scenario
 from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.scenario.demand import compute_offered_load
@@ -30,6 +31,7 @@ class FrontierPoint(msgspec.Struct, frozen=True):
     relative_cost: float
     unserved_per_million: float
     served_cost_with_flex: float | None
+    supplies: list[Supply]
 
 
 def list_policy_settings(scenario: Scenario) -> list[PolicyConfig]:
@@ -58,7 +60,11 @@ def describe_setting(policy: PolicyConfig) -> str:
 def simulate_point(scenario: Scenario, policy: PolicyConfig) -> FrontierPoint:
     report = simulate_scenario(scenario, create_scenario_policy(scenario, policy)).report
     return FrontierPoint(
-        policy, report.relative_cost, report.unserved_per_million, report.served_cost_with_flex
+        policy,
+        report.relative_cost,
+        report.unserved_per_million,
+        report.served_cost_with_flex,
+        report.supplies,
     )
 
 

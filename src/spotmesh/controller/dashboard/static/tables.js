@@ -1,4 +1,4 @@
-// The routers, the regions and the decisions.
+// The routers, the supplies of capacity, the regions and the decisions.
 
 import { createElement, formatNumber, formatPercent, formatTime, getElement, isTtftMissed } from "./elements.js";
 
@@ -64,7 +64,7 @@ function createRegionCells([name, region]) {
   if (!region.is_api_reachable) title.push(createElement("span", "badge degraded", "API down"));
   if (region.unavailable_offerings.length) {
     const badge = createElement("span", "badge warning", "backoff");
-    badge.title = region.unavailable_offerings.map((item) => `${item.zone} ${item.capacity_type}`).join(", ");
+    badge.title = region.unavailable_offerings.map((item) => `${item.zone} ${describeOffering(item)}`).join(", ");
     title.push(badge);
   }
   const counts = [region.ready_replicas, region.spot_replicas, region.on_demand_replicas, region.stream_count];
@@ -72,10 +72,24 @@ function createRegionCells([name, region]) {
   return [title, createReplicaMarks(region), ...numbers];
 }
 
+function createSupplyCells(supply) {
+  return [
+    [supply.source, createElement("small", "", supply.machine_type || "default type")],
+    formatNumber(supply.machine_count),
+    formatNumber(supply.ready_capacity, 1),
+    formatNumber(supply.hourly_cost, 2),
+  ];
+}
+
+function describeOffering(offering) {
+  const source = offering.reservation_id ? "reserved" : offering.capacity_type;
+  return [source, offering.machine_type].filter(Boolean).join(" ");
+}
+
 function createDecisionItem({ time, action, reason, offering, count, repeated_at: repeatedAt }) {
   const lastTime = formatTime(repeatedAt ?? time);
   const period = lastTime === formatTime(time) ? "" : ` until ${lastTime}`;
-  const subject = offering ? `${count} ${offering.capacity_type} in ${offering.region}/${offering.zone}${period} · ` : "";
+  const subject = offering ? `${count} ${describeOffering(offering)} in ${offering.region}/${offering.zone}${period} · ` : "";
   return createElement(
     "li",
     "",
@@ -91,6 +105,14 @@ export function renderTables(status) {
     [["Router", ""], ...createNumberColumns("Streams", "Attempts/s", "Refused", "TTFT p99", "Cache"), ["Causes", "causes"]],
     Object.entries(status.routers).map(([name, router]) => createRouterCells(name, router, status.ttft_target_s)),
   );
+  renderTable(
+    "supplies",
+    [["Source", ""], ...createNumberColumns("Machines", "Ready capacity", "Cost/h")],
+    status.cost.supplies.map(createSupplyCells),
+  );
+  const priceAgeS = status.cost.price_age_s;
+  getElement("price-age").textContent =
+    priceAgeS === null ? "configured prices" : `providers' prices, up to ${formatNumber(priceAgeS, 0, " s")} old`;
   renderTable(
     "regions",
     [["Region", ""], ["Replicas", ""], ...createNumberColumns("Ready", "Spot", "On-demand", "Streams", "Cost/h")],
