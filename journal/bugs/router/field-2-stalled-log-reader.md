@@ -15,6 +15,7 @@ pipe of their own, which another thread empties into that queue. An exit waits a
 | Redirecting descriptor 2 itself into a pipe | The interpreter's own fatal errors would be lost with the process that relays them. |
 
 **Test.** tests/runtime/test_log_output.py. The four cases of `test_process_finishes_while_nobody_reads_its_output` hung before.
+The tester's script passes unchanged.
 
 **Cost.** SIGKILL loses the lines that are still queued. The model server's standard output now goes to standard error. If that is not a
 file, a child blocks after 1 MiB of output while its parent is paused.

@@ -285,8 +285,10 @@ def test_successor_of_a_leader_that_found_the_store_empty_waits_for_listings_too
     world.run_for(7)
     world.leader.crash()
     world.run_for(12)
-    assert world.leader and not world.list_machines()
+    assert not world.list_machines()
+    assert "the control store was empty" in " ".join(world.leader.get_status().warnings)
     world.run_until(world.is_converged, 20)
+    assert not world.leader.get_status().warnings
 
 
 @pytest.mark.parametrize("loss", ["restore", "delete", "restart"])

@@ -90,6 +90,10 @@ def build_status(
         *list_price_warnings(observer),
         *summary.warnings,
     ]
+    if summary.is_store_unverified and not mirror.records and mirror.settings.mode == "running":
+        warnings.append(
+            "the control store was empty, so launches may wait for the clouds to list earlier machines"
+        )
     health: Health = "degraded" if reasons else "healthy"
     return msgspec.structs.replace(status, health=health, reasons=reasons, warnings=warnings)
 
