@@ -88,12 +88,13 @@ class Container:
             "--dev",
             "/dev",
         ]
+        # Volumes come first, because the checkout may be under one's path, such as /tmp.
+        for mount_path, directory in self._mounts.items():
+            arguments += ["--bind", directory, mount_path]
         for path in image_paths:
             arguments += ["--ro-bind-try", path, path]
         for name in ("hosts", "nsswitch.conf"):
             arguments += ["--ro-bind", self._node_directory / name, f"/etc/{name}"]
-        for mount_path, directory in self._mounts.items():
-            arguments += ["--bind", directory, mount_path]
         return list(map(os.fspath, [*arguments, "--remount-ro", "/", "--chdir", "/", *command]))
 
     def _read_field(self, reference):
