@@ -1,5 +1,5 @@
 # Three routers of one worker, each at its rated 3,000 streams. One is killed, and the others take its clients.
-# Run it with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true.
+# Run it on 16 idle cores, with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true.
 extends: one-worker.yaml
 name: worker-kill
 duration_s: 40

@@ -6,6 +6,7 @@ const AVOIDANCE_MS = 30_000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1_000;
 const MAX_SILENCE_FACTOR = 4;
+const MAX_SILENCE_DOUBLINGS = 3;
 /** The kernel accepts a body long before the router has it, so the wait for the head grows with its size. */
 const MIN_UPLOAD_BYTES_PER_MS = 262;
 const ROUTER_FAULT_STATUSES = [502, 503];
@@ -56,6 +57,9 @@ export class ResumableCall {
   #triedUrls = [];
   #deadline = Infinity;
   #startedAt = 0;
+  #readAt = 0;
+  /** The exchanges that began to respond, and then fell silent. */
+  #silenceCount = 0;
   #hasProgress = false;
   #wasCut = false;
 
@@ -75,13 +79,17 @@ export class ResumableCall {
     const { header, body } = this.response.beginExchange();
     this.#startedAt = now + delayMs;
     this.#hasProgress = false;
-    const readTimeoutMs = factor * this.#timeouts.silenceTimeoutMs;
-    const headTimeoutMs = readTimeoutMs + (factor * body.length) / MIN_UPLOAD_BYTES_PER_MS;
+    this.#readAt = Infinity;
+    const { silenceTimeoutMs } = this.#timeouts;
+    const headTimeoutMs = factor * (silenceTimeoutMs + body.length / MIN_UPLOAD_BYTES_PER_MS);
+    // If every router is slow, a fixed timeout would make all streams reconnect again and again.
+    const readTimeoutMs = Math.max(factor, 2 ** this.#silenceCount) * silenceTimeoutMs;
     return { delayMs, header, body, headTimeoutMs, readTimeoutMs };
   }
 
   feedData(data, now) {
     const events = this.response.feedData(data);
+    this.#readAt = now;
     if (!this.#hasProgress && (events.length || now - this.#startedAt > this.#timeouts.silenceTimeoutMs)) {
       this.#hasProgress = true;
       this.#routers.recordSuccess(this.routerUrl);
@@ -94,6 +102,9 @@ export class ResumableCall {
     const { reply, hasEnded, canReconnect, cursor } = this.response;
     if (!hasEnded || ROUTER_FAULT_STATUSES.includes(reply?.status)) this.#routers.recordFailure(this.routerUrl, now);
     else this.#routers.recordSuccess(this.routerUrl);
+    if (now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2) {
+      this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
+    }
     if (this.#hasProgress && !hasEnded) {
       this.#triedUrls = [];
       this.#deadline = Infinity;

@@ -111,3 +111,14 @@ def test_failed_router_gets_one_probe_after_the_avoidance_time():
     assert [pool.choose_router(now, []) for now in (1, AVOIDANCE_S, AVOIDANCE_S)] == ["b", "a", "b"]
     pool.record_success("a")
     assert pool.choose_router(AVOIDANCE_S, []) == "a"
+
+
+@pytest.mark.parametrize(("is_silent", "factors"), [(True, [1, 2, 4, 8, 8]), (False, [1] * 5)])
+def test_each_silence_doubles_the_read_timeout_even_after_progress(is_silent, factors):
+    call, now = ResumableCall(b"{}", RouterPool("ab"), random.Random(1)), 0.0
+    for factor in factors:
+        exchange = call.begin_exchange(now)
+        assert exchange.read_timeout_s == factor * SILENCE_TIMEOUT_S
+        call.feed_data(CURSOR + RECORD, now)
+        now += exchange.read_timeout_s * is_silent
+        assert call.end_exchange(now)

@@ -14,6 +14,7 @@ from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 MAX_SILENCE_FACTOR = 4
+MAX_SILENCE_DOUBLINGS = 3
 MIN_UPLOAD_BYTES_PER_S = 256 << 10
 """The kernel accepts a body long before the router has it, so the wait for the head grows with its size."""
 ROUTER_FAULT_STATUSES = (502, 503)
@@ -48,7 +49,9 @@ class ResumableCall:
         self._tried_urls: list[str] = []
         """Of the exchanges since the last one that made progress."""
         self._deadline = math.inf
-        self._started_at = 0.0
+        self._started_at = self._read_at = 0.0
+        self._silence_count = 0
+        """The exchanges that began to respond, and then fell silent."""
         self._has_progress = self._was_cut = False
 
     def begin_exchange(self, now: float) -> Exchange:
@@ -59,15 +62,15 @@ class ResumableCall:
         # A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
         factor = min(MAX_SILENCE_FACTOR, 1 + tried_urls.count(self.router_url))
         header, body = self.response.begin_exchange()
-        self._started_at, self._has_progress = now + delay_s, False
+        self._started_at, self._has_progress, self._read_at = now + delay_s, False, math.inf
         head_timeout_s = factor * (self._silence_timeout_s + len(body) / MIN_UPLOAD_BYTES_PER_S)
-        return Exchange(
-            delay_s, self.router_url, header, body, head_timeout_s, factor * self._silence_timeout_s
-        )
+        # If every router is slow, a fixed timeout would make all streams reconnect again and again.
+        read_timeout_s = max(factor, 2**self._silence_count) * self._silence_timeout_s
+        return Exchange(delay_s, self.router_url, header, body, head_timeout_s, read_timeout_s)
 
     def feed_data(self, data: bytes, now: float) -> bytes:
         """Call for the body of a response with the Spotmesh-Resume header. Return the caller's events."""
-        events = self.response.feed_data(data)
+        events, self._read_at = self.response.feed_data(data), now
         if not self._has_progress and (events or now - self._started_at > self._silence_timeout_s):
             self._has_progress = True
             self._routers.record_success(self.router_url)
@@ -80,6 +83,9 @@ class ResumableCall:
             self._routers.record_failure(self.router_url, now)
         else:
             self._routers.record_success(self.router_url)
+        # The caller's clock and the HTTP library's timer may differ slightly.
+        if now - self._read_at > self._silence_timeout_s / 2:
+            self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
         if self._has_progress and not response.has_ended:
             self._tried_urls.clear()
             self._deadline = math.inf
