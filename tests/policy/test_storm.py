@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -131,3 +132,19 @@ def test_state_stored_without_storms_is_restored(storm_run, caplog):
     successor.restore_state(json.dumps(state).encode())
     assert json.loads(successor.export_state())["hazard"] == state["hazard"]
     assert not caplog.text
+
+
+def test_no_move_is_launched_and_cancelled_while_a_storm_is_suspected():
+    regions = build_regions()
+    regions["aws-east"] = replace(regions["aws-east"], spot_price=25)
+    scenario = build_scenario(24, regions=regions)
+    offerings = Topology(derive_fleet_config(scenario)).offerings[:12]
+    replicas = [Replica(str(index), offerings[index % 12], "ready", 0) for index in range(31)]
+    policy = create_scenario_policy(scenario, PolicyConfig(extra_replicas=6))
+    state = msgspec.json.decode(policy.export_state())
+    state["storm"] |= {"probability": 0.9, "suspected_since": 990, "updated_at": 1000}
+    policy.restore_state(msgspec.json.encode(state))
+    for now in range(1000, 1005):
+        plan = policy.plan(Snapshot(now, replicas, None, [], set(), 100))
+        assert not plan.retirements
+        replicas += [Replica(f"new-{now}", item.offering, "loading", now) for item in plan.launches]

@@ -9,7 +9,7 @@ from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.planner import FleetSize, Planner
 
 
-def get_scale_in_margin(target: int) -> int:
+def get_scale_in_margin(target: float) -> int:
     """Return the surplus that is tolerated, so that noise in the forecast does not restart replicas."""
     return round(0.01 * target)
 
@@ -29,7 +29,7 @@ class OnDemandPolicy(Planner):
         return FleetSize(target, target)
 
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
-        reason = f"above the target of {size.target} on-demand replicas"
+        reason = f"above the target of {size.target:g} on-demand replicas"
         self._remove_surplus(draft, draft.held.spot_units, self._topology.spot_pools, size.minimum, reason)
         surplus = draft.held.units - draft.held.spot_units - size.target - get_scale_in_margin(size.target)
         self._remove_surplus(draft, surplus, self._topology.on_demand_pools, size.minimum, reason)
@@ -77,6 +77,6 @@ class EvenSpreadPolicy(Planner):
                 draft, surplus, range(pool, pool + 1), size.minimum, "above the pool's equal share"
             )
 
-    def _get_quota(self, draft: FleetDraft, pool: int, target: int) -> int:
+    def _get_quota(self, draft: FleetDraft, pool: int, target: float) -> int:
         target = max(math.ceil(target - draft.held.reserved_units), 0)
         return (target + self._pools.index(pool)) // len(self._pools) if pool in self._pools else 0

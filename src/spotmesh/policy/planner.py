@@ -60,8 +60,8 @@ class PolicyState(msgspec.Struct):
 class FleetSize(NamedTuple):
     """In units of capacity."""
 
-    target: int
-    minimum: int
+    target: float
+    minimum: float
     """Below this, on-demand is bought, and no ready replica is retired."""
 
 
@@ -151,7 +151,7 @@ class Planner(abc.ABC):
             demand_forecast.replicas,
             min(target_count, self._config.max_replicas),
             scheduled_replicas,
-            full_size.target - size.target,
+            math.ceil(full_size.target - size.target),
             draft.held.mean_units,
         )
 
@@ -257,7 +257,7 @@ class Planner(abc.ABC):
         """Return `size`, less what the budget withholds. Otherwise no replica could ever be replaced."""
         if not is_paused:
             retire_over_budget(draft, self._floor, self._floor + self._balance, MAX_RETIREMENTS_PER_STEP)
-        units = math.floor(draft.held.units)
+        units = draft.held.units
         if units < size.minimum and is_budget_binding(draft, [*self._base_pools, *self._fallback_pools]):
             return FleetSize(units, units)
         if units < size.target and is_budget_binding(draft, self._base_pools):
@@ -359,7 +359,7 @@ class Planner(abc.ABC):
             allowed_shortfalls = cordon_shortfalls if replica.offering.region in cordoned_regions else None
             if can_remove_replica(self._requirements, draft.ready.by_region, region, allowed_shortfalls):
                 cause = f" at {replica.capacity:.0%} of its rated speed" if replica.capacity < 1 else ""
-                reason = f"replaced{cause}: the other ready replicas meet the target of {size.target}"
+                reason = f"replaced{cause}: the other ready replicas meet the target of {size.target:g}"
                 draft.retirements.append(Retire(replica.slot_id, reason))
                 surplus -= replica.capacity * units[pool]
                 draft.ready.add_replicas(pool, -1)
@@ -458,7 +458,7 @@ class Planner(abc.ABC):
                 count, units = count - 1, units - self._topology.units[pool]
 
     def _remove_surplus(
-        self, draft: FleetDraft, units: float, pools: range, minimum_ready: int, reason: str
+        self, draft: FleetDraft, units: float, pools: range, minimum_ready: float, reason: str
     ) -> None:
         """Remove up to `units` of capacity from `pools`, the replicas that are not ready first."""
         if draft.has_unanswered_launches:

@@ -128,7 +128,7 @@ class RiskPolicy(Planner):
         get_default_rank, count = super()._get_rank(draft), self._topology.spot_pool_count
         return lambda pool: self._get_cost(draft, pool, 1) if pool < count else get_default_rank(pool)
 
-    def _get_cost(self, draft: FleetDraft, pool: int, extra_count: int) -> float:
+    def _get_cost(self, draft: FleetDraft, pool: int, extra_count: float) -> float:
         """Return the price per unit, with its headroom, of the last machine after `extra_count` more."""
         topology, headroom = self._topology, 0.0
         if topology.is_spot(pool):
@@ -136,7 +136,9 @@ class RiskPolicy(Planner):
         if extra_count and pool in self._predicted_preemptions:
             headroom += DROPPING_POOL_COST
         price_factor = self._price_factors[topology.region_by_pool[pool]]
-        price_factor *= self._size_preference.get_price_factor(pool, draft.held.total)
+        price_factor *= self._size_preference.get_price_factor(
+            pool, draft.held.total + max(extra_count - 1, 0)
+        )
         return topology.get_unit_price(pool) * price_factor * (1 + headroom)
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
@@ -158,22 +160,25 @@ class RiskPolicy(Planner):
         reason = f"fallback: spot supplies only {held.base_units:g} of the {minimum} replicas required"
         draft.launch_capacity(minimum - held.units, self._fallback_pools, rank, reason)
         self._update_tolerated_size(draft.now, needed + headroom, forecast.deviation)
-        self._move_replicas(draft, target)
+        if not self._should_cancel_surplus_loads(draft, minimum):
+            self._move_replicas(draft, target)
         return FleetSize(target, minimum)
 
     def _launch_canaries(self, draft: FleetDraft, needed: float) -> None:
         topology, held = self._topology, draft.held
         max_price = MAX_CANARY_PRICE_FACTOR * self._get_mean_spot_price(held.units_by_pool)
-        pools = [
+        max_units = (needed - held.firm_units) / CANARY_MIN_DEMAND_PER_POOL
+        prices = {pool: topology.get_unit_price(pool) for pool in self._base_pools if topology.is_spot(pool)}
+        pools = [pool for pool, price in prices.items() if price <= max_price]
+        units = sum(topology.units[pool] for pool in pools)
+        # A canary changes the mean price and the firm capacity, so it is kept under wider limits.
+        slack = 1 + MIN_MOVE_SAVING
+        self._canary_pools = {
             pool
-            for pool in self._base_pools
-            if topology.is_spot(pool) and topology.get_unit_price(pool) <= max_price
-        ]
-        canary_units = sum(topology.units[pool] for pool in pools)
-        if needed - held.firm_units < CANARY_MIN_DEMAND_PER_POOL * canary_units:
-            pools = []
-        self._canary_pools = set(pools)
-        for pool in pools:
+            for pool, price in prices.items()
+            if price <= slack * max_price and units <= slack * max_units
+        }
+        for pool in pools if units <= max_units else ():
             if not held.by_pool[pool] and draft.is_open(pool) and pool not in self._predicted_preemptions:
                 draft.launch_replica(pool, "one replica in each zone measures its reclaim hazard")
 
@@ -246,10 +251,15 @@ class RiskPolicy(Planner):
             if not used_pools or not open_pools:
                 break
             worst_cost, worst = max((self._get_cost(draft, pool, 0), pool) for pool in used_pools)
-            best_cost, best = min((self._get_cost(draft, pool, 1), pool) for pool in open_pools)
+            # Price all the successors that it needs, so that the reverse move cannot look better afterwards.
+            missing_units = moved_units + topology.units[worst] - launched_units
+            best_cost, best = min(
+                (self._get_cost(draft, pool, max(missing_units / topology.units[pool], 1)), pool)
+                for pool in open_pools
+            )
             if worst_cost <= best_cost * (1 + MIN_MOVE_SAVING) or not self._can_release(draft, worst):
                 break
-            if launched_units < moved_units + topology.units[worst]:
+            if missing_units > 0:
                 reason = f"costs less for its risk than {describe_pool(topology.offerings[worst])}"
                 launched_units += draft.launch_replica(best, reason) * topology.units[best]
             if launched_units >= moved_units + topology.units[worst]:
@@ -259,15 +269,18 @@ class RiskPolicy(Planner):
         for pool in moved_pools:
             held.add_replicas(pool, 1)
 
+    def _should_cancel_surplus_loads(self, draft: FleetDraft, minimum: float) -> bool:
+        """No move starts meanwhile. At other times, loads above the target are the successors of moves."""
+        return draft.ready.base_units < minimum or self._storm.get_remaining_share(draft.now) > 0
+
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
         topology, held, ready = self._topology, draft.held, draft.ready
         if held.fallback_units:
             self._release_fallback(draft, size)
         else:
             self._surplus_since.pop("on-demand", None)
-        reason = f"above the target of {size.target} replicas"
-        # Otherwise the loading replicas above the target are the successors of moves.
-        if ready.base_units < size.minimum or self._storm.get_remaining_share(draft.now):
+        reason = f"above the target of {size.target:g} replicas"
+        if self._should_cancel_surplus_loads(draft, size.minimum):
             self._cancel_newest(draft, held.base_units - self._tolerated_size, topology.spot_pools, reason)
         surplus = min(held.base_units - self._tolerated_size, ready.base_units - size.target)
         if self._should_keep_surplus("spot", surplus, draft.now):

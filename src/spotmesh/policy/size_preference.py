@@ -20,7 +20,7 @@ class SizePreference:
     def update_demand(self, demand_units: float) -> None:
         self._useful_units = max(demand_units / self._floor_size, self._min_units)
 
-    def get_price_factor(self, pool: int, machine_count: int) -> float:
+    def get_price_factor(self, pool: int, machine_count: float) -> float:
         """Return what the size of the pool's machines adds to their price per unit. With one type it is 1."""
         units, max_units = self._topology.units[pool], self._topology.max_units
         if self._min_units == max_units:
@@ -34,5 +34,6 @@ class SizePreference:
         """Return the capacity of the fleet if it grows or shrinks to `max_count` machines."""
         counts = draft.held
         free_count = max_count - counts.total
-        units = self._topology.max_units if free_count > 0 else counts.mean_units
-        return math.floor(counts.units + free_count * units)
+        if free_count < 0:
+            return math.floor(max_count * counts.mean_units)
+        return math.ceil(counts.units + free_count * self._topology.max_units)

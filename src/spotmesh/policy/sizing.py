@@ -84,7 +84,7 @@ class HeadroomSizer:
             self.headroom = max(self.headroom - overflow_units, economic_headroom, minimum)
             self.fallback_headroom = max(self.fallback_headroom - overflow_units, 0)
 
-    def get_headroom_per_unit(self, exposure: Exposure, pool: int, held: Counts, extra_count: int) -> float:
+    def get_headroom_per_unit(self, exposure: Exposure, pool: int, held: Counts, extra_count: float) -> float:
         """Return the headroom that a unit of demand needs in `pool`, after `extra_count` more machines."""
         extra_units = extra_count * self._topology.units[pool]
         headroom = self._odds_scale * exposure.get_risk_odds(

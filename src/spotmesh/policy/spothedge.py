@@ -97,5 +97,5 @@ class SpotHedgePolicy(Planner):
         surplus = draft.held.fallback_units - self._on_demand_target
         self._remove_surplus(draft, surplus, topology.on_demand_pools, 0, "spot replicas are ready again")
         surplus = draft.held.base_units - size.target - get_scale_in_margin(size.target)
-        reason = f"above the target of {size.target} spot replicas"
+        reason = f"above the target of {size.target:g} spot replicas"
         self._remove_surplus(draft, surplus, topology.spot_pools, size.minimum, reason)
