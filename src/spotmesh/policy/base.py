@@ -33,7 +33,7 @@ class Demand(msgspec.Struct, frozen=True):
     cached_token_share: float = 0.0
     """The share of prompt_tokens_per_s that engines find in their prefix caches when those are warm."""
     stream_duration_s: float = 1.0
-    """The mean that stream_count is computed from. Only its changes matter to a policy."""
+    """stream_count over the request rate. It is positive, and only its changes matter to a policy."""
     relative_error: float = 0.0
     """The standard error that sampling adds to both figures, as a share of them."""
     cold_token_share: float = 0.0
@@ -76,6 +76,8 @@ class Snapshot(msgspec.Struct, frozen=True):
     """Per machine-hour, as providers report them. An absent offering keeps its last price."""
     overflow: Overflow | None = None
     """None unless every router can use the endpoint, because headroom shrinks by its stream_count."""
+    early_stream_count: float = 0.0
+    """While demand is None, a rough estimate of its stream_count."""
 
 
 class Launch(msgspec.Struct, frozen=True):

@@ -3,6 +3,9 @@
 Samples are averaged into buckets. Straight lines are fitted to the last quarter of a load time, the last
 load time and the last four. The longest window that agrees with all shorter ones gives the forecast
 (Lepski's method): a slow trend is estimated with little noise, and a sudden one is seen early.
+
+The request rate is fitted too, and only the growth that both series show is extrapolated. A change in the
+work per request is therefore followed without a trend, and so is a burst of requests that need little work.
 """
 
 import math
@@ -55,6 +58,8 @@ class ForecastState(msgspec.Struct):
     first_sample_at: float | None = None
     bucket_times: list[float] = []
     bucket_demands: list[float] = []
+    bucket_rates: list[float] = []
+    """Requests per second, in any unit. Shorter than bucket_times after restoring a state without them."""
     recent_estimates: list[tuple[float, float]] = []
     """(time, estimate) within the last timescale."""
     workload: WorkloadState = msgspec.field(default_factory=WorkloadState)
@@ -65,6 +70,13 @@ class _Fit(NamedTuple):
     projection: float
     error_factor: float
     """Standard error of `projection` over the standard deviation of a bucket."""
+
+
+class _Trend(NamedTuple):
+    level: float
+    growth_share: float
+    """Of `level`, within one load time. Never negative."""
+    deviation: float
 
 
 class DemandForecaster:
@@ -78,7 +90,9 @@ class DemandForecaster:
         self.state = ForecastState(
             config.initial_replicas, self._get_prior_deviation(config.initial_replicas)
         )
-        self._samples: list[tuple[float, float]] = []
+        self._initial_replicas = config.initial_replicas
+        self._samples: list[tuple[float, float, float]] = []
+        """(time, replicas, request rate), since the last bucket."""
         self._workload_model = WorkloadModel(config.replica, self._timescale_s)
         self._relative_error = 0.0
         """The highest of the recent samples."""
@@ -88,11 +102,17 @@ class DemandForecaster:
     def has_measurement(self) -> bool:
         return self.state.first_sample_at is not None
 
-    def update_forecast(self, now: float, demand: Demand | None) -> Forecast:
-        """Add a sample and return the forecast. Without a sample, the last forecast stands."""
+    def update_forecast(self, now: float, demand: Demand | None, early_stream_count: float = 0.0) -> Forecast:
+        """Add a sample and return the forecast.
+
+        Without a sample the last forecast stands, unless early_stream_count is clearly higher.
+        """
+        state, early_replicas = self.state, early_stream_count / self._replica.rated_streams
         if demand is not None:
             self._add_demand(now, demand)
-        return Forecast(self.state.replicas, self.state.deviation, self.state.loss_factor)
+        elif early_replicas > state.replicas + state.deviation:
+            return Forecast(early_replicas, self._get_prior_deviation(early_replicas), state.loss_factor)
+        return Forecast(state.replicas, state.deviation, state.loss_factor)
 
     def _add_demand(self, now: float, demand: Demand) -> None:
         state, workload = self.state, self._workload_model.convert_demand(now, demand, self.state.workload)
@@ -102,25 +122,22 @@ class DemandForecaster:
         if workload.work_ratio != 1:
             self._rescale_history(workload)
         self._relative_error = max(self._relative_error, demand.relative_error)
-        self._add_sample(now, workload.replicas)
+        self._add_sample(now, workload.replicas, demand.stream_count / demand.stream_duration_s)
         # Cold work ends before a new replica has loaded, so it launches none. It keeps those that exist.
         if workload.cold_replicas > workload.replicas:
             state.replicas = max(state.replicas, min(workload.cold_replicas, previous_replicas))
 
     def _rescale_history(self, workload: ReplicaDemand) -> None:
-        """Restate past demand at today's work per request, so that only the request rate has a trend.
-
-        The stream duration and the cached share drift for minutes after a shortage or a reclaim.
-        """
+        """Restate past demand at today's cached share, which drifts for minutes after a reclaim."""
         state, ratio = self.state, workload.work_ratio
         state.bucket_demands = [ratio * demand for demand in state.bucket_demands]
-        self._samples = [(time, ratio * demand) for time, demand in self._samples]
+        self._samples = [(time, ratio * demand, rate) for time, demand, rate in self._samples]
         if workload.is_prefill_bound and ratio < 1:
             # Caches that warm up are no dip in the reports, so the forecast may fall at once.
             state.replicas *= ratio
             state.recent_estimates = [(time, ratio * estimate) for time, estimate in state.recent_estimates]
 
-    def _add_sample(self, now: float, replicas: float) -> None:
+    def _add_sample(self, now: float, replicas: float, request_rate: float) -> None:
         state = self.state
         if not self._has_own_sample:
             # initial_replicas or a restored forecast may be far too low, and no bucket is complete yet.
@@ -134,7 +151,7 @@ class DemandForecaster:
         if state.first_sample_at is None:
             state.first_sample_at = now
             state.recent_estimates.append((now, state.replicas))
-        self._samples.append((now, replicas))
+        self._samples.append((now, replicas, request_rate))
         elapsed_s = now - state.recent_estimates[-1][0]
         if elapsed_s < -self._bucket_s:
             # The clock stepped back, or the last leader's clock was ahead.
@@ -143,27 +160,42 @@ class DemandForecaster:
             self._samples.clear()
         if elapsed_s < self._bucket_s:
             return
-        times, demands = zip(*self._samples, strict=True)
+        times, demands, rates = zip(*self._samples, strict=True)
         self._samples.clear()
         demand = sum(demands) / len(demands)
         state.bucket_times.append(sum(times) / len(times))
         state.bucket_demands.append(demand)
+        state.bucket_rates.append(sum(rates) / len(rates))
         while state.bucket_times[0] < now - WINDOW_TIMESCALES[-1] * self._fit_timescale_s:
             del state.bucket_times[0], state.bucket_demands[0]
             if not state.bucket_times:
                 return
+        del state.bucket_rates[: -len(state.bucket_times)]
         self._apply_estimate(now, self._estimate_demand(now))
         self._relative_error *= ERROR_DECAY_PER_BUCKET
 
     def _estimate_demand(self, now: float) -> float:
-        ages = now - np.array(self.state.bucket_times)
-        demands = np.array(self.state.bucket_demands)
+        state = self.state
+        times, demands = np.array(state.bucket_times), np.array(state.bucket_demands)
+        # initial_replicas is the least demand of the first load time, so growth below it is no trend.
+        elapsed_s = times - (state.first_sample_at or 0.0)
+        is_initial = (elapsed_s >= 0) & (elapsed_s < self._horizon_s)
+        trend = self._fit_trend(now - times, demands, np.where(is_initial, self._initial_replicas, 0.0))
+        state.deviation, growth_share = trend.deviation, trend.growth_share
+        if growth_share and len(state.bucket_rates) == len(times) and state.bucket_rates[-1]:
+            at_latest_work = np.array(state.bucket_rates) * (demands[-1] / state.bucket_rates[-1])
+            growth_share = min(growth_share, self._fit_trend(now - times, at_latest_work, 0.0).growth_share)
+        return trend.level * (1 + growth_share)
+
+    def _fit_trend(
+        self, ages: npt.NDArray[np.float64], samples: npt.NDArray[np.float64], minimums: npt.ArrayLike
+    ) -> _Trend:
+        demands = np.maximum(samples, minimums)
         latest = float(demands[-1])
         if len(demands) < MIN_BUCKETS_PER_FIT:
-            self.state.deviation = self._get_prior_deviation(latest)
-            return float(demands[-2:].mean())
+            return _Trend(float(demands[-2:].mean()), 0.0, self._get_prior_deviation(latest))
         # Second differences cancel a trend, and their median ignores steps. 1.65 = 0.6745 * sqrt(6).
-        differences = np.sort(np.abs(demands[2:] - 2 * demands[1:-1] + demands[:-2]))
+        differences = np.sort(np.abs(samples[2:] - 2 * samples[1:-1] + samples[:-2]))
         noise = float(differences[len(differences) // 2]) / 1.65 * CORRELATION_FACTOR
         if len(demands) < MIN_BUCKETS_FOR_NOISE:
             noise = max(noise, PRIOR_NOISE_SHARE * latest)
@@ -185,13 +217,13 @@ class DemandForecaster:
                 break
             fits.append(fit)
         projection_error = min(noise * fits[-1].error_factor, self._trend_deviation * latest)
-        self.state.deviation = math.hypot(demand_noise, projection_error)
         level = min(max(fits[-1].level, latest - 4 * noise), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
         # The posterior mean of the growth: a few noisy buckets cannot buy many replicas.
         prior_variance = (GROWTH_PRIOR_FACTOR * self._trend_deviation * latest) ** 2
         weight = prior_variance / (prior_variance + (noise * fits[-1].error_factor) ** 2 + 1e-12)
         growth = weight * (fits[-1].projection - fits[-1].level)
-        return max(level + min(max(growth, 0.0), MAX_GROWTH * level), 0.0)
+        growth_share = min(max(growth / level, 0.0), MAX_GROWTH) if level > 0 else 0.0
+        return _Trend(max(level, 0.0), growth_share, math.hypot(demand_noise, projection_error))
 
     def _get_arrival_noise(self, replicas: float) -> float:
         """Return the least possible noise, in replicas: open streams have a Poisson distribution."""

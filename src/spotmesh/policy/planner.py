@@ -115,7 +115,9 @@ class Planner(abc.ABC):
                 self._refusing_pools.discard(pool)
         self._price_tracker.apply_prices(snapshot.prices)
         self._classify_pools(snapshot)
-        demand_forecast = self._forecaster.update_forecast(snapshot.now, snapshot.demand)
+        demand_forecast = self._forecaster.update_forecast(
+            snapshot.now, snapshot.demand, snapshot.early_stream_count
+        )
         scheduled_replicas = self._schedule.get_replicas(snapshot.now)
         self._demand = max(demand_forecast.replicas, scheduled_replicas)
         draft = FleetDraft(self._topology, snapshot, self._refusing_pools)

@@ -21,7 +21,7 @@ class ReplicaDemand(NamedTuple):
     """What prefill needs until the caches of new conversations are warm."""
     is_prefill_bound: bool
     work_ratio: float
-    """`replicas` over what the same requests would need at the previous stream duration and cached share."""
+    """`replicas` over what the same requests would need at the previous cached share."""
     loss_factor: float
     """The capacity that the loss of one replica costs: above 1 where its cache is lost with it."""
 
@@ -36,27 +36,23 @@ class WorkloadModel:
     def __init__(self, replica: ReplicaConfig, timescale_s: float) -> None:
         self._replica = replica
         self._timescale_s = timescale_s
-        self._previous_work: tuple[float, float] | None = None
-        """(stream duration, prefill factor)"""
+        self._previous_prefill_factor: float | None = None
 
     def convert_demand(self, now: float, demand: Demand, state: WorkloadState) -> ReplicaDemand:
-        cached_share, duration_s = demand.cached_token_share, demand.stream_duration_s
+        cached_share = demand.cached_token_share
         decay = math.exp(-abs(now - state.updated_at) / self._timescale_s)
         state.peak_cached_share = cached_share + decay * max(state.peak_cached_share - cached_share, 0.0)
         state.updated_at = now
         # A recent fall in the share may be the misses that the reserve is for, so it draws on the reserve.
         prefill_factor = max(_compute_prefill_factor(state.peak_cached_share), 1 - cached_share)
-        previous_duration_s, previous_factor = self._previous_work or (duration_s, prefill_factor)
-        self._previous_work = duration_s, prefill_factor
+        previous_factor = self._previous_prefill_factor or prefill_factor
+        self._previous_prefill_factor = prefill_factor
 
         uncached_replicas = demand.prompt_tokens_per_s / self._replica.prefill_tokens_per_s
         prefill_replicas = prefill_factor * uncached_replicas
         stream_replicas = demand.stream_count / self._replica.rated_streams
         replicas = max(stream_replicas, prefill_replicas)
-        previous_replicas = max(
-            stream_replicas * (previous_duration_s / duration_s if duration_s else 1.0),
-            previous_factor * uncached_replicas,
-        )
+        previous_replicas = max(stream_replicas, previous_factor * uncached_replicas)
         cold_factor = _compute_prefill_factor(cached_share - demand.cold_token_share)
         return ReplicaDemand(
             replicas=replicas,

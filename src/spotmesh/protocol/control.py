@@ -10,6 +10,8 @@ AgentState = Literal["loading", "ready", "draining"]
 
 TTFT_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0, 1.5, 2.5, 5.0, 10.0, 20.0, 60.0, 300.0)
 ID_SAMPLE_PERIOD = 16
+MAX_UNSAMPLED_BODY_EVENTS = 256
+"""A report with more is sampled like the IDs. A small service has too few requests for a sample."""
 HUNG_SPEED = 0.1
 """A replica whose speed is below this cannot generate, and does not count as ready."""
 MIN_LINK_COUNT = 32
@@ -106,6 +108,13 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """Why clients that verify the router cannot connect. Others still may, so the router stays ready."""
     warnings: list[str] = []
     """For status: faults that need not keep the router from serving."""
+    anonymous_attempt_count: int = 0
+    """The part of attempt_count without a request ID."""
+    anonymous_refusal_count: int = 0
+    body_events: list[int] = []
+    """In order: a hash of the key and body per anonymous attempt, and its complement per refusal of one."""
+    body_sample_period: int = 1
+    """body_events has only the hashes that are multiples of this."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

@@ -111,6 +111,8 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """Set by the balancer, which then empties segments."""
     trace_id: bytes = b""
     """The client's X-Request-Id header, for the log."""
+    body_hash: int | None = None
+    """Set if the request has no ID and counts as demand."""
     cache_group_id: int = 0
     """Only requests with the same value share cached prompts. It is api_key_id for a key without a group."""
 

@@ -57,3 +57,13 @@ async def test_prompt_counts_before_its_answer_ends_and_when_it_is_refused(tmp_p
         await wait_until(lambda: not dispatcher.balancer.links)
         assert b"no_replicas" in await plane.exchange(format_request(BODY))
         assert round(dispatcher.counters.totals["prompt_tokens"] / PROMPT_TOKEN_COUNT) == 2
+
+
+@pytest.mark.parametrize("headers", ["", "Idempotency-Key: a\r\n"])
+async def test_refusal_names_the_body_of_a_request_without_an_id(tmp_path, headers):
+    async with start_data_plane(
+        tmp_path, engines=[ScriptedEngine(lambda item: item.cut("rejected"))]
+    ) as plane:
+        assert (await plane.exchange(format_request(BODY, headers=headers))).split()[1] == b"429"
+        events = plane.worker.dispatcher.counters.body_events
+        assert events == ([] if headers else [events[0], ~events[0]])

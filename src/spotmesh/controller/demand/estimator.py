@@ -1,16 +1,11 @@
 """Demand from the routers' reports: refusals included, retries counted once. No I/O.
 
-Routers cannot tell a retry from a first attempt, because a retry may go to another router. They all sample
-the same IDs, so the share of sampled attempts whose ID is new gives the share of first attempts. By Little's
-law, offered streams are the rate of first attempts times the mean stream duration, and that duration is open
-streams over admitted requests per second. Its median over minutes is used, because streams that wait on a
-ledger outage or a dead link are open without using a replica. Replicas that are slow or above their rated
-streams lengthen streams in proportion, so each sample is scaled to the duration at rated speed.
+All routers sample the same IDs, so the share of sampled attempts whose ID is new gives the share of first
+attempts. The estimate never falls because a router or its clients cannot be observed.
 """
 
 import itertools
 import math
-import statistics
 from collections import deque
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -19,6 +14,8 @@ import msgspec
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.controller.demand.cached_share import CachedShareEstimator
+from spotmesh.controller.demand.retries import FirstAttempts, RetryDetector
+from spotmesh.controller.demand.streams import StreamDemandModel, TrafficSample
 from spotmesh.policy.base import Demand
 from spotmesh.protocol.control import DemandReport
 
@@ -37,19 +34,10 @@ EXPIRED_SHARE = 0.05
 """Of a router's attempts. With more IDs refused after a ledger's recovery, the demand is held."""
 MAX_RECOVERY_S = 60.0
 """A router whose gaps continue for this long is counted again, so that demand cannot freeze."""
-ID_RETENTION_S = 60.0
-STEADY_DURATION_COUNT = 3.5
-"""Little's law holds once the admitted rate has stayed within a factor of 2 for this many mean durations.
-Earlier samples are too low, and the forecast would extrapolate their rise as growth in demand."""
-MIN_DURATION_SAMPLES = 10
 MAX_WARM_UP_S = 120.0
 """Demand is published after this much traffic, even if the admitted rate was never steady."""
 MIN_IDLE_DURATION_S = 900.0
 """A service that has never had traffic keeps initial_replicas for this long, or for two load times."""
-HISTORY_LENGTH = 180
-"""In calls of update()."""
-INITIAL_STREAM_DURATION_S = 10.0
-"""Assumed until a request has been admitted."""
 MIN_SAMPLED_ATTEMPTS = 30
 """With fewer in the window, the share of first attempts is too noisy to override the admitted count."""
 
@@ -65,12 +53,18 @@ class _Totals:
     prompt_tokens: float = 0.0
     sampled_attempts: float = 0.0
     sampled_first_attempts: float = 0.0
+    anonymous_attempts: float = 0.0
+    anonymous_first_attempts: float = 0.0
     attempts_by_geography: dict[str, float] = field(default_factory=dict)
 
     def get_unique_rate(self) -> float:
         first_share = self.sampled_first_attempts / self.sampled_attempts if self.sampled_attempts else 1.0
-        rate = min(self.attempts * first_share, self.admitted + self.refused)
+        rate = (self.attempts - self.anonymous_attempts) * first_share + max(self.anonymous_first_attempts, 0)
+        rate = min(rate, self.admitted + self.refused)
         return rate if self.sampled_attempts * WINDOW_S >= MIN_SAMPLED_ATTEMPTS else max(rate, self.admitted)
+
+    def get_traffic_sample(self) -> TrafficSample:
+        return TrafficSample(self.open_streams, self.admitted, self.get_unique_rate())
 
     def estimate_relative_error(self) -> float:
         """Return the standard error of the share of first attempts, relative to that share."""
@@ -84,8 +78,7 @@ class _Totals:
 
 @dataclass(slots=True)
 class _RouterWindow:
-    reports: deque[tuple[DemandReport, int]] = field(default_factory=deque)
-    """Each with the number of its sampled IDs that were new."""
+    reports: deque[tuple[DemandReport, FirstAttempts]] = field(default_factory=deque)
     duration_s: float = 0.0
     min_duration_s: float = 0.0
     """WINDOW_S for a router's successor, whose clients' earlier requests are still in other windows."""
@@ -140,6 +133,8 @@ class DemandEstimator:
     def __init__(self, config: FleetConfig, router_names: Iterable[str] = ()) -> None:
         self.demand: Demand | None = None
         """As of the last call of update()."""
+        self.early_stream_count = 0.0
+        """The estimate while demand is None. Streams are still filling the fleet, so it has no usable trend."""
         self.requests_per_s = 0.0
         """First attempts, at the routers that report."""
         self._config = config
@@ -156,14 +151,10 @@ class DemandEstimator:
         self._blocked_at = -math.inf
         """When clients last could not reach a router that would count them."""
         self._inherited_stream_count = 0.0
-        self._recent_ids: set[int] = set()
-        self._older_ids: set[int] = set()
-        self._rotated_at = -math.inf
+        self._retries = RetryDetector()
         self._first_report_at = math.inf
         self._first_traffic_at = math.inf
-        self._admitted_rates: deque[float] = deque(maxlen=HISTORY_LENGTH)
-        self._durations_s: deque[float] = deque(maxlen=HISTORY_LENGTH)
-        self._latest_duration_s = INITIAL_STREAM_DURATION_S
+        self._streams = StreamDemandModel()
         self._cached_share = CachedShareEstimator(config.replica.load_time_s)
 
     @property
@@ -188,13 +179,9 @@ class DemandEstimator:
     def record_report(self, report: DemandReport, now: float) -> None:
         if report.interval_s <= 0 or report.region not in self._config.regions:
             return
-        if now - self._rotated_at > ID_RETENTION_S:
-            self._older_ids, self._recent_ids, self._rotated_at = self._recent_ids, set(), now
-        first_count = len(set(report.sampled_ids) - self._recent_ids - self._older_ids)
-        self._recent_ids.update(report.sampled_ids)
         self._cached_share.record_report(report, now)
         window = self._select_window(report, now)
-        window.reports.append((report, first_count))
+        window.reports.append((report, self._retries.count_first_attempts(report, now)))
         window.duration_s += report.interval_s
         window.reported_at, window.service_demand = now, self.demand
         while window.duration_s - window.reports[0][0].interval_s >= WINDOW_S:
@@ -290,25 +277,15 @@ class DemandEstimator:
         if not live:
             return
         totals = self._sum_windows(live)
-        self._sample_duration(totals, stream_slowdown)
+        self._streams.add_sample(totals.get_traffic_sample(), stream_slowdown)
         if self._is_warm(now):
             self.demand = self._account_for_silent_routers(self._compute_demand(totals), live, silent)
-
-    def _sample_duration(self, totals: _Totals, stream_slowdown: float) -> None:
-        self._admitted_rates.appendleft(totals.admitted)
-        if totals.admitted > 0:
-            self._latest_duration_s = totals.open_streams / totals.admitted / stream_slowdown
-            steady_count = min(math.ceil(STEADY_DURATION_COUNT * self._latest_duration_s), HISTORY_LENGTH)
-            rates = list(itertools.islice(self._admitted_rates, steady_count))
-            if len(rates) == steady_count and all(0.5 <= rate / totals.admitted <= 2 for rate in rates):
-                self._durations_s.append(self._latest_duration_s)
+        elif now - self._first_traffic_at >= WINDOW_S:
+            self.early_stream_count = self._compute_demand(totals).stream_count
 
     def _is_warm(self, now: float) -> bool:
         if self._first_traffic_at <= now:
-            return (
-                len(self._durations_s) >= MIN_DURATION_SAMPLES
-                or now - self._first_traffic_at >= MAX_WARM_UP_S
-            )
+            return self._streams.is_steady or now - self._first_traffic_at >= MAX_WARM_UP_S
         return now - self._first_report_at >= max(MIN_IDLE_DURATION_S, 2 * self._config.max_load_time_s)
 
     def _account_for_silent_routers(
@@ -337,26 +314,28 @@ class DemandEstimator:
             totals.attempts_by_geography[geography] = (
                 totals.attempts_by_geography.get(geography, 0) + attempts
             )
-            for report, first_count in window.reports:
+            for report, first_attempts in window.reports:
                 totals.admitted += report.admitted_count * weight
                 totals.refused += (report.refused_count - _count_expired_ids(report)) * weight
                 totals.prompt_tokens += report.prompt_token_count * weight
                 totals.sampled_attempts += len(report.sampled_ids) * weight
-                totals.sampled_first_attempts += first_count * weight
+                totals.sampled_first_attempts += first_attempts.sampled_id_count * weight
+                totals.anonymous_attempts += report.anonymous_attempt_count * weight
+                totals.anonymous_first_attempts += first_attempts.anonymous_count * weight
         return totals
 
     def _compute_demand(self, totals: _Totals) -> Demand:
         unique_rate = totals.get_unique_rate()
-        duration_s = statistics.median(self._durations_s or [self._latest_duration_s])
         if not totals.attempts:
             return Demand(totals.open_streams, 0.0, {})
+        stream_count = self._streams.estimate_stream_count(totals.get_traffic_sample())
         cached_shares = self._cached_share.get_shares()
         return Demand(
-            unique_rate * duration_s,
+            stream_count,
             totals.prompt_tokens / totals.attempts * unique_rate,
             {name: rate / totals.attempts for name, rate in totals.attempts_by_geography.items()},
             cached_shares.forecast,
-            duration_s,
+            stream_count / unique_rate if stream_count and unique_rate else 1.0,
             totals.estimate_relative_error(),
             cached_shares.forecast - cached_shares.current,
         )

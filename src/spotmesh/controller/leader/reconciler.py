@@ -217,6 +217,7 @@ class Reconciler:
             now=now,
             replicas=replicas,
             demand=self._observer.estimator.demand,
+            early_stream_count=self._observer.estimator.early_stream_count,
             events=events,
             unavailable_offerings=self.offerings_in_backoff | (self._offerings - usable_offerings),
             launch_limit=launch_limit if settings.mode == "running" else 0,

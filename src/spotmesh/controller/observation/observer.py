@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.controller.demand.estimator import DemandEstimator, compute_stream_slowdown
+from spotmesh.controller.demand.estimator import WINDOW_S, DemandEstimator, compute_stream_slowdown
 from spotmesh.controller.observation.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.observation.authentication import ReportAuthenticator
 from spotmesh.controller.observation.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
@@ -175,10 +175,13 @@ class Observer:
         return record.address is not None or bool(report.router_link_count)
 
     def _compute_stream_slowdown(self) -> float:
-        """Demand is in streams of the default type, so a slower type counts as a slow replica does."""
-        now, config, loads, rated_counts = self.get_time(), self.config, [], []
+        """Demand is in streams of the default type, so a slower type counts as a slow replica does.
+
+        An agent whose report is late still serves, and routers still count its streams.
+        """
+        window_start, config, loads, rated_counts = self.get_time() - WINDOW_S, self.config, [], []
         for agent in self.registry.agents.values():
-            if agent.is_ready(now):
+            if agent.report.state == "ready" and not agent.is_hung and agent.reported_at >= window_start:
                 replica = config.get_replica_config(agent.report.identity.offering.machine_type)
                 speed = agent.capacity * replica.tokens_per_s / config.replica.tokens_per_s
                 loads.append((agent.report.stream_count, speed))

@@ -166,13 +166,16 @@ class Api:
         admission, dispatcher = self._admission, self._dispatcher
         if admission.is_overloaded():
             is_flex = request.api_key.is_flex or b'"flex"' in request.body
-            if not is_flex and self._count_attempt(request, key):
+            if not is_flex and _is_demand(request, key):
                 self._counters.totals["prompt_tokens"] += len(request.body) // BYTES_PER_TOKEN
+                self._counters.record_anonymous_refusal(self._count_attempt(request, key))
             self._reject_request(connection, request, errors.ROUTER_OVERLOADED, is_flex=is_flex)
             return
         completion = self._parse_request(request)
-        is_demand = not completion.is_flex and self._count_attempt(request, key)
-        demand_token_count = completion.prompt_token_count if is_demand else 0
+        demand_token_count = 0
+        if not completion.is_flex and _is_demand(request, key):
+            demand_token_count = completion.prompt_token_count
+            completion.body_hash = self._count_attempt(request, key)
         tenant = Tenant(completion.api_key_id, completion.user)
         has_ledger = key is None or dispatcher.ledger.is_available_for(key)
         link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
@@ -244,17 +247,15 @@ class Api:
         is_retryable = error is not errors.ROUTER_OVERLOADED or self._admission.should_allow_retries()
         connection.respond_error(error, headers, is_retryable=is_retryable)
 
-    def _count_attempt(self, request: HttpRequest, key: RequestKey | None) -> bool:
-        """Return whether the request counts as demand."""
+    def _count_attempt(self, request: HttpRequest, key: RequestKey | None) -> int | None:
+        """Return the body's hash if the request has no ID."""
         counters = self._counters
-        # OpenAI's and Anthropic's SDKs number their retries, which have no ID or a transport's new one.
-        is_sdk_retry = request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
-        if is_sdk_retry and (key is None or is_resumable(request)):
-            return False
-        if key is not None and (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
-            counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))
         counters.totals["attempts"] += 1
-        return True
+        if key is None:
+            return counters.record_anonymous_attempt(request.api_key.id, request.body)
+        if (digest := key.digest)[-1] % ID_SAMPLE_PERIOD == 0:
+            counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))
+        return None
 
     def _get_resource(self, path: bytes) -> bytes:
         if path in routes.PROBE_PATHS:
@@ -270,6 +271,12 @@ class Api:
             message = f"This service has only the model {self._model!r}."
             raise ApiError(404, "model_not_found", message, "model")
         return msgspec.json.encode(model)
+
+
+def _is_demand(request: HttpRequest, key: RequestKey | None) -> bool:
+    """OpenAI's and Anthropic's SDKs number their retries, which have no ID or a transport's new one."""
+    is_sdk_retry = request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+    return not (is_sdk_retry and (key is None or is_resumable(request)))
 
 
 def _create_key_error() -> ApiError:

@@ -220,6 +220,7 @@ class Supervisor:
         self._all_counters.add(report.counters)
         self._recent_counters.add(report.counters)
         self._recent_counters.sampled_ids += report.counters.sampled_ids
+        self._recent_counters.body_events += report.counters.body_events
         counters = report.counters
         self._request_log.write_events(counters.events, counters.dropped_event_count, time.monotonic())
 

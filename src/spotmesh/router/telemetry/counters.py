@@ -1,6 +1,7 @@
 """What a worker counts between two reports to its supervisor."""
 
 import time
+import zlib
 from bisect import bisect_left
 from collections import defaultdict
 
@@ -21,6 +22,8 @@ class Counters(msgspec.Struct):
     ttft_counts: list[int] = msgspec.field(default_factory=lambda: [0] * (len(TTFT_BUCKETS_S) + 1))
     ttft_sum_s: float = 0.0
     sampled_ids: list[int] = []
+    body_events: list[int] = []
+    """As in DemandReport, but not yet sampled."""
     events: dict[Outcome, list[RequestEvent]] = msgspec.field(default_factory=lambda: defaultdict(list))
     """For the supervisor to log: a write to a full pipe would block all of the worker's streams."""
     dropped_event_count: int = 0
@@ -46,6 +49,7 @@ class Counters(msgspec.Struct):
         if not (request.is_flex if request else is_flex):
             if outcome == "refused":
                 self.refusals[cause] += 1
+                self.record_anonymous_refusal(request.body_hash if request else None)
             elif outcome == "failed":
                 self.failures[cause] += 1
         events = self.events[outcome]
@@ -58,12 +62,22 @@ class Counters(msgspec.Struct):
             event.prompt_token_count = request.prompt_token_count
         events.append(event)
 
+    def record_anonymous_attempt(self, api_key_id: int, body: bytes) -> int:
+        """Return the hash by which controllers recognize a retry of a request without an ID."""
+        body_hash = zlib.crc32(body, api_key_id)
+        self.body_events.append(body_hash)
+        return body_hash
+
+    def record_anonymous_refusal(self, body_hash: int | None) -> None:
+        if body_hash is not None:
+            self.body_events.append(~body_hash)
+
     def record_ttft(self, ttft_s: float) -> None:
         self.ttft_counts[bisect_left(TTFT_BUCKETS_S, ttft_s)] += 1
         self.ttft_sum_s += ttft_s
 
     def add(self, other: "Counters") -> None:
-        """Add the counts, without sampled_ids and events."""
+        """Add the counts, without sampled_ids, body_events and events."""
         for own_counts, other_counts in zip(self._get_tables(), other._get_tables(), strict=True):
             for name, count in other_counts.items():
                 own_counts[name] += count
@@ -74,6 +88,7 @@ class Counters(msgspec.Struct):
         for counts in self._get_tables():
             counts.clear()
         self.sampled_ids.clear()
+        self.body_events.clear()
         self.events.clear()
         self.dropped_event_count = 0
         self.ttft_counts = [0] * len(self.ttft_counts)

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.control import DemandReport
+from spotmesh.protocol.control import ID_SAMPLE_PERIOD, MAX_UNSAMPLED_BODY_EVENTS, DemandReport
 from spotmesh.protocol.status import TrafficStatus
 from spotmesh.protocol.traffic import (
     MAX_HEALTHY_ERROR_SHARE,
@@ -71,6 +71,9 @@ class RouterSummary:
         totals = counters.totals
         generating_count = self.open_stream_count - sum(report.committing_count for report in self._reports)
         flex_count = sum(report.flex_stream_count for report in self._reports)
+        events = counters.body_events
+        anonymous_refusal_count = sum(event < 0 for event in events)
+        period = ID_SAMPLE_PERIOD if len(events) > MAX_UNSAMPLED_BODY_EVENTS else 1
 
         def count_admitted(prefix: str) -> int:
             withdrawn_count = totals[f"{prefix}duplicates"] + totals[f"{prefix}late_refusals"]
@@ -101,4 +104,8 @@ class RouterSummary:
             unready_reason=self.get_outage_reason(),
             ledger_error=self.ledger_error,
             ready_replica_count=self.ready_replica_count,
+            anonymous_attempt_count=len(events) - anonymous_refusal_count,
+            anonymous_refusal_count=anonymous_refusal_count,
+            body_events=[event for event in events if max(event, ~event) % period == 0],
+            body_sample_period=period,
         )
