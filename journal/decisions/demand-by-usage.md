@@ -42,6 +42,9 @@ after any step in both series. field-3's script now gives 0.6 replicas and no la
 The slowdown by which open streams are divided left out agents whose report was late, while routers still counted their streams. It alternated between 1
 and 1.25, which the old three-minute median hid. It now covers the agents that reported within the routers' window.
 
+The end of the initial minimum, below, is a step down in the forecaster's history, and showed an older fault. The fitted line undershot: 6.3 replicas for a
+constant 6.8, and a slow survivor was retired that the demand needed. The level was bounded by the last three buckets only from above, and now also from below.
+
 ## Retries without an ID
 
 | Option | Result |

@@ -217,7 +217,9 @@ class DemandForecaster:
                 break
             fits.append(fit)
         projection_error = min(noise * fits[-1].error_factor, self._trend_deviation * latest)
-        level = min(max(fits[-1].level, latest - 4 * noise), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
+        # A line through a step overshoots in either direction, so the level stays among the latest buckets.
+        recent = demands[-MIN_BUCKETS_PER_FIT:]
+        level = min(max(fits[-1].level, latest - 4 * noise, float(recent.min())), float(recent.max()))
         # The posterior mean of the growth: a few noisy buckets cannot buy many replicas.
         prior_variance = (GROWTH_PRIOR_FACTOR * self._trend_deviation * latest) ** 2
         weight = prior_variance / (prior_variance + (noise * fits[-1].error_factor) ** 2 + 1e-12)
