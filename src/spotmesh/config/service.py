@@ -36,7 +36,7 @@ class FleetConfig(Section, frozen=True, kw_only=True):
     min_regions: PositiveInt = 1
     max_replicas: PositiveInt
     initial_replicas: NonNegativeFloat = 0.0
-    """Demand, in replicas at rated load, that is the minimum until one load time after its first measurement."""
+    """Demand, in replicas at rated load, that is the minimum until a load time after it is measured."""
     silent_replica_timeout_s: PositiveFloat = 300.0
     """A machine whose agent stays silent for this long is terminated. Its successor starts at once."""
     replica: ReplicaConfig

@@ -134,7 +134,7 @@ class DemandEstimator:
         self.demand: Demand | None = None
         """As of the last call of update()."""
         self.early_stream_count = 0.0
-        """The estimate while demand is None. Streams are still filling the fleet, so it has no usable trend."""
+        """The estimate while demand is None. Streams are still accumulating, so it has no usable trend."""
         self.requests_per_s = 0.0
         """First attempts, at the routers that report."""
         self._config = config
