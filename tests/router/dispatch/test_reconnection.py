@@ -1,8 +1,11 @@
 """A client with a cursor gets the rest of its answer from another router."""
 
 import asyncio
+import contextlib
 import copy
 import json
+import math
+import random
 import time
 from unittest.mock import patch
 
@@ -13,7 +16,7 @@ from spotmesh.agent.replica import WorkerSession
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
 from spotmesh.router.streams.stream import State
-from tests.support.data_plane import OTHER_API_KEY, format_request, get_expected_text, wait_until
+from tests.support.data_plane import MODEL, OTHER_API_KEY, format_request, get_expected_text, wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.scripted_engine import ScriptedEngine
 
@@ -324,3 +327,55 @@ async def test_router_that_reaches_no_replica_lets_its_clients_go_elsewhere(tmp_
         generation.finish()
         await client.run_exchange(pair.second)
         assert (client.response.is_complete, pair.count_starts()) == (True, 1)
+
+
+async def test_each_id_completes_once_although_two_clients_send_it_and_every_response_is_cut(tmp_path):
+    async def fetch_text(client, request_id):
+        fields = {"model": MODEL, "prompt": request_id, "max_tokens": 30, "stream": True}
+        with contextlib.suppress(httpx2.TransportError):
+            reply = await client.post("/v1/completions", json=fields, headers={"Idempotency-Key": request_id})
+            if reply.text.endswith("data: [DONE]\n\n"):
+                events = [json.loads(line[6:]) for line in reply.text.splitlines() if line[:7] == "data: {"]
+                return "".join(event["choices"][0]["text"] for event in events)
+        return None
+
+    rng, request_ids = random.Random(1), [f"id-{index}" for index in range(10)]
+    async with start_router_pair(tmp_path, 2) as pair, pair.create_client(silence_timeout_s=30) as client:
+        for router in (pair.first, pair.second):
+            router.proxy.cut_sizes = iter(lambda: rng.randrange(700, 4000), None)
+        texts = await asyncio.gather(*(fetch_text(client, each) for each in 2 * request_ids))
+        assert pair.first.proxy.cut_count + pair.second.proxy.cut_count > len(request_ids)
+    for index, request_id in enumerate(request_ids):
+        assert {texts[index], texts[index + len(request_ids)]} == {get_expected_text(request_id, 30), None}
+
+
+async def test_draining_replica_reports_a_stream_until_it_retains_no_answer(tmp_path):
+    async with start_router_pair(tmp_path) as pair:
+        await ManualClient(FIELDS | {"max_tokens": 1}).run_exchange(pair.first)
+        (handle,) = pair.plane.replicas
+        handle.replica.is_draining = True
+        assert handle.agent._build_report().stream_count == 1
+        handle.replica.answers._evict_finished_answers(math.inf)
+        assert handle.agent._build_report().stream_count == 0
+
+
+async def test_id_of_a_client_that_leaves_during_the_commit_is_freed_after_the_grace_period(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        ledger, verdicts = pair.first.dispatcher.ledger, []
+        (shard,) = ledger._shards
+        client, exchange, generation = await begin_answer(pair, engine)
+        handle_verdicts, shard.handle_verdicts = (
+            shard.handle_verdicts,
+            lambda _, message: verdicts.append(message),
+        )
+        generation.finish()
+        await wait_until(lambda: any(message.is_commit and message.tokens for message in verdicts))
+        exchange.cancel()
+        await wait_until(lambda: not pair.first.dispatcher.streams)
+        shard.handle_verdicts = handle_verdicts
+        answers = pair.plane.replicas[0].replica.answers
+        assert len(answers) == 1 and not client.response.has_ended
+        await wait_until(lambda: not (len(answers) or pair.first.dispatcher.reconnector._revocation_keys))
+        await wait_until(lambda: not ledger.has_pending_revocations)
+        engine._script = lambda generation: generation.finish()
+        assert await get_retry_status(pair) == 200
