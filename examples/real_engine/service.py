@@ -14,7 +14,7 @@ import yaml
 SPOTMESH = [sys.executable, "-m", "spotmesh"]
 MODEL = "coder"
 PORT = int(os.environ.get("SPOTMESH_EXAMPLE_PORT", "18400"))
-READY_TIMEOUT_S = 300
+READY_TIMEOUT_S = 900
 
 
 def fetch_text(url, token=""):

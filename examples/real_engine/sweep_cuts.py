@@ -177,14 +177,11 @@ async def sweep_cuts(client, proxy, cut_count, temperature, concurrency):
         async with semaphore:
             return await coroutine
 
-    answers = await asyncio.gather(
-        *(run_limited(fetch_answer(client, kind, "uncut", temperature)) for kind in REQUESTS)
-    )
-    totals = Counter()
-    for index, (kind, uncut) in enumerate(zip(REQUESTS, answers, strict=True)):
+    async def sweep_kind(kind):
+        uncut = await run_limited(fetch_answer(client, kind, "uncut", temperature))
         print(f"{kind}: {uncut}", flush=True)
         cuts = range(1, len(proxy.events_by_kind[kind]))
-        count = min(len(cuts), -(-max(1, cut_count - totals.total()) // (len(REQUESTS) - index)))
+        count = min(len(cuts), -(-cut_count // len(REQUESTS)))
         cuts = [cuts[position * len(cuts) // count] for position in range(count)]
         counts = Counter(
             await asyncio.gather(
@@ -192,8 +189,9 @@ async def sweep_cuts(client, proxy, cut_count, temperature, concurrency):
             )
         )
         print(f"== {kind}: {dict(counts)}", flush=True)
-        totals += counts
-    return totals
+        return counts
+
+    return sum(await asyncio.gather(*map(sweep_kind, REQUESTS)), Counter())
 
 
 async def run_sweep(options):

@@ -22,7 +22,7 @@ vLLM finds a media part by a client's `uuid`, in a cache that the salt does not 
 ## llama.cpp
 
 It has no salt. It matches a prompt against all slots and against a second cache in RAM, which no endpoint empties. Its `/v1/messages` also drops
-`cache_prompt: false`: build 9222 reported 40 of 41 tokens cached despite it. That is one reason to serve that API through the chat endpoint.
+`cache_prompt: false`: build 9222 reported 40 of 41 tokens cached despite it. That is one reason to [serve that API as a chat](messages-through-chat.md).
 
 | Option | Verdict |
 | --- | --- |

@@ -1,5 +1,7 @@
 # /v1/messages and /v1/responses
 
+This describes the first design. [/v1/messages is now served as a chat](messages-through-chat.md).
+
 **Problem.** Claude Code and Codex use these APIs, and their answers must survive reclaims as a chat's do.
 
 | Option | For | Against |

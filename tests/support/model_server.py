@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 ANSWER = 'def greet(name):\n    if name:\n        return "héllo \\ 世界"\n\n    return None\n'
 TURN_TOKEN_COUNT = 5
 EMPTY_REASONING_TOKEN_COUNT = 4
-PROBE_TOKEN_LIMITS = (1, 2, 3)
+PROBE_TOKEN_LIMITS = (1, 2, 3, 8)
 
 
 def tokenize(text):
@@ -122,6 +122,9 @@ class ModelServer:
         if self.continuation == "reject_whitespace" and prefix != prefix.rstrip():
             return 400, [b'{"object": "error", "message": "substring not found"}']
         remaining_tokens = tokenize(self.answer[len(prefix) :])
+        if pattern := request.get("regex"):
+            # Like SGLang, for a pattern of the form `(TEXT)+`.
+            remaining_tokens = [pattern[1:-2].replace("\\", "")] * 9
         tokens = remaining_tokens[: request.get("max_tokens")]
         reason = "stop" if tokens == remaining_tokens else "length"
         is_chat = "messages" in request

@@ -51,7 +51,11 @@ class ParsingServer:
     has_pythonic_parser: bool = False
     """Like vLLM's, it takes output that begins with `[` for calls, and sends nothing if it holds none."""
     strips_newlines: bool = False
-    """Like vLLM's granite_thinking parser, strip them from the start of the output."""
+    """Like vLLM's ernie45 parser, strip them from the start of the output."""
+    strips_newlines_after_reasoning: bool = False
+    """Like vLLM's granite_thinking parser, strip them after a </think> that is not in the prompt."""
+    relabels_whole_replies: bool = False
+    """Like vLLM's ernie45 parser, take a whole reply without </think> for reasoning."""
     paths: tuple[str, ...] = ("/v1/chat/completions", "/v1/completions", "/v1/messages", "/v1/responses")
     max_model_len: int = 4096
     default_limit: int | None = None
@@ -64,6 +68,10 @@ class ParsingServer:
     default_penalties: dict = field(default_factory=dict)
     default_repetition_penalty: float = 1
     accepts_logit_bias: bool = True
+    accepts_allowed_token_ids: bool = False
+    server_info: dict | None = None
+    cached_count: int | None = None
+    """Reported in each event with counts, but on vLLM only in the last."""
     is_sglang: bool = False
     """With is_vllm. repetition_penalty counts only output, and /v1/messages reports an abort as end_turn."""
     abort_count: int | None = None
@@ -99,6 +107,11 @@ class ParsingServer:
         if not path.endswith("/completions"):
             chat_fields = convert_typed_request(fields, self.reasoning_label)
             events = self._create_events(chat_fields)
+            if path == "/v1/messages" and not fields.get("stream"):
+                choice = self.create_answer("/v1/chat/completions", chat_fields)["choices"][0]
+                calls = choice["message"].get("tool_calls", ())
+                calls = [call | {"index": index} for index, call in enumerate(calls)]
+                events[-2]["choices"] = [choice | {"delta": choice["message"] | {"tool_calls": calls}}]
             if self.is_sglang and (choice := events[-2]["choices"][0])["finish_reason"] == "abort":
                 choice["finish_reason"] = "stop"
             answer = format_typed_answer(path, events, fields.get("stream"), reports_limit=self.is_vllm)
@@ -117,6 +130,8 @@ class ParsingServer:
             if self.is_vllm and text.count("<call>") > text.count("</call>"):
                 choice["message"].pop("tool_calls", None)
                 choice["message"]["content"] = text.rpartition("</think>")[2]
+            if self.relabels_whole_replies and "</think>" not in text:
+                choice["message"]["reasoning"] = choice["message"].pop("content", "")
             if items := choice["message"].get("tool_calls"):
                 choice["message"]["tool_calls"] = [
                     {"function": {name: text for item in group for name, text in item["function"].items()}}
@@ -143,6 +158,8 @@ class ParsingServer:
             return web.json_response({"data": [{"max_model_len": self.max_model_len, "owned_by": owner}]})
         if request.path == "/props" and self.default_seed is not None:
             return web.json_response({"default_generation_settings": {"params": {"seed": self.default_seed}}})
+        if request.path == "/server_info" and self.server_info:
+            return web.json_response(self.server_info)
         if request.path not in (*self.paths, "/tokenize", "/detokenize"):
             raise web.HTTPNotFound
         fields = await request.json()
@@ -211,6 +228,8 @@ class ParsingServer:
         if QUESTION not in prompt:
             if fields.get("logit_bias") and self.accepts_logit_bias:
                 return given_ids, [self._choose_biased_token(prompt_ids, fields)] * fields["max_tokens"]
+            if fields.get("allowed_token_ids") and self.accepts_allowed_token_ids:
+                return given_ids, fields["allowed_token_ids"] * fields["max_tokens"]
             return given_ids, self.encode_text(self.filler)
         if self.sampled_scripts and not given_ids and fields.get("max_tokens") != 1:
             index = fields.get("seed", len(self.requests))
@@ -284,6 +303,8 @@ class ParsingServer:
         ):
             if not reason and (count < due_count or not fields.get("stream")):
                 continue
+            if self.strips_newlines_after_reasoning:
+                text = re.sub("</think>\n+", "</think>", text)
             if reason == "stop" and parse_output(text)[2] and is_chat:
                 reason = "tool_calls"
             choice = {"index": 0, "finish_reason": reason, "stop_reason": stop if self.is_vllm else None}
@@ -300,6 +321,9 @@ class ParsingServer:
             ):
                 choice["token_ids"] = token_ids[sent_count:count]
             usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": count}
+            details = {"prompt_tokens_details": {"cached_tokens": self.cached_count}}
+            details = {} if self.cached_count is None else details
+            usage |= {} if self.is_vllm and not self.is_sglang else details
             if reason or not is_hidden or choice["delta"]:
                 events.append({"choices": [choice], "usage": usage if self.has_running_counts else None})
             sent_text, sent_count, due_count = given_text + text, count, count + next(sizes)
@@ -312,4 +336,4 @@ class ParsingServer:
         self._last_text = text
         if self.is_vllm and fields.get("return_token_ids"):
             events[0]["prompt_token_ids"] = prompt_ids
-        return [*events, {"choices": [], "usage": usage}]
+        return [*events, {"choices": [], "usage": usage | details}]

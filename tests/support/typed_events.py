@@ -1,8 +1,15 @@
 """Serves /v1/messages and /v1/responses from a chat's events, as llama.cpp and vLLM do."""
 
+import contextlib
 import itertools
+import json
 
-STOP_REASONS = {"stop": "end_turn", "length": "max_tokens", "tool_calls": "tool_use"}
+STOP_REASONS = {
+    "stop": "end_turn",
+    "length": "max_tokens",
+    "tool_calls": "tool_use",
+    "stop_sequence": "stop_sequence",
+}
 PART_TYPES = {"text": "output_text", "thinking": "reasoning_text", "call": "function_call_arguments"}
 
 
@@ -39,11 +46,16 @@ def list_blocks(chat_events):
 
 def format_typed_answer(path, chat_events, is_streaming, *, reports_limit):
     blocks, reason = list_blocks(chat_events), chat_events[-2]["choices"][0]["finish_reason"]
-    usage = dict(zip(("input_tokens", "output_tokens"), chat_events[-1]["usage"].values(), strict=True))
+    counts = chat_events[-1]["usage"]
+    usage = {"input_tokens": counts["prompt_tokens"], "output_tokens": counts["completion_tokens"]}
     if path == "/v1/responses":
+        if details := counts.get("prompt_tokens_details"):
+            usage["input_tokens_details"] = details
         status = "incomplete" if reason == "length" and reports_limit else "completed"
         events = format_response_events(blocks, status, usage)
         return events if is_streaming else events[-1]["response"]
+    if chat_events[-2]["choices"][0]["stop_reason"]:
+        reason = "stop_sequence"
     if is_streaming:
         return format_message_events(blocks, STOP_REASONS.get(reason), usage)
     if reason == "abort" and blocks and blocks[-1][0] == "call":
@@ -53,7 +65,10 @@ def format_typed_answer(path, chat_events, is_streaming, *, reports_limit):
 
 
 def format_message_block(kind, name, text):
-    return {"type": "tool_use", "name": name, "input": text} if name else {"type": kind, kind: text}
+    arguments = {}
+    with contextlib.suppress(ValueError):
+        arguments = json.loads(text)
+    return {"type": "tool_use", "name": name, "input": arguments} if name else {"type": kind, kind: text}
 
 
 def format_message_events(blocks, stop_reason, usage):

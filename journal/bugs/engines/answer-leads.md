@@ -26,10 +26,10 @@ gave. Tests are in `tests/http_engine`, in `test_fidelity.py` unless stated.
 | The last item of an incomplete response is `completed` | Fixed (apis-6) | `test_call_that_the_limit_or_the_context_truncates_is_incomplete` |
 | Handover on a notice | Right on all four APIs | `test_handover.py`. On real llama.cpp and separate processes, 7 of 22 streams were handed over, at least one per API, and all 22 had the engine's own text and count. In a later run with 15 handovers, again on each API, all 118 valid answers had the whole text. Five with tools counted 2 more tokens: the parser trims the first space, and that test model then needs three tokens for the word |
 | A server that hides truncation rejects the limit that the agent adds | **A bug, fixed:** the request is sent again without it | `test_limit_that_only_prevents_a_hidden_truncation_is_dropped_if_the_server_rejects_it` |
-| SGLang reports an abort as `end_turn` on /v1/messages | **A bug, open** (answers-8) | Real SGLang |
-| llama.cpp omits `message_start` if the first token is part of a character | Passed on, so Anthropic's SDK sees what it would from the server itself. Not changed | The omission on real llama.cpp |
-| With `granite_thinking`, a cut after an event that ends the reasoning adds two newlines to the content | Not tried again | A tester saw it once on real vLLM |
-| With `ernie45` and thinking disabled, a whole reply has as content what vLLM returns as reasoning | Not tried again | A tester saw it on real vLLM |
+| SGLang reports an abort as `end_turn` on /v1/messages | **A bug, fixed** (answers-8) | Real SGLang |
+| llama.cpp omits `message_start` if the first token is part of a character | Gone: the agent now composes that API's events | The omission on real llama.cpp |
+| With `granite_thinking`, a cut after an event that ends the reasoning adds two newlines to the content | **A bug, [fixed](../../decisions/parser-probes.md)** | Seen once on real vLLM, and explained by its source. `test_cut_at_the_end_of_the_reasoning_adds_no_newline_to_the_content` |
+| With `ernie45` and thinking disabled, a whole reply has as content what vLLM returns as reasoning | **A bug, [fixed](../../decisions/parser-probes.md)** | The probe finds it on real vLLM. `test_whole_reply_has_the_labels_that_the_engine_gives_it` |
 | Harmony models | **A bug in a probe, fixed** (answers-9). Their streams are sealed | The source of vLLM and SGLang, and real llama.cpp |
 
 ## The tests of the fixes

@@ -17,3 +17,8 @@ script is now 1.0 s.
 continuation would change it. The latter has a test that is expected to fail.
 
 **Cost.** None.
+
+## After 0.3.0
+
+The pause cannot be removed through these APIs. `presence_penalty` needs the set of generated tokens, which no field of vLLM 0.32 or SGLang 1.0.2 supplies, and
+`logit_bias` would [count a recurring token twice](known-13-resumed-answer-differs.md). The answer is right, or an explicit error.

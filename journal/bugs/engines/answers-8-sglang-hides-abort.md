@@ -1,4 +1,4 @@
-# SGLang reports an aborted answer on /v1/messages as complete (answers-8, open)
+# SGLang reports an aborted answer on /v1/messages as complete (answers-8)
 
 **Found by.** An independent model tester, as a lead. It repeats on SGLang 1.0.2, run on a CPU with PyTorch's kernels: after
 `/abort_request`, a stream and a whole reply differ from a natural end in no field.
@@ -30,3 +30,7 @@ answers without any fault, so the agent does not use it:
   fail on every retry, and no endpoint lists those tokens.
 
 **Test.** `tests/http_engine/test_endings.py`, `test_abort_that_is_reported_as_end_turn_is_never_complete`, is expected to fail.
+
+## After 0.3.0
+
+The agent now [serves that API as a chat](../../decisions/messages-through-chat.md), whose `finish_reason` shows the abort. The test above passes.

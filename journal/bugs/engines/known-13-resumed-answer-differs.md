@@ -62,3 +62,12 @@ speculative decoding. In a continuation from text, the tags around the reasoning
 unless their whole token limit fits. The same error meets `frequency_penalty` on /v1/responses, beyond 1,024 distinct tokens, with a `repetition_penalty`, and
 under speculative decoding, which rejects `logit_bias`. On SGLang, it meets every sampled stream of a model with a default
 `repetition_penalty`, unless the server has `--sampling-defaults openai`.
+
+## After 0.3.0
+
+A probe of the default `repetition_penalty` that is refused or inconclusive now counts as a penalty, on SGLang and on vLLM. On SGLang that would leave a server that
+refuses log probabilities without any way to resume, so the agent first reads `/server_info`: with `--sampling-defaults openai`, the model's files do not apply.
+The test is `test_default_penalty_is_assumed_if_the_server_refuses_the_probe`.
+
+A default within about 0.5% of 1 is still taken for none. It moves a logit by less than one step of bfloat16, so the probe cannot tell it from rounding.
+Other wording is no longer listed as a known issue: two uncut runs differ too, and only the engine can change that.

@@ -1,4 +1,4 @@
-# A non-streaming reply lacked a call after text, or text after a call (parsers-4, partly fixed)
+# A non-streaming reply lacked a call after text, or text after a call (parsers-4)
 
 **Found by.** An independent model tester.
 
@@ -16,3 +16,8 @@ that is dropped there. That has a test that is expected to fail. Passing every n
 such differences, but none could resume or show its progress. That was not tried.
 
 **Cost.** A non-streaming answer with tools that only shows such JSON is generated twice.
+
+## After 0.3.0
+
+Every non-streaming chat with tools now passes through whole, except on llama.cpp, which has one parser. That deleted the search for dropped text and the
+second generation of sdks-2, sdks-7 and connectors-4, whose tests still pass. Such a request starts again after a cut, and shows no progress.

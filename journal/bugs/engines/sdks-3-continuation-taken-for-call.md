@@ -1,4 +1,4 @@
-# A parser took a continuation for a call, and the answer ended there (sdks-3, partly fixed)
+# A parser took a continuation for a call, and the answer ended there (sdks-3)
 
 **Found by.** An independent model tester.
 
@@ -20,3 +20,8 @@ parsers would have left it as text. The agent cannot tell it from a real call un
 
 **Cost.** Such a stream is silent while the server generates the dropped answer and the replay. A sampled one on vLLM usually ends with an
 error. So may one with any parser whose token limit falls between the cut and the name of a call.
+
+## After 0.3.0
+
+[A probe](../../decisions/parser-probes.md) now tells such parsers from `hermes`. Under them, a continuation that begins with any call is refused before the
+call is delivered. Nothing remains of the wrong answer. The tests are `test_leading_calls.py` and `test_parser_probe.py`.

@@ -1,4 +1,4 @@
-# A parser stripped the newline at a cut (sdks-lead-newline, partly fixed)
+# A parser stripped the newline at a cut (sdks-lead-newline)
 
 **Found by.** An independent model tester, as a lead.
 
@@ -17,3 +17,8 @@ stream ends with an error, and a non-streaming answer starts again. Of those 10 
 The check runs at the end, so by reading a second cut or a handover hides the loss too.
 
 **Cost.** One request to `/detokenize` after a continuation on vLLM whose first token has no visible text.
+
+## After 0.3.0
+
+[A probe](../../decisions/parser-probes.md) finds such a parser, and the first token of each continuation is checked before it is delivered. That covers images,
+second cuts and all APIs, and replaces the request to `/detokenize`. The test is `test_parser_probe.py`.

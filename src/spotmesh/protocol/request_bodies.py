@@ -24,7 +24,7 @@ MAX_ITEMS = 20_000
 MAX_MEDIA_PARTS = 1000
 _MEDIA_PLACEHOLDER = bytes(MEDIA_PART_BYTES)
 _NULL_SIZE = len(b"null")
-_BILLING_PREFIX = "x-anthropic-billing-header:"
+BILLING_PREFIX = "x-anthropic-billing-header:"
 """Claude Code starts its system prompt with such a block, which differs between turns."""
 
 _SCHEMA_FIELDS = ("response_format", "text", "output_format", "output_config")
@@ -112,7 +112,7 @@ class _ContentEncoder:
         # The two names of the reasoning are alternatives, and some clients send both.
         reasoning = max(part.reasoning_content, part.reasoning, key=len)
         self._pieces += _list_present_values((*_get_annotations(part), reasoning))
-        if part.text and not part.text.startswith(_BILLING_PREFIX):
+        if part.text and not part.text.startswith(BILLING_PREFIX):
             self._pieces.append(part.text.encode())
         source = part.source if isinstance(part.source, _Source) else _NO_SOURCE
         contents = part.thinking, part.summary, part.content, part.output, source.content
@@ -312,9 +312,6 @@ class MessagesBody(Body, gc=False):
     system: str | _Parts | None = None
     max_tokens: int | None = None
     metadata: _Metadata | None = None
-
-    def can_continue(self) -> bool:
-        return super().can_continue() and not _has_prefill(self.messages)
 
     def get_user(self) -> str:
         return (self.metadata and self.metadata.user_id) or ""

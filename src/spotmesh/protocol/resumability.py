@@ -24,10 +24,9 @@ OPAQUE_FIELDS = (
 )
 CHOICE_COUNT_FIELDS = ("n", "best_of", "n_cmpl")
 _LOGPROBS_FIELDS = ("logprobs", "prompt_logprobs")
-_MESSAGES_OBSTACLES = (*GRAMMAR_FIELDS, *_POSITION_FIELDS, "top_logprobs", "n_predict")
-_TYPED_OBSTACLES = {"messages": _MESSAGES_OBSTACLES, "responses": (*_MESSAGES_OBSTACLES, "max_tokens")}
+_RESPONSES_OBSTACLES = (*GRAMMAR_FIELDS, *_POSITION_FIELDS, "top_logprobs", "n_predict", "max_tokens")
 READ_FIELDS = frozenset(
-    {*OPAQUE_FIELDS, *CHOICE_COUNT_FIELDS, *_LOGPROBS_FIELDS, *_TYPED_OBSTACLES["responses"]}
+    {*OPAQUE_FIELDS, *CHOICE_COUNT_FIELDS, *_LOGPROBS_FIELDS, *_RESPONSES_OBSTACLES}
     | {"stop", "stop_sequences", "include_reasoning"}
     | {"response_format", "output_format", "output_config", "text"}
 )
@@ -38,7 +37,7 @@ GetField = Callable[[str], Any]
 
 
 def get_stop_strings(endpoint: Endpoint, get_field: GetField) -> tuple[str, ...]:
-    stop = (endpoint in _TYPED_OBSTACLES and get_field("stop_sequences")) or get_field("stop")
+    stop = get_field("stop_sequences" if endpoint == "messages" else "stop")
     return tuple(
         text for text in (stop if isinstance(stop, list) else [stop]) if text and isinstance(text, str)
     )
@@ -55,9 +54,12 @@ def allows_continuation(endpoint: Endpoint, get_field: GetField) -> bool:
     """Return False if the fields rule out a continuation on every engine."""
     if sum(map(len, get_stop_strings(endpoint, get_field))) > MAX_STOP_LENGTH:
         return False
-    if obstacles := _TYPED_OBSTACLES.get(endpoint):
+    if endpoint == "messages":
+        # The agent sends it as a chat, without any of the fields below.
+        return True
+    if endpoint == "responses":
         return not (
-            any(map(get_field, obstacles))
+            any(map(get_field, _RESPONSES_OBSTACLES))
             or has_output_schema(endpoint, get_field)
             # The server may drop a continuation that it takes for hidden reasoning.
             or get_field("include_reasoning") is False

@@ -18,7 +18,7 @@ from tests.support.parsing_server import ParsingServer
 from tests.support.recorded_generation import RecordedGeneration
 
 PROMPT = "A secret prompt. " * 120
-ENDPOINTS = ["chat", "completions", "responses"]
+ENDPOINTS = ["chat", "completions", "messages", "responses"]
 
 
 class SlotServer(ParsingServer):
@@ -144,5 +144,5 @@ async def test_control_that_changes_the_answer_is_refused(endpoint, name):
     async with open_server(is_vllm=True) as (server, engine):
         engine.start(generation := create_generation(endpoint, Workload(9), **{name: {"a": 1}}))
         status, body = await generation.outcome
-    assert (status, body["error"]["code"], body["error"]["param"]) == (400, "unsupported_parameter", name)
+    assert status == 400 and body["error"]["message"].startswith(f"{name} is not supported")
     assert server.requests == []

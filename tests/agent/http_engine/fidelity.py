@@ -31,6 +31,8 @@ def build_body(endpoint, *, limit=None, stop=None, stream=True, **fields):
         "messages": {"messages": MESSAGES, "max_tokens": limit, "stop_sequences": stop},
         "responses": {"input": MESSAGES, "max_output_tokens": limit},
     }[endpoint]
+    if endpoint == "messages" and "tools" in fields:
+        fields["tools"] = [{"name": "run", "input_schema": {"type": "object"}}]
     return body | {"model": "coder", "stream": stream, "stream_options": {"include_usage": True}} | fields
 
 
@@ -76,7 +78,15 @@ def assemble_choice(answer):
 
 def assemble_blocks(answer):
     if isinstance(answer, dict):
-        return answer["content"], answer["stop_reason"], tuple(answer["usage"].values())
+        blocks = [
+            (each["type"], each.get("name"), each.get(each["type"], each.get("input")))
+            for each in answer["content"]
+        ]
+        return (
+            blocks,
+            answer["stop_reason"],
+            (answer["usage"]["input_tokens"], answer["usage"]["output_tokens"]),
+        )
     blocks = []
     for event in answer:
         if event["type"] == "content_block_start":
@@ -86,8 +96,8 @@ def assemble_blocks(answer):
             blocks[event["index"]][2] += "".join(
                 text for name, text in event["delta"].items() if name != "type"
             )
-    usage = answer[0]["message"]["usage"]["input_tokens"], answer[-2]["usage"]["output_tokens"]
-    return blocks, answer[-2]["delta"]["stop_reason"], usage
+    usage = answer[0]["message"]["usage"] | answer[-2]["usage"]
+    return blocks, answer[-2]["delta"]["stop_reason"], (usage["input_tokens"], usage["output_tokens"])
 
 
 def assemble_response(answer):

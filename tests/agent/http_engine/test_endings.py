@@ -50,7 +50,6 @@ async def test_only_new_tokens_of_every_engine_confirm_an_ending(
     assert (server.sample_count < MAX_SAMPLE_COUNT) == (expected_outcome == "finished")
 
 
-@pytest.mark.xfail(reason="answers-8", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("stream", [False, True])
 async def test_abort_that_is_reported_as_end_turn_is_never_complete(stream):
     async with open_server(is_vllm=True, is_sglang=True, script="So it is and was") as (server, engine):

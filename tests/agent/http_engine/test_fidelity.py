@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 
 from spotmesh.agent.answer.transcript import Entry, encode_entry
-from spotmesh.agent.http_engine.typed import exchange
+from spotmesh.agent.http_engine.responses import exchange
 from tests.agent.http_engine.fidelity import (
     MESSAGES,
     PATHS,
@@ -74,7 +74,7 @@ async def test_random_answers_equal_the_engines_own_after_up_to_three_cuts(name,
                 assert b'"run"' not in get_early_bytes(generation)
                 if generation.is_sealed:
                     lacks_token_ids = "<think>" in server.script and not server.accepts_token_ids
-                    assert server.is_vllm and (endpoint in ("messages", "responses") or lacks_token_ids)
+                    assert server.is_vllm and (endpoint == "responses" or lacks_token_ids)
                 if not generation.is_sealed or generation.outcome.result() != "engine_failure":
                     check_answer(server, endpoint, body, generation)
             except AssertionError as error:
@@ -248,23 +248,6 @@ async def test_reasoning_format_does_not_seal_a_response_whose_thinking_is_disab
         assert not (await run_attempts(engine, "responses", body)).is_sealed
 
 
-@pytest.mark.parametrize("is_baseline", [False, True])
-@pytest.mark.parametrize("limit", [None, 7])
-async def test_message_counts_its_tokens_although_a_stream_of_one_token_has_no_count(is_baseline, limit):
-    async with open_server(is_vllm=False, script="b c d e f g h i j", group_sizes=[3]) as (server, engine):
-        create_answer = server.create_answer
-
-        def omit_message_start(path, fields):
-            is_affected = fields["max_tokens"] == 1 and is_baseline == ("'a'" in str(fields["messages"]))
-            answer = create_answer(path, fields)
-            if is_affected and fields["stream"]:
-                del answer[0], answer[-2]["usage"]["input_tokens"]
-            return answer
-
-        server.create_answer = omit_message_start
-        await check_every_cut(server, engine, "messages", build_body("messages", limit=limit))
-
-
 @pytest.mark.parametrize("endpoint", PATHS)
 async def test_text_that_spells_a_special_token_never_returns_in_a_prompt(endpoint):
     async with open_server(is_vllm=False, script="pad = (<|endoftext|>) and so much more") as (
@@ -394,22 +377,15 @@ async def test_thinking_that_a_continuation_closes_has_a_signature(cut_count):
 
 
 @pytest.mark.parametrize("stream", [False, True])
-async def test_continuation_whose_newline_the_parser_strips_is_never_complete(stream):
+async def test_chat_keeps_the_newline_that_the_parser_strips_from_its_continuation(stream):
     body = build_body("chat", stream=stream)
     async with open_server(is_vllm=True, script="So it\n\nis and was", strips_newlines=True) as (
         server,
         engine,
     ):
-        for cut_count in range(8):
-            server.cut_counts = [cut_count]
-            generation = await run_attempts(engine, "chat", body)
-            if stream and cut_count in (2, 3, 4):
-                assert generation.outcome.result() == "not_resumable"
-            else:
-                check_answer(server, "chat", body, generation)
+        await check_every_cut(server, engine, "chat", body)
 
 
-@pytest.mark.xfail(reason="sdks-lead-newline", raises=AssertionError, strict=True)
 async def test_message_keeps_the_newline_that_the_parser_strips_from_its_continuation():
     async with open_server(is_vllm=True, script="So it\nis", strips_newlines=True) as (server, engine):
         await check_every_cut(server, engine, "messages", build_body("messages"))
@@ -470,11 +446,11 @@ async def test_speed_counts_the_tokens_of_an_event_and_a_client_cannot_enlarge_e
         generation = await run_attempts(
             engine, endpoint, build_body(endpoint, stream_interval=1000, **fields)
         )
-    assert len(generation.token_times) == 41 and "stream_interval" not in server.requests[0]
+    assert len(generation.token_times) == 41 + (endpoint == "messages")
+    assert "stream_interval" not in server.requests[0]
 
 
-@pytest.mark.parametrize("endpoint", ["messages", "responses"])
-async def test_invalid_request_that_breaks_its_stream_is_not_a_failure_of_the_engine(endpoint, monkeypatch):
+async def test_invalid_request_that_breaks_its_stream_is_not_a_failure_of_the_engine(monkeypatch):
     def reject_request(path, fields):
         if not fields["stream"]:
             raise web.HTTPBadRequest(text="invalid schema")
@@ -483,7 +459,7 @@ async def test_invalid_request_that_breaks_its_stream_is_not_a_failure_of_the_en
     monkeypatch.setattr(exchange, "REJECTION_TIMEOUT_S", 60, raising=False)
     async with open_server(is_vllm=True) as (server, engine):
         server.create_answer = reject_request
-        outcome = (await run_attempts(engine, endpoint, build_body(endpoint))).outcome.result()
+        outcome = (await run_attempts(engine, "responses", build_body("responses"))).outcome.result()
     assert outcome[0] == 400 and outcome[1]["error"]["message"] == "invalid schema"
 
 
@@ -550,9 +526,7 @@ async def test_prompt_of_token_ids_keeps_a_prefix_that_tokenizes_longer_than_it_
 async def test_request_that_only_counts_tokens_neither_violates_a_grammar_nor_fails_a_resume(
     endpoint, fields
 ):
-    async with open_server(
-        is_vllm=False, script="So it is and was", group_sizes=[2 if endpoint == "chat" else 1]
-    ) as (server, engine):
+    async with open_server(is_vllm=False, script="So it is and was", group_sizes=[2]) as (server, engine):
         engine.traits, create_answer, violations = (
             replace(engine.traits, continues_schemas=True),
             server.create_answer,

@@ -66,11 +66,11 @@ async def start_agent(tmp_path, monkeypatch, source=None, **options):
 
 def start_request(session, stream_id, *, stream, prompt_token_count=1, **fields):
     body, workload = (
-        json.dumps(build_body("messages", stream=stream, **fields)),
+        json.dumps(build_body("responses", stream=stream, **fields)),
         Workload(prompt_token_count, "committed"),
     )
     session.start_stream(
-        Start(stream_id, "id", "messages", body.encode(), workload, "id", 0, is_streaming=stream)
+        Start(stream_id, "id", "responses", body.encode(), workload, "id", 0, is_streaming=stream)
     )
 
 
@@ -122,5 +122,5 @@ async def test_prompt_of_digits_gets_the_time_for_a_token_per_byte(tmp_path, mon
             token_counts.append(count) or record_start(key, count, now)
         )
         for text in ("word " * 800, "12:34" * 800):
-            start_request(session, 0, stream=True, prompt_token_count=1000, system=text)
+            start_request(session, 0, stream=True, prompt_token_count=1000, instructions=text)
         assert token_counts == pytest.approx([1000, 4000], rel=0.05)

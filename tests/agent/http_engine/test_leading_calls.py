@@ -33,7 +33,7 @@ async def test_chat_whose_continuation_is_taken_for_a_call_is_generated_again(sc
 
 
 @pytest.mark.parametrize("script", SCRIPTS)
-@pytest.mark.parametrize(("endpoint", "cut_count"), [("chat", 2), ("messages", 4), ("responses", 4)])
+@pytest.mark.parametrize(("endpoint", "cut_count"), [("chat", 2), ("messages", 2), ("responses", 4)])
 async def test_continuation_that_is_taken_for_a_call_and_cannot_be_replayed_is_an_error(
     script, endpoint, cut_count
 ):
@@ -59,7 +59,6 @@ async def test_continuation_that_begins_with_a_declared_call_is_not_replayed(end
     assert len(server.requests) == 2
 
 
-@pytest.mark.xfail(reason="sdks-3", raises=AssertionError, strict=True)
 async def test_text_that_spells_a_declared_call_after_the_cut_stays_text():
     async with open_server(script="So write[run()] for it", **OPTIONS) as (server, engine):
         await check_every_cut(server, engine, "chat", build_body("chat", tools=TOOLS))
@@ -74,7 +73,6 @@ async def test_whole_reply_whose_text_spells_a_call_is_left_to_the_parser_of_who
             assert server.requests[-1]["stream"] is False
 
 
-@pytest.mark.xfail(reason="parsers-4", raises=AssertionError, strict=True)
 async def test_whole_reply_keeps_an_unparsable_call_that_follows_a_valid_one():
     async with open_server(is_vllm=True, script='So<call>run {"a": 1}</call><call> or not') as (
         server,

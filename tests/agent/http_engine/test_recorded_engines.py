@@ -38,6 +38,7 @@ TRAITS = {
         delays_text_for_stop=True,
         includes_stop_text=True,
         has_tokenizer=True,
+        has_two_tool_parsers=True,
         reasons_by_default=True,
     ),
 }

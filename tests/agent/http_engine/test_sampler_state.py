@@ -6,9 +6,11 @@ import pytest
 
 from spotmesh.agent.answer import sampling
 from tests.agent.http_engine.fidelity import (
+    assemble_answer,
     build_body,
     check_answer,
     check_every_cut,
+    decode_answer,
     get_early_bytes,
     open_server,
     run_attempts,
@@ -16,6 +18,7 @@ from tests.agent.http_engine.fidelity import (
 
 SAMPLES = ["So it is it", "Another sample", "A third one"]
 RANDOM_SEED = 2**32 - 1
+OPENAI_DEFAULTS = {"sampling_defaults": "openai", "preferred_sampling_params": None}
 
 
 @pytest.mark.parametrize(
@@ -33,7 +36,7 @@ RANDOM_SEED = 2**32 - 1
         ("chat", {"default_repetition_penalty": 1.05}, {"frequency_penalty": 1, "repetition_penalty": 1}),
         ("chat", {"is_sglang": True}, {"repetition_penalty": 1}),
         ("chat", {"is_sglang": True}, {}),
-        ("chat", {"is_sglang": True, "accepts_logit_bias": False}, {}),
+        ("chat", {"is_sglang": True, "accepts_logit_bias": False, "server_info": OPENAI_DEFAULTS}, {}),
         ("chat", {"is_sglang": True, "default_repetition_penalty": 1.05}, {"repetition_penalty": 1}),
         ("completions", {"is_sglang": True, "default_repetition_penalty": 1.05}, {}),
     ],
@@ -120,6 +123,14 @@ async def test_sampled_stream_is_sealed_if_a_default_penalty_counts_only_output(
         assert (await run_attempts(engine, endpoint, build_body(endpoint))).is_sealed == (penalty != 1)
 
 
+@pytest.mark.parametrize("endpoint", ["chat", "messages"])
+async def test_default_penalty_is_assumed_if_the_server_refuses_the_probe(endpoint):
+    options = {"is_sglang": True, "default_repetition_penalty": 1.05, "accepts_logit_bias": False}
+    async with open_server(is_vllm=True, script="So it is", **options) as (server, engine):
+        assert (await run_attempts(engine, endpoint, build_body(endpoint))).is_sealed
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, temperature=0))
+
+
 @pytest.mark.xfail(reason="answers-3", strict=True)
 async def test_deterministic_stream_with_a_presence_penalty_resumes_without_a_replay():
     async with open_server(is_vllm=True, script=" a" * 200) as (server, engine):
@@ -128,14 +139,7 @@ async def test_deterministic_stream_with_a_presence_penalty_resumes_without_a_re
     assert len(generation.token_times) < 20
 
 
-@pytest.mark.parametrize(
-    "endpoint",
-    [
-        "chat",
-        "completions",
-        pytest.param("messages", marks=pytest.mark.xfail(reason="answers-4", strict=True)),
-    ],
-)
+@pytest.mark.parametrize("endpoint", ["chat", "completions", "messages"])
 async def test_sampled_answer_that_spells_a_special_token_resumes(endpoint):
     scripts = [f"{word} (<|file|>) and so much more" for word in ("One", "Two", "Three")]
     body = build_body(endpoint)
@@ -145,7 +149,8 @@ async def test_sampled_answer_that_spells_a_special_token_resumes(endpoint):
     ):
         server.cut_counts = [12]
         generation = await run_attempts(engine, endpoint, body)
-    assert generation.outcome.result() == "finished" and generation.text in scripts
+    output = assemble_answer(endpoint, decode_answer(generation))[0]
+    assert (output[0][2] if endpoint == "messages" else output["content"]) in scripts
     assert b"file" in generation.request.transcript and "file" not in str(server.requests)
 
 
@@ -169,6 +174,8 @@ async def test_replayed_prefix_is_progress_but_no_output():
     [
         ("chat", RANDOM_SEED, {}),
         ("chat", 42, {}),
+        ("messages", RANDOM_SEED, {}),
+        ("messages", 42, {}),
         ("completions", None, {"seed": 7}),
         ("responses", None, {"seed": 7}),
     ],
@@ -179,18 +186,6 @@ async def test_each_continuation_draws_other_random_numbers(endpoint, default_se
         body = build_body(endpoint, **fields)
         check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))
     assert len({request.get("seed", default_seed) for request in server.requests}) == 3
-
-
-@pytest.mark.parametrize(
-    ("default_seed", "fields", "is_sealed"),
-    [(42, {}, True), (42, {"seed": 7}, True), (42, {"temperature": 0}, False), (RANDOM_SEED, {}, False)],
-)
-async def test_message_whose_continuation_would_repeat_random_draws_is_sealed(
-    default_seed, fields, is_sealed
-):
-    async with open_server(is_vllm=False, script="So it is", default_seed=default_seed) as (_, engine):
-        generation = await run_attempts(engine, "messages", build_body("messages", **fields))
-    assert generation.is_sealed == is_sealed
 
 
 @pytest.mark.parametrize("fields", [{}, {"presence_penalty": 1, "seed": 1}, {"frequency_penalty": 1}])

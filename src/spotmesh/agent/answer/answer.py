@@ -13,6 +13,7 @@ import enum
 from collections.abc import Collection
 from typing import NamedTuple
 
+from spotmesh.agent.answer.billing import correct_cached_tokens, is_resumed
 from spotmesh.agent.answer.continuation import (
     Continuation,
     continue_from_text,
@@ -74,6 +75,7 @@ class Answer:
     __slots__ = (
         "_arguments",
         "_cached_tokens",
+        "_first_cached_tokens",
         "_generation",
         "_held",
         "_held_characters",
@@ -118,6 +120,7 @@ class Answer:
             generation.seal(may_resume=True)
         transcript = generation.request.transcript
         self._reset(decode_transcript(transcript) if transcript else Prefix())
+        self._first_cached_tokens = self.prefix.cached_tokens
         self._output = AnswerOutput(generation.request, self.request, self.prefix.has_output)
 
     def _reset(self, prefix: Prefix) -> None:
@@ -212,6 +215,8 @@ class Answer:
             self._verifier.check_prompt(prompt_tokens)
         elif not (self._prompt_tokens or self.prefix.has_output):
             self._output.prompt_tokens = prompt_tokens
+            if not is_resumed(self._generation.request):
+                self._output.cached_tokens = cached_tokens
         self._prompt_tokens = prompt_tokens
         if cached_tokens is not None:
             self._cached_tokens = cached_tokens
@@ -306,14 +311,14 @@ class Answer:
         # After a resume, the engine's details would describe the extended prompt and the rest of the answer.
         usage = {} if prefix.texts else dict(engine_usage)
         if self._cached_tokens is not None:
-            usage.setdefault(
-                "prompt_tokens_details", {"cached_tokens": min(self._cached_tokens, prompt_tokens)}
-            )
-        return usage | {
+            usage.setdefault("prompt_tokens_details", {"cached_tokens": self._cached_tokens})
+        usage |= {
             "prompt_tokens": prompt_tokens,
             "completion_tokens": completion_tokens,
             "total_tokens": prompt_tokens + completion_tokens,
         }
+        correct_cached_tokens(usage, self._generation.request, self._first_cached_tokens)
+        return usage
 
     def _remove_hidden_reasoning(self, delta: JsonObject) -> None:
         if self.request.omits_reasoning:

@@ -36,13 +36,15 @@ def decode_fields(body: bytes) -> JsonObject:
 
 
 def decode_client_fields(start: Start) -> JsonObject:
-    """Raise RequestRejectedError if the body is invalid or sets one of REFUSED_CONTROLS."""
+    fields = remove_controls(decode_fields(start.body))
+    _scope_caches(fields, start)
+    return fields
+
+
+def remove_controls(fields: JsonObject) -> JsonObject:
+    """Raise RequestRejectedError if fields sets one of REFUSED_CONTROLS."""
     # llama.cpp also reads nested options by flat names, such as `speculative.n_max`.
-    fields = {
-        name: value
-        for name, value in decode_fields(start.body).items()
-        if name.partition(".")[0] not in IGNORED_CONTROLS
-    }
+    fields = {name: value for name, value in fields.items() if name.partition(".")[0] not in IGNORED_CONTROLS}
     for name in sorted(REFUSED_CONTROLS.intersection(fields)):
         if fields.pop(name):
             message = f"{name} is not supported: it controls the engine, which all clients share."
@@ -51,7 +53,6 @@ def decode_client_fields(start: Start) -> JsonObject:
     if fields.get("cache_prompt") is not False:
         # A client may opt out of llama.cpp's cache, but not override --no-cache-prompt.
         fields.pop("cache_prompt", None)
-    _scope_caches(fields, start)
     return fields
 
 

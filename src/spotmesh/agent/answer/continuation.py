@@ -1,6 +1,5 @@
 """Turns a client's request and the answer so far into the request that an engine continues."""
 
-import re
 from collections.abc import Set
 from typing import NamedTuple
 
@@ -11,8 +10,8 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
 
 CONTINUATION_FIELDS = {"continue_final_message": True, "add_generation_prompt": False, "echo": False}
+NO_THINKING_OPTIONS = {"enable_thinking": False, "thinking": False}
 _MAX_TOKEN_LENGTH = 64
-_REASONING_END = re.compile(r"\s*(</[\w:]+>|\[/\w+\])\s*\Z")
 
 
 class Continuation(NamedTuple):
@@ -101,18 +100,18 @@ def continue_from_token_ids(
     """
     client_text, echoed_text = prefix.texts[prefix.last_label].lstrip(), ""
     _, text, remainder = detokenized_text.rpartition(client_text)
-    is_reasoning = prefix.last_label != CONTENT
-    # An event of several tokens may hold the end of the reasoning and its closing tag.
-    if not text or (remainder and not (is_reasoning and _REASONING_END.match(remainder))):
+    # Even the tag that closes the reasoning is generated again: only a parser that has seen it in the output
+    # removes the newlines that follow it.
+    if not text or remainder:
         offsets = range(len(client_text) - 1, 0, -1)[:_MAX_TOKEN_LENGTH]
         offset = next((offset for offset in offsets if detokenized_text.endswith(client_text[:offset])), 0)
-        text, echoed_text, remainder = client_text[:offset], client_text[offset:], ""
+        text, echoed_text = client_text[:offset], client_text[offset:]
     if not (prompt_ids and text):
         return None
     token_ids = prompt_ids + prefix.token_ids
     fields = _reduce_token_limits(request.fields, prefix.token_count)
     fields["kv_transfer_params"] = {"prompt_token_ids": token_ids}
-    return Continuation(fields, echoed_text, len(token_ids), is_reasoning and not remainder)
+    return Continuation(fields, echoed_text, len(token_ids), prefix.last_label != CONTENT)
 
 
 def _get_prefill_text(content: object) -> str:

@@ -49,6 +49,7 @@ class AnswerOutput:
         "_needs_role",
         "_request",
         "_taken_entries",
+        "cached_tokens",
         "label",
         "prompt_tokens",
         "text",
@@ -60,7 +61,8 @@ class AnswerOutput:
         self.text = ""
         self.token_count = 0
         self.prompt_tokens = 0
-        """Goes into the next entry of the transcript."""
+        self.cached_tokens: int | None = None
+        """Both go into the next entry of the transcript."""
         self._request = request
         self._needs_role = request.is_chat and not has_role
         self._head = build_identity(start, request.fields)
@@ -149,6 +151,7 @@ class AnswerOutput:
             self._events.append(format_event(self._build_event(delta, extras)))
         if entry is not None:
             entry.prompt_tokens, self.prompt_tokens = self.prompt_tokens, 0
+            entry.cached_tokens, self.cached_tokens = self.cached_tokens, None
             self._entries.append(encode_entry(entry))
 
     def _build_event(

@@ -98,6 +98,8 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
     )
     # llama.cpp repeats a prefill in a whole reply, but not in a stream.
     differs_from_stream = has_prefill or (bool(stop_strings) and traits.drops_text_at_limit)
+    has_other_parser = traits.relabels_whole_replies or (traits.has_two_tool_parsers and fields.get("tools"))
+    differs_from_stream |= is_chat and bool(has_other_parser)
     is_opaque = (
         not allows_continuation(start.endpoint, fields.get)
         or (removes_stop_text and not traits.includes_stop_text)

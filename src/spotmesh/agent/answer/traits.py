@@ -38,14 +38,20 @@ class EngineTraits:
     default_penalties: dict[str, float] = field(default_factory=dict)
     """The non-zero penalties of a request that sets none, as far as /v1/responses reports them."""
     has_repetition_penalty: bool = False
-    """It applies a repetition_penalty to a request that sets none. On vLLM, that scales logit_bias."""
+    """It may apply a repetition_penalty to a request that sets none. On vLLM, that scales logit_bias."""
     penalizes_only_output: bool = False
     """Its repetition_penalty does not count the prompt (SGLang)."""
     has_random_seed: bool = False
     """It draws a seed for a request without one, and repeats its sample if given that seed (llama.cpp)."""
-    has_fixed_seed: bool = False
-    """It has one seed for every request without one. On /v1/messages, no request can set one (llama.cpp)."""
     has_raw_reasoning: bool = False
     """It returns reasoning as content, unless the request sets reasoning_format (llama.cpp)."""
+    may_strip_whitespace: bool = False
+    """No probe has shown that its parsers keep a newline or a space that begins the output."""
+    may_parse_leading_text: bool = False
+    """No probe has shown that its tool parser leaves output that begins with a bracket as text."""
+    has_two_tool_parsers: bool = False
+    """It parses the calls of a whole reply with other code than those of a stream (vLLM, SGLang)."""
+    relabels_whole_replies: bool = False
+    """A whole reply has as reasoning what its stream has as content, or the reverse."""
     reasons_by_default: bool = False
     """Its answer to a plain question begins with reasoning."""

@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS
+from spotmesh.agent.answer.errors import NotResumableError
 
 SEAL_ENTRY = b'"seal"\n'
 """The client has output that the transcript does not describe."""
@@ -15,7 +16,7 @@ RESTART_ENTRY = b'"restart"\n'
 """The preceding entries are void. Only a non-streaming answer can start again."""
 
 
-class Entry(msgspec.Struct, array_like=True, gc=False):
+class Entry(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     token_count: int
     """Negative if it withdraws tokens whose text was not delivered."""
     texts: str | dict[str, str]
@@ -26,6 +27,8 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     may_hide_tokens: bool = False
     hidden_texts: dict[str, str] = {}
     """Reasoning that the client must not see. Agents of 0.2.0 ignore this field, and would return texts."""
+    cached_tokens: int | None = None
+    """The first engine's count, in the first entry."""
 
 
 @dataclass
@@ -38,6 +41,10 @@ class Prefix:
     token_ids: list[int] = field(default_factory=list)
     prompt_tokens: int = 0
     """0 if the engine did not report it in time."""
+    cached_tokens: int | None = None
+    """None if the first engine did not report it in time. It outlasts a restart."""
+    labels: list[str] = field(default_factory=list)
+    """The label of each run of text, in order."""
     may_hide_tokens: bool = False
     """token_count may include tokens that follow the text."""
     has_output: bool = False
@@ -69,9 +76,13 @@ def encode_entry(entry: Entry) -> bytes:
 def decode_transcript(transcript: bytes) -> Prefix:
     prefix = Prefix()
     parts: dict[str, list[str]] = defaultdict(list)
-    for entry in _decode_lines(transcript):
+    try:
+        entries = _decode_lines(transcript)
+    except msgspec.ValidationError:
+        raise NotResumableError("the transcript has the format of another release") from None
+    for entry in entries:
         if entry == "restart":
-            prefix = Prefix()
+            prefix = Prefix(cached_tokens=prefix.cached_tokens)
             parts.clear()
         elif entry == "seal":
             prefix.is_sealed = True
@@ -82,11 +93,15 @@ def decode_transcript(transcript: bytes) -> Prefix:
                 prefix.has_reasoning_after_content = True
             for label, text in texts.items():
                 parts[label].append(text)
+                if prefix.labels[-1:] != [label]:
+                    prefix.labels.append(label)
                 prefix.last_label = label
             prefix.has_output, prefix.may_hide_tokens = True, entry.may_hide_tokens
             prefix.token_count += entry.token_count
             prefix.token_ids += entry.token_ids
             del prefix.token_ids[prefix.token_count :]
             prefix.prompt_tokens = prefix.prompt_tokens or entry.prompt_tokens
+            if entry.cached_tokens is not None:
+                prefix.cached_tokens = entry.cached_tokens
     prefix.texts = {label: "".join(pieces) for label, pieces in parts.items()}
     return prefix

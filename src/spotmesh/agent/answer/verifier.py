@@ -1,12 +1,17 @@
 """Checks that an engine's output continues the prefix. A wrong continuation is worse than an error."""
 
+import re
+
 import msgspec
 
 from spotmesh.agent.answer.continuation import Continuation
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import NotResumableError
 from spotmesh.agent.answer.request import AnswerRequest
+from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
+
+_is_word = re.compile(r" \w+").fullmatch
 
 
 class MislabelledContinuationError(NotResumableError):
@@ -18,21 +23,35 @@ class EchoMismatchError(NotResumableError):
 
 
 class MisparsedContinuationError(NotResumableError):
-    """The engine's parser takes the continued content for a tool call."""
+    """The engine's parser may have changed the continued content, because it does not see the prefix."""
 
 
 class ContinuationOpening:
-    """A continuation's output up to its first visible text or call.
+    """Checks a continuation of content up to its first visible text or call, before any of it is delivered.
 
-    Some parsers take all output that begins with `[`, `{` or `<` for a call, and do not see the prefix. They
-    then send nothing, or a call of whatever function the text names.
+    To the engine's parser, that is the start of an answer. Some parsers strip whitespace there. Some take all
+    output that begins with `[`, `{` or `<` for a call, and then send nothing, or a call of whatever function
+    the text names (journal/decisions/parser-probes.md).
     """
 
-    def __init__(self, tools: object) -> None:
+    def __init__(self, traits: EngineTraits, tools: object, *, hides_stop_text: bool) -> None:
+        """hides_stop_text: the tokens of a stop string have no text, as if the parser had dropped them."""
+        self._traits = traits
         self._tools = tools
+        self._checks_dropped_text = bool(tools) and (traits.may_parse_leading_text or not hides_stop_text)
+        self._has_unchecked_whitespace = traits.may_strip_whitespace
         self._is_open = True
         self._blank_event_count = 0
         self._call_name: object = None
+
+    def check_whitespace(self, text: str, token_count: int) -> None:
+        """Take the content of each event that has output or tokens other than the end-of-turn token."""
+        if self._has_unchecked_whitespace:
+            self._has_unchecked_whitespace = False
+            # No token has both a newline and a word, so none was stripped from such a token or before it.
+            is_whole_token = token_count == 1 and not self._traits.lacks_running_counts and _is_word(text)
+            if not (is_whole_token or text.startswith("\n")):
+                raise MisparsedContinuationError("the engine's parser may have stripped leading whitespace")
 
     def add_text(self, text: str) -> None:
         self._blank_event_count += bool(text)
@@ -40,11 +59,13 @@ class ContinuationOpening:
 
     def add_call(self, name: object) -> None:
         if self._is_open:
+            if self._traits.may_parse_leading_text:
+                raise MisparsedContinuationError("the continuation begins with a call that may be text")
             self._is_open, self._call_name = False, name
 
     def check_end(self, token_count: int) -> None:
         """token_count is what the engine generated, including the end-of-turn token."""
-        if self._is_open and token_count - self._blank_event_count > 1:
+        if self._checks_dropped_text and self._is_open and token_count - self._blank_event_count > 1:
             raise MisparsedContinuationError("the engine's parser dropped the continuation")
         if self._call_name:
             # Each API nests the names in its own way.

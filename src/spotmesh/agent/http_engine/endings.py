@@ -6,7 +6,7 @@ import re
 import time
 from collections import defaultdict
 
-from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject, is_json, list_arguments
+from spotmesh.agent.answer.deltas import is_json
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
@@ -25,69 +25,6 @@ class CallArguments:
 
     def has_invalid_json(self) -> bool:
         return not all(is_json("".join(parts) or "{}") for parts in self._parts_by_index.values())
-
-
-class OutputHead:
-    """The content and the tokens up to the first visible content, unless other output precedes that."""
-
-    def __init__(self) -> None:
-        self._text = ""
-        self._token_ids: list[int] = []
-        self._is_open = True
-
-    def add_event(self, delta: JsonObject, token_ids: list[int]) -> None:
-        self._is_open &= delta.keys() <= {CONTENT}
-        if self._is_open:
-            self._text += delta.get(CONTENT, "")
-            self._token_ids += token_ids
-            self._is_open = not self._text.strip()
-
-    async def detect_dropped_newline(self, client: ServerClient) -> bool:
-        """Some parsers strip newlines from the start of their content, even in a continuation."""
-        # No token is a newline followed by visible text.
-        if len(self._token_ids) < 2 or not self._text.strip() or self._text.startswith("\n"):
-            return False
-        return (await client.fetch_token_text(self._token_ids)).startswith("\n")
-
-
-class OutputTail:
-    """The last event with output, the tokens from there on, and which calls have arguments."""
-
-    def __init__(self, prefix_content: str) -> None:
-        self._content_parts = [prefix_content]
-        self._text = ""
-        self._token_ids: list[int] = []
-        self._silent_token_count = 0
-        self._call_indexes: set[object] = set()
-        self._argument_indexes: set[int] = set()
-
-    def add_event(self, delta: JsonObject, token_count: int, token_ids: list[int]) -> None:
-        if delta:
-            self._call_indexes.update(call.get("index") for call in delta.get("tool_calls", ()))
-            self._argument_indexes.update(index for index, text in list_arguments(delta) if text)
-            self._text = "".join(text for label, text in delta.items() if label in TEXT_LABELS)
-            self._content_parts.append(delta.get(CONTENT, ""))
-            self._token_ids, self._silent_token_count = [], 0
-        else:
-            self._silent_token_count += token_count
-        self._token_ids += token_ids
-
-    async def detect_dropped_text(self, client: ServerClient) -> bool:
-        """Return whether the parser may have missed a call, or dropped text that it took for one.
-
-        The answer must have ended with the end-of-turn token, which has no text.
-        """
-        if self._call_indexes:
-            return self._call_indexes != self._argument_indexes
-        # llama3_json finds a call anywhere in a whole reply, but only at the start of a stream.
-        content = "".join(self._content_parts)
-        if '"name"' in content and ('"parameters"' in content or '"arguments"' in content):
-            return True
-        if len(self._token_ids) < 2:
-            return self._silent_token_count > 1
-        text = await client.fetch_token_text(self._token_ids[:-1])
-        # The first token may be the end of a character.
-        return text.lstrip("\ufffd").strip() not in self._text
 
 
 async def rule_out_abort(client: ServerClient, generation: Generation, traits: EngineTraits) -> None:

@@ -27,16 +27,19 @@ from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.kv_monitor import KvMonitor
+from spotmesh.agent.http_engine.messages.generation import MessagesGeneration
+from spotmesh.agent.http_engine.messages.request import replace_with_chat, translate_request
 from spotmesh.agent.http_engine.probe import (
     fetch_max_model_len,
     generate_plain_answer,
     measure_prefill_rate,
     probe_server,
 )
+from spotmesh.agent.http_engine.responses.events import LIMIT_FIELD
+from spotmesh.agent.http_engine.responses.exchange import ResponseExchange, can_continue
+from spotmesh.agent.http_engine.responses.probe import probe_response_traits, probe_resumability, probe_shapes
+from spotmesh.agent.http_engine.responses.relay import Shape
 from spotmesh.agent.http_engine.server_process import ServerProcess
-from spotmesh.agent.http_engine.typed.exchange import DIALECTS, TypedExchange, can_continue
-from spotmesh.agent.http_engine.typed.probe import probe_response_traits, probe_resumability, probe_shapes
-from spotmesh.agent.http_engine.typed.relay import Shape
 from spotmesh.agent.http_engine.unsalted_cache import UnsaltedCache
 from spotmesh.agent.http_engine.work_monitor import WorkMonitor, estimate_max_prompt_tokens
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
@@ -72,8 +75,8 @@ class HttpEngine:
             [word.replace("{revision}", revision).replace(PORT_PLACEHOLDER, port) for word in config.command]
         )
         self.traits = EngineTraits()
-        self.shapes_by_endpoint: dict[str, frozenset[Shape]] = dict.fromkeys(DIALECTS, frozenset())
-        """The prefixes that the server continues on each endpoint with typed events."""
+        self.response_shapes: frozenset[Shape] = frozenset()
+        """The prefixes that the server continues on /v1/responses."""
         self.resumable_typed_endpoints: list[str] = []
         self.max_model_len: int | None = None
         self.prefill_tokens_per_s = math.inf
@@ -109,10 +112,12 @@ class HttpEngine:
         return estimate_max_prompt_tokens(request)
 
     def count_unresumable_tokens(self, request: Start) -> int:
-        if dialect := DIALECTS.get(request.endpoint):
+        if request.endpoint == "messages":
+            request = replace_with_chat(request, translate_request(request.body, self.traits))
+        if request.endpoint == "responses":
             fields = decode_fields(request.body)
-            is_resumable = can_continue(request.endpoint, fields, self.traits)
-            token_limit = fields.get(dialect.limit_field) or self._max_tokens
+            is_resumable = can_continue(fields, self.traits)
+            token_limit = fields.get(LIMIT_FIELD) or self._max_tokens
         else:
             parsed = parse_answer_request(request, self.traits, self._max_tokens)
             has_reasoning = parsed.is_chat and self.traits.reasons_by_default
@@ -133,18 +138,7 @@ class HttpEngine:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
                     if self._config.command or await self._monitor.detect_unused_server():
                         self._unsalted_cache.reset()
-                    self.traits = await probe_response_traits(
-                        self._client, DIALECTS["responses"], await probe_server(self._client)
-                    )
-                    for endpoint, dialect in DIALECTS.items():
-                        self.shapes_by_endpoint[endpoint] = await probe_shapes(
-                            self._client, dialect, self.traits
-                        )
-                    self.resumable_typed_endpoints = [
-                        endpoint
-                        for endpoint, shapes in self.shapes_by_endpoint.items()
-                        if await probe_resumability(self._client, DIALECTS[endpoint], shapes)
-                    ]
+                    await self._probe_resumption()
                     self.max_model_len = await fetch_max_model_len(self._client)
                     self.prefill_tokens_per_s = await measure_prefill_rate(self._client)
                     await self._monitor.find_source()
@@ -166,6 +160,14 @@ class HttpEngine:
                 restart_delay_s = min(2 * restart_delay_s, MAX_RESTART_DELAY_S)
                 await self._process.restart()
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _probe_resumption(self) -> None:
+        client = self._client
+        self.traits = await probe_response_traits(client, await probe_server(client))
+        self.response_shapes = await probe_shapes(client, self.traits)
+        self.resumable_typed_endpoints = ["messages"] if self.can_resume else []
+        if await probe_resumability(client, self.response_shapes):
+            self.resumable_typed_endpoints.append("responses")
 
     async def wait_until_failed(self) -> str:
         self._has_failed_generation = False
@@ -253,21 +255,22 @@ class HttpEngine:
         try:
             await self._run_exchange(generation, max_tokens)
         except (RequestRejectedError, ContinuationRejectedError):
-            dialect = DIALECTS.get(generation.request.endpoint)
-            limit_fields = (dialect.limit_field,) if dialect else TOKEN_LIMIT_FIELDS
+            limit_fields = (
+                (LIMIT_FIELD,) if generation.request.endpoint == "responses" else TOKEN_LIMIT_FIELDS
+            )
             if max_tokens is None or any(map(decode_fields(generation.request.body).get, limit_fields)):
                 raise
             await self._run_exchange(generation, None)
 
     async def _run_exchange(self, generation: Generation, max_tokens: int | None) -> None:
-        shapes, withheld = self.shapes_by_endpoint.get(generation.request.endpoint), self._config.withhold
-        if shapes is None:
-            await Exchange(
-                self._client, generation, self.traits, withheld, max_tokens, self.max_model_len
-            ).run()
-        else:
-            exchange = TypedExchange(self._client, generation, self.traits, self.max_model_len, max_tokens)
-            await exchange.run(shapes, withheld)
+        client, traits, withheld = self._client, self.traits, self._config.withhold
+        if generation.request.endpoint == "responses":
+            exchange = ResponseExchange(client, generation, traits, self.max_model_len, max_tokens)
+            await exchange.run(self.response_shapes, withheld)
+            return
+        if generation.request.endpoint == "messages":
+            generation = MessagesGeneration(generation, traits)
+        await Exchange(client, generation, traits, withheld, max_tokens, self.max_model_len).run()
 
     def _handle_task_end(self, generation: Generation, task: asyncio.Task[None]) -> None:
         error = None if task.cancelled() else task.exception()

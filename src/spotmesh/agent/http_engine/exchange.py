@@ -6,7 +6,12 @@ from collections.abc import Collection
 import msgspec
 
 from spotmesh.agent.answer.answer import Answer, Ending
-from spotmesh.agent.answer.continuation import continue_from_text, continue_from_token_ids, has_token_ids
+from spotmesh.agent.answer.continuation import (
+    NO_THINKING_OPTIONS,
+    continue_from_text,
+    continue_from_token_ids,
+    has_token_ids,
+)
 from spotmesh.agent.answer.deltas import CONTENT, JsonObject
 from spotmesh.agent.answer.errors import (
     ContinuationRejectedError,
@@ -36,7 +41,6 @@ from spotmesh.config.engine import WithheldOutput
 
 MAX_HIDDEN_TOKENS = 8
 MAX_ECHO_RETRIES = 7
-_NO_THINKING_OPTIONS = {"enable_thinking": False, "thinking": False}
 
 
 class Exchange:
@@ -131,7 +135,7 @@ class Exchange:
             ):
                 raise
             # Token IDs bypass the template, so these only tell the parser that the reasoning is over.
-            options = (fields.get("chat_template_kwargs") or {}) | _NO_THINKING_OPTIONS
+            options = (fields.get("chat_template_kwargs") or {}) | NO_THINKING_OPTIONS
             self._answer.discard_attempt()
             await self._plan_from_token_ids()
             await self._relay_answer(fields | {"chat_template_kwargs": options}, is_continuation=True)
@@ -212,15 +216,12 @@ class Exchange:
         return token_count
 
     def _create_opening(self) -> ContinuationOpening | None:
-        """llama.cpp's parser reads the prefix. Except on vLLM, a stop string has no text either."""
-        request = self._request
-        tools = request.is_chat and self._answer.prefix.content and request.fields.get("tools")
-        hides_stop_text = request.stop_strings and not self._traits.delays_text_for_stop
-        return (
-            ContinuationOpening(tools)
-            if tools and not (self._traits.has_timings or hides_stop_text)
-            else None
-        )
+        """llama.cpp's parser reads the prefix. Except on vLLM, a stop string has no text."""
+        request, traits = self._request, self._traits
+        if traits.has_timings or not (request.is_chat and self._answer.prefix.content):
+            return None
+        hides_stop_text = bool(request.stop_strings) and not traits.delays_text_for_stop
+        return ContinuationOpening(traits, request.fields.get("tools"), hides_stop_text=hides_stop_text)
 
     async def _relay_answer(self, fields: JsonObject, *, is_continuation: bool = False) -> None:
         generation, opening = self._generation, self._create_opening() if is_continuation else None
@@ -229,20 +230,10 @@ class Exchange:
         )
         await self._read_stream(fields, relay)
         token_id = relay.get_stop_token_id()
-        tail = relay.get_output_tail()
-        has_damaged_call = not self._request.is_streaming and (
-            relay.may_end_inside_call() or relay.has_invalid_call()
-        )
-        if has_damaged_call or (tail and await tail.detect_dropped_text(self._client)):
-            # vLLM has another parser for whole replies, which returns a damaged call as text.
-            await self._relay_opaque_answer()
-            return
         if relay.has_invalid_call():
             await rule_out_abort(self._client, self._generation, self._traits)
             if is_continuation:
                 raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
-        if is_continuation and relay.head and await relay.head.detect_dropped_newline(self._client):
-            raise NotResumableError("the engine's parser dropped the newline that begins the continuation")
         relay.finish_answer("" if token_id is None else await self._client.fetch_token_text([token_id]))
 
     async def _relay_opaque_answer(self) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from spotmesh.agent.answer.billing import correct_cached_tokens
 from spotmesh.agent.answer.deltas import JsonObject, list_arguments
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResumableError, ReplyTooLargeError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
@@ -59,6 +60,7 @@ class OpaqueRelay:
 
     def handle_payload(self, payload: bytes) -> None:
         fields, reply = parse_reply(payload)
+        correct_cached_tokens(fields.get("usage"), self._generation.request)
         event, choices = format_event(fields | self._identity), reply.choices or []
         self._usage = reply.usage or self._usage
         for choice in choices:
@@ -91,6 +93,7 @@ class OpaqueRelay:
         fields, reply = parse_reply(body)
         if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
             raise EngineError("the reply lacks a finish_reason")
+        correct_cached_tokens(fields.get("usage"), self._generation.request)
         return fields | self._identity, _get_token_counts(reply.usage)
 
     def _is_withheld(self, choice: Choice) -> bool:

@@ -10,6 +10,7 @@ repeat one token, whose margin over the next best is then smaller than without a
 import statistics
 
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
+from spotmesh.agent.http_engine.probe_requests import ignore_refusal
 from spotmesh.agent.http_engine.replies import parse_reply
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
 
@@ -26,11 +27,11 @@ MARGIN_TOLERANCE = 0.125
 
 
 async def probe_default_repetition_penalty(client: ServerClient) -> bool:
-    """Return False also if the server ignores logit_bias. Raise EngineError or RequestRejectedError."""
+    """Return True also if the server ignores logit_bias. Raise EngineError or RequestRejectedError."""
     prompt_ids = await fetch_token_ids(client, PROMPT)
     new_ids = set(await fetch_token_ids(client, OTHER_TEXT)).difference(prompt_ids)
     if not (prompt_ids and new_ids):
-        return False
+        return True
     repeated_id, new_id = prompt_ids[-1], min(new_ids)
 
     async def generate_token(offset: float, **options: object) -> list[int]:
@@ -44,16 +45,20 @@ async def probe_default_repetition_penalty(client: ServerClient) -> bool:
         middle = (low + high) / 2
         token_ids = await generate_token(middle, repetition_penalty=1)
         if token_ids not in ([repeated_id], [new_id]):
-            return False
+            return True
         low, high = (low, middle) if token_ids == [repeated_id] else (middle, high)
-    return max(-low, high) < MAX_LOGIT_DIFFERENCE and (
+    return max(-low, high) >= MAX_LOGIT_DIFFERENCE or (
         await generate_token(high + LOGIT_TOLERANCE) == [new_id]
         or await generate_token(low - LOGIT_TOLERANCE) == [repeated_id]
     )
 
 
 async def probe_default_output_penalty(client: ServerClient) -> bool:
-    """Return False also without log probabilities. Raise EngineError or RequestRejectedError."""
+    """Return True also without log probabilities. Raise EngineError or RequestRejectedError."""
+    with ignore_refusal():
+        match parse_reply(await client.fetch_body("/server_info"))[0]:
+            case {"sampling_defaults": "openai", "preferred_sampling_params": None}:
+                return False
     fields = {
         "model": client.model,
         "messages": [{"role": "user", "content": PROMPT}],
@@ -74,5 +79,5 @@ async def probe_default_output_penalty(client: ServerClient) -> bool:
         baselines = [await measure_margin(repetition_penalty=1) for _ in range(2)]
         margin = await measure_margin()
     except (LookupError, TypeError, ValueError):
-        return False
+        return True
     return not min(baselines) - MARGIN_TOLERANCE <= margin <= max(baselines) + MARGIN_TOLERANCE

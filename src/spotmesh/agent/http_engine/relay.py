@@ -14,7 +14,7 @@ from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.verifier import ContinuationOpening
-from spotmesh.agent.http_engine.endings import CallArguments, OutputHead, OutputTail
+from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
 from spotmesh.agent.http_engine.tokenizer import is_conventional_special_token
 
@@ -68,16 +68,9 @@ class StreamRelay:
                 self._hidden_fields |= {field}
         self.has_output = False
         self._arguments = CallArguments()
-        # llama.cpp has one parser for streams and whole replies.
-        has_two_parsers = request.fields.get("tools") and not (request.is_streaming or traits.has_timings)
-        self._tail = (
-            OutputTail(answer.prefix.content) if has_two_parsers and not traits.lacks_running_counts else None
-        )
-        self.head = OutputHead() if request.uses_token_ids and answer.prefix.content else None
         self._pending_piece: TextSegment | None = None
         """The latest text, while it may be the part of a token that precedes a stop string."""
         self._token_count = 0
-        self._ends_in_text = True
         self._last_choice: Choice | None = None
         self._last_piece: TextSegment | None = None
         self._end_extras = Extras({}, {})
@@ -115,16 +108,6 @@ class StreamRelay:
     def has_invalid_call(self) -> bool:
         """Return whether the server reports a success for a call whose arguments are not JSON."""
         return bool(self._last_choice) and not self._is_truncated() and self._arguments.has_invalid_json()
-
-    def may_end_inside_call(self) -> bool:
-        """Return whether the token limit or a stop string ended the answer in a call or in its markup."""
-        return (
-            self._is_truncated() and bool(self._answer.request.fields.get("tools")) and not self._ends_in_text
-        )
-
-    def get_output_tail(self) -> OutputTail | None:
-        """Return None unless the model ended an answer whose whole reply could have more text."""
-        return self._tail if self._last_choice and not self._is_truncated() else None
 
     def _is_truncated(self) -> bool:
         choice = self._last_choice
@@ -171,18 +154,12 @@ class StreamRelay:
         request, token_count = self._answer.request, self._count_new_tokens(reply, choice, delta)
         for call_index, text in list_arguments(delta):
             self._arguments.add_text(call_index, text)
-        if delta or token_count:
-            # The last of several tokens may have opened a call, of which the parser shows nothing yet.
-            may_hide_markup = token_count > 1 and choice.finish_reason != "stop"
-            self._ends_in_text = bool(delta) and delta.keys() <= TEXT_LABELS and not may_hide_markup
-        if self._opening:
-            self._opening.add_text(delta.get(CONTENT, ""))
+        if opening := self._opening:
+            if delta or token_count > (choice.finish_reason == "stop"):
+                opening.check_whitespace(delta.get(CONTENT, ""), token_count)
+            opening.add_text(delta.get(CONTENT, ""))
             for call in delta.get("tool_calls", ()):
-                self._opening.add_call((call.get("function") or {}).get("name"))
-        if self.head:
-            self.head.add_event(delta, choice.token_ids or [])
-        if self._tail:
-            self._tail.add_event(delta, token_count, choice.token_ids or [])
+                opening.add_call((call.get("function") or {}).get("name"))
         token_ids = (request.uses_token_ids and choice.token_ids) or ()
         return TextSegment(delta, token_count, token_ids, may_hide_tokens=token_count > 1)
 

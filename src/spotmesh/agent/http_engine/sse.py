@@ -1,8 +1,11 @@
-"""An incremental parser of server-sent events, as section 9.2.6 of the HTML standard defines them."""
+"""Parses and formats server-sent events, as section 9.2.6 of the HTML standard defines them."""
 
 import codecs
 from typing import NamedTuple
 
+import msgspec
+
+from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, ReplyTooLargeError
 
 DONE_PAYLOAD = b"[DONE]"
@@ -12,6 +15,13 @@ class ServerEvent(NamedTuple):
     name: bytes
     """Empty if the event has no `event` field."""
     data: bytes
+
+
+def format_typed_events(events: list[JsonObject]) -> bytes:
+    """Name each event by its `type`, as the Messages and Responses APIs do."""
+    return b"".join(
+        b"event: %b\ndata: %b\n\n" % (event["type"].encode(), msgspec.json.encode(event)) for event in events
+    )
 
 
 class EventParser:

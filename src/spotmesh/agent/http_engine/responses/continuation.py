@@ -1,4 +1,4 @@
-"""The transcript of a typed stream, and the events that continue it."""
+"""The transcript of a streamed response, and the events that continue it."""
 
 from dataclasses import dataclass, field, replace
 from typing import Literal
@@ -7,7 +7,13 @@ import msgspec
 
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import NotResumableError
-from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
+from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Role, Text
+from spotmesh.agent.http_engine.responses.events import (
+    LIMIT_FIELD,
+    ResponseEvents,
+    format_prefix,
+    get_prompt_items,
+)
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
@@ -53,14 +59,14 @@ def decode_prefix(transcript: bytes) -> Prefix:
     return prefix
 
 
-def build_continuation(dialect: type[Dialect], fields: JsonObject, prefix: Prefix) -> JsonObject:
+def build_continuation(fields: JsonObject, prefix: Prefix) -> JsonObject:
     # Templates add a newline when they close the reasoning block.
     blocks = [replace(block, text=block.text.rstrip("\n")) for block in prefix.blocks[:-1]] + prefix.blocks[
         -1:
     ]
-    fields = fields | {dialect.prompt_field: dialect.get_prompt_items(fields) + dialect.format_prefix(blocks)}
-    if limit := fields.get(dialect.limit_field):
-        fields[dialect.limit_field] = max(1, limit - prefix.token_count)
+    fields = fields | {"input": get_prompt_items(fields) + format_prefix(blocks)}
+    if limit := fields.get(LIMIT_FIELD):
+        fields[LIMIT_FIELD] = max(1, limit - prefix.token_count)
     return fields
 
 
@@ -71,8 +77,8 @@ class Splicer:
     events of text and reasoning are composed here, and all others are renumbered.
     """
 
-    def __init__(self, dialect: Dialect, prefix: Prefix) -> None:
-        self._dialect = dialect
+    def __init__(self, response: ResponseEvents, prefix: Prefix) -> None:
+        self._response = response
         self._token_count = prefix.token_count
         self._is_at_limit = prefix.is_at_limit
         self._given_count = 0 if prefix.is_omitted else prefix.token_count
@@ -81,7 +87,7 @@ class Splicer:
         """The client's index of each of the server's other blocks."""
 
     def splice_event(self, event: JsonObject, role: Text | Role) -> list[tuple[JsonObject, Text | Role]]:
-        dialect = self._dialect
+        response = self._response
         if self._is_at_limit and role is not Role.FINAL:
             return []
         if isinstance(role, Text):
@@ -89,21 +95,21 @@ class Splicer:
         if role is Role.FINAL:
             closing_events = self._close_blocks()
             if self._is_at_limit:
-                dialect.counts = dialect.counts._replace(completion_tokens=0)
-            dialect.extend_final_event(event, self._blocks, self._token_count, self._given_count)
+                response.counts = response.counts._replace(completion_tokens=0)
+            response.extend_final_event(event, self._blocks, self._token_count, self._given_count)
             return [*closing_events, (event, role)]
         if role not in (Role.OTHER, Role.DETAIL):
             return []
-        if (index := event.get(dialect.index_field)) is None:
+        if (index := event.get("output_index")) is None:
             return [(event, role)]
         closing_events = []
         if index not in self._indexes:
-            if not (event.get("item") or event.get("content_block")):
+            if not event.get("item"):
                 raise NotResumableError("the continuation's text has events that cannot be spliced")
             closing_events = self._close_blocks()
             self._indexes[index] = len(self._blocks)
             self._blocks.append(None)
-        return [*closing_events, (event | {dialect.index_field: self._indexes[index]}, role)]
+        return [*closing_events, (event | {"output_index": self._indexes[index]}, role)]
 
     def _splice_text(self, text: Text) -> list[tuple[JsonObject, Text | Role]]:
         events = []
@@ -113,11 +119,11 @@ class Splicer:
                 raise NotResumableError("reasoning follows other output in a continuation")
             events = self._close_blocks()
             self._blocks.append(block := Block(text.kind, id=text.block_id))
-            opening_events = self._dialect.format_opening(len(self._blocks) - 1, block)
+            opening_events = self._response.format_opening(len(self._blocks) - 1, block)
             events += [(event, Role.STRUCTURE) for event in opening_events]
         index = len(self._blocks) - 1
         block.text += text.text
-        event = self._dialect.format_text(index, block, text.text)
+        event = self._response.format_text(index, block, text.text)
         return [*events, (event, Text(index, block.kind, text.text, block.id))]
 
     def _close_blocks(self) -> list[tuple[JsonObject, Text | Role]]:
@@ -125,6 +131,6 @@ class Splicer:
         for index, block in enumerate(self._blocks):
             if block is not None and not block.is_closed:
                 block.is_closed = True
-                *others, last = self._dialect.format_closing(index, block)
+                *others, last = self._response.format_closing(index, block)
                 events += [*((event, Role.STRUCTURE) for event in others), (last, Role.CLOSING)]
         return events

@@ -1,4 +1,4 @@
-"""Measures which prefixes a server continues on an endpoint. It may treat each endpoint differently."""
+"""Measures which prefixes a server continues on /v1/responses."""
 
 from dataclasses import dataclass, field, replace
 
@@ -6,11 +6,19 @@ from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import ServerClient
-from spotmesh.agent.http_engine.probe import NO_THINKING, PREFIX, PREFIX_TOKEN_COUNTS, QUESTION
+from spotmesh.agent.http_engine.probe import PREFIX_TOKEN_COUNTS
+from spotmesh.agent.http_engine.probe_requests import NO_THINKING, PREFIX, QUESTION
+from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Text
+from spotmesh.agent.http_engine.responses.continuation import Prefix, build_continuation
+from spotmesh.agent.http_engine.responses.events import (
+    FIXED_FIELDS,
+    LAST_EVENT_TYPES,
+    LIMIT_FIELD,
+    PATH,
+    ResponseEvents,
+)
+from spotmesh.agent.http_engine.responses.relay import Shape, convert_malformed_reply, decode_event
 from spotmesh.agent.http_engine.sse import ServerEvent
-from spotmesh.agent.http_engine.typed.continuation import Prefix, build_continuation
-from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Text
-from spotmesh.agent.http_engine.typed.relay import Shape, convert_malformed_reply, decode_event
 
 
 @dataclass
@@ -22,29 +30,27 @@ class ProbeResult:
     penalties: dict[str, float] = field(default_factory=dict)
 
 
-async def generate_one_token(
-    client: ServerClient, dialect_type: type[Dialect], fields: JsonObject
-) -> ProbeResult:
-    dialect, texts = dialect_type({"id": "probe", "model": client.model}), dict[Kind, str]()
+async def generate_one_token(client: ServerClient, fields: JsonObject) -> ProbeResult:
+    response, texts = ResponseEvents({"id": "probe", "model": client.model}), dict[Kind, str]()
 
     def handle_event(server_event: ServerEvent) -> bool:
         with convert_malformed_reply():
-            if (event := decode_event(server_event)) and isinstance(text := dialect.read_event(event), Text):
+            if (event := decode_event(server_event)) and isinstance(text := response.read_event(event), Text):
                 texts[text.kind] = texts.get(text.kind, "") + text.text
-        return event is not None and event["type"] in dialect.last_event_types
+        return event is not None and event["type"] in LAST_EVENT_TYPES
 
-    await client.read_events(dialect.path, fields | {"stream": True, dialect.limit_field: 1}, handle_event)
-    return ProbeResult(dialect.counts.prompt_tokens, texts, dialect.is_truncated, dialect.penalties)
+    await client.read_events(PATH, fields | {"stream": True, LIMIT_FIELD: 1}, handle_event)
+    return ProbeResult(response.counts.prompt_tokens, texts, response.is_truncated, response.penalties)
 
 
 async def _generate(
-    client: ServerClient, dialect: type[Dialect], blocks: list[Block], options: JsonObject | None = None
+    client: ServerClient, blocks: list[Block], options: JsonObject | None = None
 ) -> ProbeResult:
-    fields = {"model": client.model, "temperature": 0, **dialect.fixed_fields, **(options or {})}
-    fields[dialect.prompt_field] = [QUESTION]
+    fields = {"model": client.model, "temperature": 0, **FIXED_FIELDS, **(options or {})}
+    fields["input"] = [QUESTION]
     try:
         result = await generate_one_token(
-            client, dialect, build_continuation(dialect, fields, Prefix(blocks)) if blocks else fields
+            client, build_continuation(fields, Prefix(blocks)) if blocks else fields
         )
     except EngineUnavailableError:
         raise
@@ -55,48 +61,45 @@ async def _generate(
     return result
 
 
-async def probe_response_traits(
-    client: ServerClient, dialect: type[Dialect], traits: EngineTraits
-) -> EngineTraits:
+async def probe_response_traits(client: ServerClient, traits: EngineTraits) -> EngineTraits:
     """Return traits with what only the final event of /v1/responses shows."""
-    result = await _generate(client, dialect, [])
+    result = await _generate(client, [])
     hides_truncation = bool(result.prompt_token_count) and not result.is_truncated
     return replace(traits, hides_truncation=hides_truncation, default_penalties=result.penalties)
 
 
-async def probe_resumability(client: ServerClient, dialect: type[Dialect], shapes: frozenset[Shape]) -> bool:
+async def probe_resumability(client: ServerClient, shapes: frozenset[Shape]) -> bool:
     """Return whether shapes cover this model's answers. One that reasons begins with a tag, not with text."""
     if {("reasoning",), ("reasoning", "text")} <= shapes:
         return True
-    return bool(shapes) and bool((await _generate(client, dialect, [])).texts.get("text"))
+    return bool(shapes) and bool((await _generate(client, [])).texts.get("text"))
 
 
-async def probe_shapes(
-    client: ServerClient, dialect: type[Dialect], traits: EngineTraits
-) -> frozenset[Shape]:
-    """An endpoint uses the chat template, so it continues at most what the chat endpoint does."""
+async def probe_shapes(client: ServerClient, traits: EngineTraits) -> frozenset[Shape]:
+    """The endpoint uses the chat template, so it continues at most what the chat endpoint does."""
     if (
         not traits.continues_messages
-        or not (plain := await _generate(client, dialect, [])).prompt_token_count
+        or traits.may_strip_whitespace
+        or not (plain := await _generate(client, [])).prompt_token_count
     ):
         return frozenset()
     text, reasoning = Block("text", PREFIX, "msg_probe"), Block("reasoning", PREFIX, "rs_probe")
-    continued = await _generate(client, dialect, [text])
+    continued = await _generate(client, [text])
     added_count = continued.prompt_token_count - plain.prompt_token_count
     if added_count not in PREFIX_TOKEN_COUNTS:
-        opened = await _generate(client, dialect, [], NO_THINKING)
-        filled = await _generate(client, dialect, [text], NO_THINKING)
+        opened = await _generate(client, [], NO_THINKING)
+        filled = await _generate(client, [text], NO_THINKING)
         added_count = filled.prompt_token_count - opened.prompt_token_count
     if added_count not in PREFIX_TOKEN_COUNTS or not continued.prompt_token_count:
         return frozenset()
     shapes: set[Shape] = {("text",)}
     if traits.continues_reasoning:
-        inside = await _generate(client, dialect, [reasoning])
-        longer = await _generate(client, dialect, [Block("reasoning", f"{PREFIX} {PREFIX}", reasoning.id)])
+        inside = await _generate(client, [reasoning])
+        longer = await _generate(client, [Block("reasoning", f"{PREFIX} {PREFIX}", reasoning.id)])
         if inside.texts.keys() == {"reasoning"} and longer.prompt_token_count > inside.prompt_token_count > 0:
             shapes.add(("reasoning",))
     if traits.keeps_reasoning:
-        after = await _generate(client, dialect, [reasoning, text])
+        after = await _generate(client, [reasoning, text])
         added_count = after.prompt_token_count - continued.prompt_token_count
         if 0 < added_count <= 2 * PREFIX_TOKEN_COUNTS.stop and "reasoning" not in after.texts:
             shapes.add(("reasoning", "text"))

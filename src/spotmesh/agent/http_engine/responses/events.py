@@ -1,10 +1,18 @@
 """OpenAI's Responses API, without stored responses."""
 
+import math
+
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.sampling import PENALTY_FIELDS
 from spotmesh.agent.engine import TokenCounts
-from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
+from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Role, Text
+
+PATH = "/v1/responses"
+LIMIT_FIELD = "max_output_tokens"
+LAST_EVENT_TYPES = frozenset({"response.completed", "response.incomplete"})
+FIXED_FIELDS = {"store": False}
+"""Set in every request."""
 
 _PART_TYPES: dict[Kind, str] = {"reasoning": "reasoning_text", "text": "output_text"}
 _KINDS_BY_DELTA_TYPE = {f"response.{part_type}.delta": kind for kind, part_type in _PART_TYPES.items()}
@@ -44,16 +52,29 @@ def _format_part_event(event_type: str, index: int, block: Block, **fields: obje
     }
 
 
-class ResponsesDialect(Dialect):
-    path = "/v1/responses"
-    prompt_field = "input"
-    limit_field = "max_output_tokens"
-    index_field = "output_index"
-    last_event_types = frozenset({"response.completed", "response.incomplete"})
-    fixed_fields = {"store": False}  # noqa: RUF012
+def get_prompt_items(fields: JsonObject) -> list[JsonObject]:
+    prompt = fields["input"]
+    return [{"role": "user", "content": prompt}] if isinstance(prompt, str) else list(prompt)
+
+
+def format_prefix(blocks: list[Block]) -> list[JsonObject]:
+    """Return the prompt items that ask the server to continue blocks."""
+    return [*map(_format_whole_item, blocks[:-1]), _format_whole_item(blocks[-1], "in_progress")]
+
+
+class ResponseEvents:
+    """Reads one of the server's streams, and formats the events that continue it."""
 
     def __init__(self, identity: JsonObject) -> None:
-        super().__init__(identity)
+        self.identity = identity
+        """The answer's `id`, `model` and `created_at`, which stay the same when it moves."""
+        self.counts = TokenCounts(0, 0, None)
+        self.is_truncated = False
+        """A token limit ended the answer. Any other ending may hide an abort."""
+        self.penalties: dict[str, float] = {}
+        """The non-zero penalties that the server reports for this answer."""
+        self.max_output_tokens = self.max_total_tokens = math.inf
+        """An answer that reaches either is truncated, whatever the server reports."""
         self._indexes_by_id: dict[str, int] = {}
         self._item_count = 0
         self._text_indexes: set[int] = set()
@@ -61,16 +82,13 @@ class ResponsesDialect(Dialect):
         self._part_indexes: set[int] = set()
         """Of the items that have a part."""
 
-    @staticmethod
-    def format_prefix(blocks: list[Block]) -> list[JsonObject]:
-        return [*map(_format_whole_item, blocks[:-1]), _format_whole_item(blocks[-1], "in_progress")]
-
     def read_event(self, event: JsonObject) -> Text | Role:
+        """Classify the server's event, and give it the answer's identity. Raise if it reports a failure."""
         event_type = event["type"]
         if event_type in _OPENING_TYPES:
             event["response"] = {"output": [], **event["response"], **self.identity}
             return Role.OPENING
-        if event_type in self.last_event_types or event_type == "response.failed":
+        if event_type in LAST_EVENT_TYPES or event_type == "response.failed":
             reported_status = event["response"].get("status")
             self.read_reply(event["response"])
             if event["response"]["status"] != reported_status:
@@ -118,7 +136,6 @@ class ResponsesDialect(Dialect):
             reply.update(status="incomplete", incomplete_details={"reason": "max_output_tokens"})
             reply.pop("completed_at", None)
         self.is_truncated = reply["status"] == "incomplete"
-        self.may_hide_abort = not self.is_truncated
         if self.is_truncated and reply.get("output"):
             reply["output"][-1]["status"] = "incomplete"
 
@@ -126,6 +143,7 @@ class ResponsesDialect(Dialect):
         return str(event["delta"]) if event["type"] == "response.function_call_arguments.delta" else ""
 
     def correct_last_events(self, events: list[JsonObject]) -> None:
+        """Make the events of the completion marker agree with the last of them."""
         if self.is_truncated and (items := events[-1]["response"].get("output")):
             items[-1]["status"] = "incomplete"
             for event in events:
@@ -134,9 +152,6 @@ class ResponsesDialect(Dialect):
                     and event.get("output_index") == len(items) - 1
                 ):
                     event["item"]["status"] = "incomplete"
-
-    def number_event(self, event: JsonObject, sequence_number: int) -> None:
-        event["sequence_number"] = sequence_number
 
     def format_opening(self, index: int, block: Block) -> list[JsonObject]:
         item = _format_item(block, "in_progress", [])
@@ -158,20 +173,22 @@ class ResponsesDialect(Dialect):
     def extend_final_event(
         self, event: JsonObject, blocks: list[Block | None], token_count: int, given_count: int
     ) -> None:
+        """Make a continuation's final event describe the whole answer.
+
+        blocks is the client's output, with None for each other block. token_count is that of the prefix,
+        of which given_count were in the prompt.
+        """
         response = event["response"]
         other_items = [item for item in response["output"] if item["type"] not in _TEXT_ITEM_TYPES]
         if len(other_items) != blocks.count(None):
             raise EngineError("the final response differs from the items that the server streamed")
         response["output"] = [_format_whole_item(block) if block else other_items.pop(0) for block in blocks]
-        if response.get(self.limit_field):
-            response[self.limit_field] += token_count
+        if response.get(LIMIT_FIELD):
+            response[LIMIT_FIELD] += token_count
         if usage := response.get("usage"):
             usage["input_tokens"] = input_tokens = max(0, usage["input_tokens"] - given_count)
             usage["output_tokens"] = self.counts.completion_tokens + token_count
             usage["total_tokens"] = input_tokens + usage["output_tokens"]
-            usage["input_tokens_details"] = {
-                "cached_tokens": min(self.counts.cached_tokens or 0, input_tokens)
-            }
 
     def _add_indexes(self, event: JsonObject) -> None:
         """llama.cpp omits them, and OpenAI's SDKs need them to assemble a response."""

@@ -1,4 +1,4 @@
-"""Decides which of a typed stream's events the client may see before the ledger's grant. Performs no I/O.
+"""Decides which of a response's events the client may see before the ledger's grant. Performs no I/O.
 
 Events are released only by text that another server could continue, so what the client has always ends in
 such text. All that follows the last text, and all from the first tool call on, is the completion marker.
@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator, Set
 
 import msgspec
 
+from spotmesh.agent.answer.billing import correct_cached_tokens
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.held_text import HeldText, TextSegment
@@ -18,9 +19,13 @@ from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.large_json import decode_object
 from spotmesh.agent.http_engine.replies import create_reply_error, estimate_token_count
-from spotmesh.agent.http_engine.sse import ServerEvent
-from spotmesh.agent.http_engine.typed.continuation import Entry, Prefix, Splicer
-from spotmesh.agent.http_engine.typed.dialect import Block, Dialect, Kind, Role, Text
+from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Role, Text
+from spotmesh.agent.http_engine.responses.continuation import Entry, Prefix, Splicer
+from spotmesh.agent.http_engine.responses.events import (
+    LAST_EVENT_TYPES,
+    ResponseEvents,
+)
+from spotmesh.agent.http_engine.sse import ServerEvent, format_typed_events
 
 Shape = tuple[Kind, ...]
 """The kinds of a prefix's blocks."""
@@ -54,17 +59,11 @@ def decode_event(server_event: ServerEvent) -> JsonObject | None:
     return None if event["type"] in ("ping", "keepalive") else event
 
 
-def _format_events(events: list[JsonObject]) -> bytes:
-    return b"".join(
-        b"event: %b\ndata: %b\n\n" % (event["type"].encode(), msgspec.json.encode(event)) for event in events
-    )
-
-
-class TypedRelay:
+class ResponseRelay:
     def __init__(
         self,
         generation: Generation,
-        dialect: Dialect,
+        response: ResponseEvents,
         prefix: Prefix,
         held_text: HeldText,
         *,
@@ -78,7 +77,7 @@ class TypedRelay:
         self.has_output = False
         self.arguments = CallArguments()
         self._generation = generation
-        self._dialect = dialect
+        self._response = response
         self._shapes = shapes
         self._withheld = withheld
         self._token_limit = token_limit
@@ -86,7 +85,7 @@ class TypedRelay:
         self._opening = opening
         self._pending_events: list[tuple[JsonObject, Text | Role]] = []
         """From the latest text on, which may be the part of a token that precedes a stop string."""
-        self._splicer = Splicer(dialect, prefix) if prefix.blocks else None
+        self._splicer = Splicer(response, prefix) if prefix.blocks else None
         self._output = RawOutput(generation)
         self._shape: Shape = tuple(block.kind for block in prefix.blocks)
         self._token_count = prefix.token_count
@@ -106,27 +105,28 @@ class TypedRelay:
             if (event := decode_event(server_event)) is None:
                 self._generation.record_activity()
                 return False
-            role = self._dialect.read_event(event)
+            role = self._response.read_event(event)
             if self._opening and isinstance(role, Text):
                 self._opening.add_text(role.text)
             elif self._opening and role is Role.OTHER:
-                self._opening.add_call((event.get("content_block") or event.get("item") or {}).get("name"))
+                self._opening.add_call((event.get("item") or {}).get("name"))
             if isinstance(role, Text) and not self._splicer:
-                for omitted_event in self._dialect.list_omitted_events(role):
+                for omitted_event in self._response.list_omitted_events(role):
                     self._queue_event(omitted_event, Role.STRUCTURE)
             for pair in self._splicer.splice_event(event, role) if self._splicer else [(event, role)]:
                 self._queue_event(*pair)
-        return event["type"] in self._dialect.last_event_types
+        return event["type"] in LAST_EVENT_TYPES
 
     def finish_answer(self) -> None:
         if self._opening:
-            self._opening.check_end(self._dialect.counts.completion_tokens)
+            self._opening.check_end(self._response.counts.completion_tokens)
         with convert_malformed_reply():
             self._add_pending_events()
-            self._dialect.correct_last_events(self._held_events)
+            self._response.correct_last_events(self._held_events)
+            correct_cached_tokens(self._held_events[-1]["response"].get("usage"), self._generation.request)
         events, count = self._held_events, self._text_event_count
         self._generation.finish(
-            _format_events(events[count:]), self._dialect.counts, _format_events(events[:count])
+            format_typed_events(events[count:]), self._response.counts, format_typed_events(events[:count])
         )
 
     def _queue_event(self, event: JsonObject, role: Text | Role) -> None:
@@ -148,8 +148,8 @@ class TypedRelay:
             return
         self._hold_event(event)
         if role is Role.OTHER:
-            if arguments_text := self._dialect.get_arguments_text(event):
-                self.arguments.add_text(event[self._dialect.index_field], arguments_text)
+            if arguments_text := self._response.get_arguments_text(event):
+                self.arguments.add_text(event["output_index"], arguments_text)
             self._is_withholding |= "tool_calls" in self._withheld
             self._is_held_resumable, self._has_other_output = False, True
             # A client may run a tool on the event that closes its call, so only a delta releases events.
@@ -182,10 +182,10 @@ class TypedRelay:
             self._hold_text(self._format_text(tail), tail, 0)
 
     def _format_text(self, text: Text) -> JsonObject:
-        return self._dialect.format_text(text.block_index, Block(text.kind, id=text.block_id), text.text)
+        return self._response.format_text(text.block_index, Block(text.kind, id=text.block_id), text.text)
 
     def _hold_event(self, event: JsonObject) -> None:
-        self._dialect.number_event(event, self._event_count)
+        event["sequence_number"] = self._event_count
         self._event_count += 1
         self._held_events.append(event)
 
@@ -213,7 +213,9 @@ class TypedRelay:
         if not self._is_held_resumable:
             self._output.seal()
             self._held_entries.clear()
-        self._output.add_events(_format_events(self._held_events), token_count, b"".join(self._held_entries))
+        self._output.add_events(
+            format_typed_events(self._held_events), token_count, b"".join(self._held_entries)
+        )
         self._held_events.clear()
         self._held_entries.clear()
         self._text_event_count = 0

@@ -1,0 +1,146 @@
+"""Translates a chat's events or whole reply into those of the Messages API. Performs no I/O."""
+
+import itertools
+from collections.abc import Sequence
+
+import msgspec
+
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
+from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.transcript import Prefix
+
+_BLOCK_TYPES = dict.fromkeys(REASONING_LABELS, "thinking") | {CONTENT: "text"}
+"""By label, in the order of generation. A type is also the name of the field that holds the block's text."""
+_LIMIT_REASONS = ("length", "max_tokens", "max_length", "model_length")
+
+
+def _list_texts(message: JsonObject) -> dict[str, str]:
+    """Return the text by block type. Some servers repeat the reasoning under both of its labels."""
+    return {block_type: message[label] for label, block_type in _BLOCK_TYPES.items() if message.get(label)}
+
+
+def _format_text_block(block_type: str, text: str) -> JsonObject:
+    return {"type": block_type, block_type: text} | ({"signature": ""} if block_type == "thinking" else {})
+
+
+def _format_call_block(call: JsonObject, default_id: str, arguments: JsonObject) -> JsonObject:
+    call_id, name = call.get("id") or default_id, (call.get("function") or {}).get("name") or ""
+    return {"type": "tool_use", "id": call_id, "name": name, "input": arguments}
+
+
+def _format_usage(usage: JsonObject) -> JsonObject:
+    """Anthropic's input_tokens excludes the cached ones."""
+    cached_count = (usage.get("prompt_tokens_details") or {}).get("cached_tokens")
+    return {
+        "input_tokens": max(0, (usage.get("prompt_tokens") or 0) - (cached_count or 0)),
+        "output_tokens": usage.get("completion_tokens") or 0,
+        **({} if cached_count is None else {"cache_read_input_tokens": cached_count}),
+    }
+
+
+class ReplyTranslator:
+    """Its state follows from the text that the client has, so a translator on another replica can go on.
+
+    The message opens with its first output, and a block closes only when the next opens or the message ends.
+    """
+
+    def __init__(self, identity: JsonObject, stop_strings: Sequence[str], prefix: Prefix) -> None:
+        self.opening_usage: JsonObject = {}
+        """A chat's usage, as far as it is known before the first output."""
+        self._identity = identity
+        self._stop_strings = stop_strings
+        self._block_types = [each for each, _ in itertools.groupby(map(_BLOCK_TYPES.get, prefix.labels))]
+        self._block_indexes_by_call: dict[int, int] = {}
+        self._last_choice: JsonObject = {}
+        self._usage: JsonObject = {}
+
+    @property
+    def has_output(self) -> bool:
+        return bool(self._block_types)
+
+    def translate_whole_reply(self, reply: JsonObject) -> JsonObject:
+        choice = reply["choices"][0]
+        calls = choice["message"].get("tool_calls") or ()
+        ending = self._format_ending(choice, bool(calls))
+        content = list(itertools.starmap(_format_text_block, _list_texts(choice["message"]).items()))
+        for index, call in enumerate(calls):
+            try:
+                arguments = msgspec.json.decode(call["function"].get("arguments") or "{}", type=JsonObject)
+            except msgspec.DecodeError:
+                if ending["stop_reason"] == "tool_use":
+                    message = "The model wrote a tool call whose arguments are not a JSON object."
+                    raise RequestRejectedError(502, message) from None
+                # The stop_reason says that the call is incomplete.
+                arguments = {}
+            content.append(_format_call_block(call, f"toolu_{self._identity['id']}_{index}", arguments))
+        return self._format_message(content, **ending, usage=_format_usage(reply.get("usage") or {}))
+
+    def translate_event(self, event: JsonObject) -> list[JsonObject]:
+        events = []
+        self._usage = event.get("usage") or self._usage
+        for choice in event.get("choices") or ():
+            delta = choice.get("delta") or {}
+            for block_type, text in _list_texts(delta).items():
+                if self._block_types[-1:] != [block_type]:
+                    events += self._open_block(_format_text_block(block_type, ""))
+                events.append(self._format_delta({"type": f"{block_type}_delta", block_type: text}))
+            for call in delta.get("tool_calls") or ():
+                events += self._translate_call(call)
+            if choice.get("finish_reason"):
+                self._last_choice = choice
+        return events
+
+    def format_end(self) -> list[JsonObject]:
+        ending = self._format_ending(self._last_choice, bool(self._block_indexes_by_call))
+        last_delta = {"type": "message_delta", "delta": ending, "usage": _format_usage(self._usage)}
+        return [*self._close_block(), last_delta, {"type": "message_stop"}]
+
+    def _format_ending(self, choice: JsonObject, has_calls: bool) -> JsonObject:
+        # The first name is vLLM's and the second SGLang's. Either may be the template's own stop.
+        stop_text = choice.get("stop_reason") or choice.get("matched_stop")
+        if choice["finish_reason"] in _LIMIT_REASONS:
+            reason = "max_tokens"
+        elif choice["finish_reason"] in ("content_filter", "refusal"):
+            reason = "refusal"
+        elif stop_text in self._stop_strings:
+            return {"stop_reason": "stop_sequence", "stop_sequence": stop_text}
+        else:
+            reason = "tool_use" if has_calls else "end_turn"
+        return {"stop_reason": reason, "stop_sequence": None}
+
+    def _format_message(self, content: list[JsonObject], **fields: object) -> JsonObject:
+        return {**self._identity, "type": "message", "role": "assistant", "content": content, **fields}
+
+    def _translate_call(self, call: JsonObject) -> list[JsonObject]:
+        events, call_index = [], call.get("index", 0)
+        if call_index not in self._block_indexes_by_call:
+            self._block_indexes_by_call[call_index] = len(self._block_types)
+            events = self._open_block(
+                _format_call_block(call, f"toolu_{self._identity['id']}_{call_index}", {})
+            )
+        if text := (call.get("function") or {}).get("arguments"):
+            event = self._format_delta({"type": "input_json_delta", "partial_json": text})
+            events.append(event | {"index": self._block_indexes_by_call[call_index]})
+        return events
+
+    def _open_block(self, block: JsonObject) -> list[JsonObject]:
+        events = self._close_block()
+        events.append(
+            {"type": "content_block_start", "index": len(self._block_types), "content_block": block}
+        )
+        self._block_types.append(block["type"])
+        return events
+
+    def _close_block(self) -> list[JsonObject]:
+        """Open the message instead if it has no block yet."""
+        if not self._block_types:
+            usage = _format_usage(self.opening_usage) | {"output_tokens": 0}
+            message = self._format_message([], stop_reason=None, stop_sequence=None, usage=usage)
+            return [{"type": "message_start", "message": message}]
+        closing = {"type": "content_block_stop", "index": len(self._block_types) - 1}
+        if self._block_types[-1] == "thinking":
+            return [self._format_delta({"type": "signature_delta", "signature": ""}), closing]
+        return [closing]
+
+    def _format_delta(self, delta: JsonObject) -> JsonObject:
+        return {"type": "content_block_delta", "index": len(self._block_types) - 1, "delta": delta}

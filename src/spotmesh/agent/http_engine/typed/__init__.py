@@ -1,1 +1,0 @@
-"""The Messages and Responses APIs, whose streams are typed events about a list of output blocks."""
