@@ -1,8 +1,8 @@
 """The ledger's client, which runs in every router worker.
 
 A worker links to every server of a shard and sends its attempts to one of them, the *selected* server. All
-workers select by the same rule, and a standby takes over once most of its workers have selected it. Delays
-are counted in timer ticks, so that a paused worker does not blame the servers.
+workers select by the same rule, and a standby takes over once most of its workers have selected it, or else
+forwards their commits. Delays are counted in timer ticks, so that a paused worker does not blame the servers.
 """
 
 import asyncio
@@ -67,6 +67,7 @@ class _ServerLink(Link[Status | Verdicts]):
         self.checkpoint = Checkpoint()
         self.has_matching_layout = False
         self.stores_confirmations = False
+        self.is_forwarding = False
 
     def send_request(self, request: Request) -> None:
         shard = self._shard
@@ -231,6 +232,7 @@ class _ShardClient:
             logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
         link.clock_state, link.stores_confirmations = status.clock_state, status.stores_confirmations
+        link.is_forwarding = status.is_forwarding
         self._record_checkpoint(link, status.checkpoint)
         if status.state is ServerState.ACTIVE:
             self.witnessed_checkpoint = max(self.witnessed_checkpoint, status.checkpoint)
@@ -276,7 +278,7 @@ class _ShardClient:
         self._commit_verdicts.add_verdict(token, callback, verdict)
 
     def select_server(self) -> None:
-        """Prefer the active server with the latest head, then the first standby in configuration order."""
+        """Prefer the active server with the latest head, then a forwarding standby, then the first one."""
         links = [
             link for link in self.links.values() if link and link.silent_interval_count < SUSPICION_TICKS
         ]
@@ -294,10 +296,15 @@ class _ShardClient:
         may_leave = (
             not is_stalled or self._tick_count - self._last_tick_without_alternative > STALL_TOLERANCE_TICKS
         )
-        if active_links := [link for link in links if link.state is ServerState.ACTIVE]:
+        active_links = [link for link in links if link.state is ServerState.ACTIVE]
+        forwarding_links = [link for link in standby_links if link.is_forwarding]
+        if active_links or forwarding_links:
             self.is_available, self.is_cold = True, False
             self._last_active_tick = self._tick_count
+        if active_links:
             selected = max(active_links, key=lambda link: link.checkpoint)
+        elif forwarding_links:
+            selected = max(forwarding_links, key=lambda link: link is self._selected)
         elif standby_links and may_leave:
             selected = standby_links[0]
         else:

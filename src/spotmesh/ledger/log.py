@@ -147,7 +147,7 @@ class RequestLog:
         """Return whether missing batches may hold retained IDs, so that nothing can be appended yet."""
         is_unexplained = self.is_prefix_missing and self._expired_end_position < self.batches.first_position
         return is_unexplained and not self.batches.has_prefix_expired(
-            self._get_log_time_ms(), self._retention_ms
+            self.get_log_time_ms(), self._retention_ms
         )
 
     @property
@@ -182,7 +182,7 @@ class RequestLog:
             return self.head.watermark_ms
         # Both are lower bounds of the time since the recovery.
         age_ms = max(
-            self._get_log_time_ms() - recovery_log_time_ms, self._get_monotonic_ms() - self._recovery_read_ms
+            self.get_log_time_ms() - recovery_log_time_ms, self._get_monotonic_ms() - self._recovery_read_ms
         )
         return max(self.head.watermark_ms, self._get_latest_clock_ms() - age_ms + MAX_ID_LEAD_MS)
 
@@ -195,21 +195,21 @@ class RequestLog:
     def _get_expiry_log_time_ms(self) -> int:
         """Keep a recovery's batch until the IDs that it lost are too old by the earliest clock too."""
         if self.batches.get_recovery_log_time_ms() is None:
-            return self._get_log_time_ms()
+            return self.get_log_time_ms()
         skew_ms = self._get_latest_clock_ms() - self.wall_clocks.get_earliest_ms()
-        return self._get_log_time_ms() - (skew_ms if skew_ms > MAX_ID_LEAD_MS else 0)
+        return self.get_log_time_ms() - (skew_ms if skew_ms > MAX_ID_LEAD_MS else 0)
 
     def is_watermark_ahead(self) -> bool:
         """Return whether it is further ahead than a recovery with a correct clock leaves it."""
         return self.get_watermark_ms() > self.wall_clocks.get_median_ms() + 2 * MAX_ID_LEAD_MS
 
     def get_idle_s(self) -> float:
-        return (self._get_log_time_ms() - self.head.log_time_ms) / 1000
+        return (self.get_log_time_ms() - self.head.log_time_ms) / 1000
 
     def add_idle_time(self, checkpoint: Checkpoint, idle_ms: int) -> None:
         """Advance the log time, given that checkpoint was committed at least idle_ms ago."""
         if checkpoint == self.head.get_checkpoint():
-            self._log_time_offset_ms += max(0, self.head.log_time_ms + idle_ms - self._get_log_time_ms())
+            self._log_time_offset_ms += max(0, self.head.log_time_ms + idle_ms - self.get_log_time_ms())
 
     def contains(self, checkpoint: Checkpoint) -> bool:
         """Return whether the checkpoint is applied, trimmed, or from before a recovery."""
@@ -250,7 +250,7 @@ class RequestLog:
     def _judge_duplicates(self, tokens: Tokens, confirmations: PendingConfirmations) -> NDArray[np.uint8]:
         """Return the verdict for a duplicate of each committed attempt in tokens."""
         verdicts = np.full(len(tokens), Verdict.UNCONFIRMED, np.uint8)
-        recent_position = self.batches.find_position_after(self._get_log_time_ms() - CONFIRMATION_TIMEOUT_MS)
+        recent_position = self.batches.find_position_after(self.get_log_time_ms() - CONFIRMATION_TIMEOUT_MS)
         verdicts[self.unconfirmed.contains(tokens, recent_position)] = Verdict.PENDING
         is_confirmed = ~self.unconfirmed.contains(tokens) | np.isin(tokens, join_tokens(confirmations))
         verdicts[is_confirmed] = Verdict.COMPLETED
@@ -321,7 +321,7 @@ class RequestLog:
     ) -> bool:
         if self.is_awaiting_expiry() or self.is_awaiting_clocks():
             return False
-        head, log_time_ms = self.head, self._get_log_time_ms()
+        head, log_time_ms = self.head, self.get_log_time_ms()
         wall_time_ms = self.wall_clocks.get_earliest_ms()
         first_position, watermark_ms = self.batches.plan_trim(
             self._get_expiry_log_time_ms(), wall_time_ms, self._retention_ms
@@ -496,7 +496,7 @@ class RequestLog:
     def _get_monotonic_ms(self) -> int:
         return int(self._clock.get_monotonic_s() * 1000)
 
-    def _get_log_time_ms(self) -> int:
+    def get_log_time_ms(self) -> int:
         return self._get_monotonic_ms() + self._log_time_offset_ms
 
 

@@ -18,8 +18,8 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
         states.add_metric([state.value], state is service.state)
     yield states
     for name, description, counts in (
-        ("claims", "Soft claims by verdict.", service.claim_counts),
-        ("commits", "Commits by verdict; an unavailable one is retried.", service.commit_counts),
+        ("claims", "Soft claims by verdict.", service.attempts.claim_counts),
+        ("commits", "Commits by verdict; an unavailable one is retried.", service.attempts.commit_counts),
     ):
         family = CounterMetricFamily(PREFIX + name, description, labels=["verdict"])
         for verdict in Verdict:
@@ -41,8 +41,9 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
         ("log_position", "Position of the last applied batch.", log.head.position),
         ("retained_batches", "Batches in the store.", len(log.batches)),
         ("watermark_timestamp_seconds", "Older UUIDv7 IDs are refused.", log.head.watermark_ms / 1000),
-        ("open_claims", "Soft claims held.", len(service.claim_owners)),
+        ("open_claims", "Soft claims held.", len(service.attempts.claim_owners)),
         ("pending_commits", "Commits that await an append.", pending_commit_count),
+        ("forwarding", "1 while this standby forwards commits to the writer.", service.forwarder.is_served),
         ("worker_links", "Open links from router workers.", len(service.sessions)),
         ("store_latency_seconds", "Moving average of an append or a poll.", service.store_latency_s),
     ):

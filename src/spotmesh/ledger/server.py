@@ -50,13 +50,14 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     witness = Witness(witness_store, log, is_required=isinstance(config.control_store, EtcdConfig))
     disks, cloud_clock = DiskRecord(store, shard.store, config.security), CloudClock(config, store, log)
     worker_count = sum(router.worker_count for router in config.routers.values())
-    service = LedgerService(log, witness, ColdStartCheck(log, disks), cloud_clock, worker_count)
+    service = LedgerService(store, name, log, witness, ColdStartCheck(log, disks), cloud_clock, worker_count)
 
     async def get_status(_: web.Request) -> web.Response:
         return web.json_response(
             {
                 "state": service.state.value,
                 "is_leader": service.state is ServerState.ACTIVE,
+                "is_forwarding": service.forwarder.is_served,
                 "reason": service.get_unready_reason(),
                 "warning": service.get_warning(),
                 "shard_index": shard_index,

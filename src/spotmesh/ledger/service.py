@@ -1,30 +1,31 @@
 """One ledger server: answers its workers from the log, and decides when to be the writer.
 
 The *active* server is the one that wrote the last batch. A standby takes over, by appending, once most of
-its responsive workers have selected it. Two servers that both try only slow each other down.
+its responsive workers have selected it. If fewer have, or another writer proves to be alive, it forwards
+their commits instead (forwarding.py), and takes over only if no writer appends those.
 """
 
 import asyncio
-import collections
 import contextlib
 import itertools
 import logging
 import math
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 import numpy as np
 
+from spotmesh.ledger.attempts import OpenAttempts
 from spotmesh.ledger.cloud_clock import CloudClock
 from spotmesh.ledger.cold_start import ColdStartCheck
-from spotmesh.ledger.format import MAX_BATCH_RECORDS, NEEDS_CONFIRMATION, TOKEN, Records, build_records
-from spotmesh.ledger.log import PendingCommits, PendingConfirmations, RequestLog, join_tokens
+from spotmesh.ledger.format import MAX_BATCH_RECORDS
+from spotmesh.ledger.forwarding import ForwardedCommits, Forwarder
+from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import can_reset_watermark
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
     CLAIM_REPLY_INTERVAL_S,
-    SUSPICION_TICKS,
     TICK_S,
     Throttle,
 )
@@ -32,14 +33,12 @@ from spotmesh.ledger.witness import Witness
 from spotmesh.protocol.ledger import (
     MAX_ID_LEAD_MS,
     RECOVERY_COMMAND,
-    REVOCATION_BIT,
     Checkpoint,
     ClockState,
     ServerState,
     Status,
-    Verdict,
 )
-from spotmesh.store.base import StoreFullError, StoreUnavailableError
+from spotmesh.store.base import Store, StoreFullError, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.15
 FULL_STORE_RETRY_INTERVAL_S = 0.5
@@ -55,44 +54,21 @@ CHECKPOINT_TIMEOUT_S = 2.0
 """A new server waits this long for the checkpoints of the workers and the witness."""
 RECOVERY_DELAY_S = 8.0
 """And this much longer after a recovery, because only one worker may have a correct clock."""
+YIELD_CONFLICT_COUNT = 2
+"""The first conflict of a takeover may be with the last batch of a writer that has died."""
 ANNOUNCEMENT_TICKS = round(1 / TICK_S)
 IN_USE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
 """After this long without a worker of its layout, another layout may have completed the shard's UUIDv7 IDs.
 Until then, the recovery that starts that layout refuses them."""
 
-_GRANTED, _IN_PROGRESS, _UNAVAILABLE = map(int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE))
-_PENDING = int(Verdict.PENDING)
 logger = logging.getLogger(__name__)
-
-Attempts = list[tuple[Session, dict[int, bytes]]]
-
-
-def _build_attempt_records(attempts: Attempts) -> Records:
-    keys = itertools.chain.from_iterable(keys.values() for _, keys in attempts)
-    records = build_records(keys, list(itertools.chain.from_iterable(keys for _, keys in attempts)))
-    records[:, NEEDS_CONFIRMATION] = np.repeat(
-        [session.sends_confirmations for session, _ in attempts], [len(keys) for _, keys in attempts]
-    )
-    return records
-
-
-def _split_verdicts(attempts: Attempts, verdicts: bytes) -> Iterator[tuple[Session, dict[int, bytes], bytes]]:
-    offset = 0
-    for session, keys in attempts:
-        yield session, keys, verdicts[offset : offset + len(keys)]
-        offset += len(keys)
-
-
-def _omit_verdict(tokens: list[int], codes: bytes, omitted_code: int) -> tuple[list[int], bytes]:
-    if omitted_code not in codes:
-        return tokens, codes
-    tokens = [token for token, code in zip(tokens, codes, strict=True) if code != omitted_code]
-    return tokens, codes.replace(bytes([omitted_code]), b"")
 
 
 class LedgerService:
     def __init__(
         self,
+        store: Store,
+        name: str,
         log: RequestLog,
         witness: Witness,
         cold_start: ColdStartCheck,
@@ -106,10 +82,11 @@ class LedgerService:
         self._needs_witness = witness.is_required
         """Nothing has shown yet that the store was not rolled back while all processes were stopped."""
         self.state = ServerState.LOADING
-        self.sessions: set[Session] = set()
-        self.claim_owners: dict[bytes, int] = {}
-        self.claim_counts: collections.Counter[int] = collections.Counter()
-        self.commit_counts: collections.Counter[int] = collections.Counter()
+        self.attempts = OpenAttempts(log)
+        self.sessions = self.attempts.sessions
+        self.forwarder = Forwarder(store, name, log, self.attempts)
+        self._forwarded = ForwardedCommits(store, log)
+        self._baseline_conflict_count = 0
         self.store_error_count = 0
         self.takeover_count = 0
         self.store_latency_s = 0.0
@@ -123,14 +100,14 @@ class LedgerService:
         self._worker_count = worker_count
         self._checkpoint_deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
         self._reason = "loading the log"
-        self._is_blocked = self._is_in_use = False
+        self._is_blocked = self._is_in_use = self._is_forwarding = False
         self._last_use_time = -math.inf
         self._clock_state = ClockState.CURRENT
         self._has_work = asyncio.Event()
         self._claim_throttle = Throttle(self._answer_claims, CLAIM_REPLY_INTERVAL_S)
 
     def create_session(self) -> Session:
-        return Session(self.claim_owners, self._handle_session_change)
+        return Session(self.attempts.claim_owners, self._handle_session_change)
 
     def get_unready_reason(self) -> str | None:
         if not self._reason and self.log.is_watermark_ahead():
@@ -163,13 +140,17 @@ class LedgerService:
 
     async def run(self) -> None:
         """Serve until cancelled."""
-        monitor = asyncio.create_task(self._monitor_state())
+        tasks = [
+            asyncio.create_task(self._monitor_state()),
+            asyncio.create_task(self.forwarder.run(self._should_forward)),
+            asyncio.create_task(self._forwarded.run(self._should_accept_forwarded, self._has_work.set)),
+        ]
         try:
             while True:
                 start_time = time.monotonic()
                 self._has_work.clear()
                 is_success = await self._run_store_step()
-                self._drop_stored_confirmations()
+                self.attempts.drop_stored_confirmations()
                 self._update_state()
                 self._claim_throttle.schedule()
                 interval_s = FULL_STORE_RETRY_INTERVAL_S if self._is_store_full else APPEND_INTERVAL_S
@@ -179,7 +160,8 @@ class LedgerService:
                         async with asyncio.timeout(POLL_INTERVAL_S):
                             await self._has_work.wait()
         finally:
-            monitor.cancel()
+            for task in tasks:
+                task.cancel()
             for session in list(self.sessions):
                 session.close()
 
@@ -232,6 +214,7 @@ class LedgerService:
         self._store_wait_start_time = self._failed_append_head = None
         self._last_store_error, self._is_store_full = "", False
         self.takeover_count += log.is_writer and not was_writer
+        self._update_forwarding(was_writer)
         return True
 
     def _update_router_clocks(self) -> None:
@@ -286,9 +269,9 @@ class LedgerService:
             return True
         if self.log.is_writer:
             is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
-            has_commits = any(item.unanswered_commits or item.confirmations for item in self.sessions)
+            has_commits = self.attempts.has_writes() or self._forwarded.has_messages
             return has_commits or (is_idle_append_due and self._is_selected_by_majority())
-        return self._is_selected_by_majority() and not self._is_awaiting_checkpoints()
+        return self._should_take_over() and not self._is_awaiting_checkpoints()
 
     def _is_awaiting_checkpoints(self) -> bool:
         # A worker's first request precedes its check of the layout, and so has no checkpoint.
@@ -298,96 +281,62 @@ class LedgerService:
         return is_incomplete and time.monotonic() < self._checkpoint_deadline + delay_s
 
     def _is_selected_by_majority(self) -> bool:
-        votes = [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
+        votes = self.attempts.list_votes()
         return 2 * sum(votes) > len(votes)
 
-    def _list_pending_commits(self) -> PendingCommits:
-        return [session.unanswered_commits for session in self.sessions]
+    def _should_take_over(self) -> bool:
+        return self.forwarder.is_overdue or (
+            self._is_selected_by_majority() and not self.forwarder.is_yielding
+        )
 
-    def _list_confirmations(self) -> PendingConfirmations:
-        return [session.confirmations for session in self.sessions]
+    def _should_forward(self) -> bool:
+        is_standby = self.log.is_loaded and not (self.log.is_writer or self.log.is_watermark_provisional)
+        is_selected = any(self.attempts.list_votes())
+        return is_standby and is_selected and not (self._should_take_over() or self._find_append_obstacle())
 
-    def _drop_stored_confirmations(self) -> None:
-        # A worker's checkpoint is at or after the commits that it confirms.
-        sessions = [
-            item
-            for item in self.sessions
-            if item.confirmations and all(map(self.log.contains, item.checkpoints))
-        ]
-        tokens = join_tokens(session.confirmations for session in sessions)
-        is_unconfirmed, start = self.log.unconfirmed.contains(tokens).tobytes(), 0
-        for session in sessions:
-            end = start + len(session.confirmations)
-            first_unconfirmed = is_unconfirmed.find(1, start, end)
-            del session.confirmations[: (end if first_unconfirmed < 0 else first_unconfirmed) - start]
-            start = end
-            if not session.unanswered_commits:
-                session.acknowledge_confirmations(self.log.head.get_checkpoint())
+    def _should_accept_forwarded(self) -> bool:
+        """A writer without workers of its own gives way to the standby that has some."""
+        return self.log.is_writer and any(self.attempts.list_votes())
+
+    def _can_answer(self) -> bool:
+        """Whether the index is current enough, and its log trusted by this server or by the writer."""
+        return (self.log.is_writer or self.forwarder.is_served) and not self._find_append_obstacle()
 
     async def _commit_attempts(self) -> None:
-        sessions = [session for session in self.sessions if session.unanswered_commits]
-        attempts: Attempts = []
-        free_count = MAX_BATCH_RECORDS
-        # Short queues go first, and leave their unused share of the batch to the long ones.
-        for session in sorted(sessions, key=lambda session: len(session.unanswered_commits)):
-            share = free_count // (len(sessions) - len(attempts))
-            keys = dict(itertools.islice(session.unanswered_commits.items(), share))
-            attempts.append((session, keys))
-            free_count -= len(keys)
-        records = _build_attempt_records(attempts)
+        attempts, (forwarded_records, forwarded_confirmations) = (
+            self.attempts,
+            self._forwarded.take_messages(),
+        )
+        batch = attempts.select_commits(MAX_BATCH_RECORDS - len(forwarded_records))
+        records = np.concatenate([batch.records, forwarded_records])
         if len(records) > 2 * self._last_record_count + BURST_RECORD_COUNT:
             self._stall_margin_s = BURST_STALL_MARGIN_S
         self._last_record_count = len(records)
         verdicts = await self.log.commit_records(
-            records, self._list_pending_commits(), self._list_confirmations()
+            records,
+            attempts.list_pending_commits(),
+            [*attempts.list_confirmations(), *forwarded_confirmations],
         )
         self._update_state()
-        for session, keys, codes in _split_verdicts(attempts, verdicts.tobytes()):
-            tokens = list(keys)
-            for code in (_UNAVAILABLE, _PENDING):
-                tokens, codes = _omit_verdict(tokens, codes, code)
-            if tokens:
-                session.end_attempts(tokens)
-                session.send_verdicts(self.log.head.get_checkpoint(), True, tokens, codes)
-        self._count_verdicts(self.commit_counts, verdicts[records[:, TOKEN] < REVOCATION_BIT].tobytes())
+        attempts.answer_commits(batch, verdicts[: len(batch.records)])
+
+    def _update_forwarding(self, was_writer: bool) -> None:
+        log, forwarder = self.log, self.forwarder
+        if log.is_writer or not any(self.attempts.list_votes()):
+            self._baseline_conflict_count = log.conflict_count
+        elif was_writer or log.conflict_count - self._baseline_conflict_count >= YIELD_CONFLICT_COUNT:
+            forwarder.is_yielding, self._baseline_conflict_count = True, log.conflict_count
+        forwarder.update(self.store_latency_s)
+        if not log.is_writer and self._can_answer():
+            batch = self.attempts.select_commits(MAX_BATCH_RECORDS)
+            self.attempts.answer_commits(batch, self.attempts.judge_batch(batch))
 
     def _answer_claims(self) -> None:
-        """Claims wait while the index may lag: until a takeover, or while their worker knows a later head."""
         self._update_router_clocks()
-        if not self.log.is_writer or self._find_append_obstacle():
-            return
-        attempts = [
-            (session, session.unanswered_claims)
-            for session in self.sessions
-            if session.unanswered_claims and all(map(self.log.contains, session.list_checkpoints()))
-        ]
-        if not attempts:
-            return
-        records = _build_attempt_records(attempts)
-        log_verdicts = self.log.get_verdicts(
-            records, self._list_pending_commits(), self._list_confirmations()
-        )
-        self._update_state()
-        checkpoint, replies = self.log.head.get_checkpoint(), []
-        for session, keys, codes in _split_verdicts(attempts, log_verdicts.tobytes()):
-            acquire_claim = session.acquire_claim
-            verdicts = bytes(
-                [
-                    code if code != _UNAVAILABLE else _GRANTED if acquire_claim(*attempt) else _IN_PROGRESS
-                    for attempt, code in zip(keys.items(), codes, strict=True)
-                ]
-            )
-            tokens, verdicts = _omit_verdict(list(keys), verdicts, _PENDING)
-            pending_tokens = keys.keys() - tokens if len(tokens) < len(keys) else ()
-            session.unanswered_claims = {token: keys[token] for token in pending_tokens}
-            if tokens:
-                session.send_verdicts(checkpoint, False, tokens, verdicts)
-            replies.append(verdicts)
-        self._count_verdicts(self.claim_counts, b"".join(replies))
-
-    @staticmethod
-    def _count_verdicts(counts: collections.Counter[int], verdicts: bytes) -> None:
-        counts.update(dict(enumerate(np.bincount(np.frombuffer(verdicts, np.uint8)).tolist())))
+        if self._can_answer() and len((batch := self.attempts.select_claims()).records):
+            verdicts = self.attempts.judge_batch(batch)
+            self._update_state()
+            self.attempts.answer_claims(batch, verdicts)
 
     def _handle_session_change(self, session: Session) -> None:
         if not session.is_open:
@@ -426,9 +375,9 @@ class LedgerService:
             message = f"the ledger is {state.value} at position {self.log.head.position}"
             logger.info("%s", f"{message}: {reason}" if reason else message)
             self.state, self._reason, self._is_blocked = state, reason, is_blocked
-        clock_state, is_in_use = self.log.get_clock_state(), self._check_use()
-        if is_changed or (clock_state, is_in_use) != (self._clock_state, self._is_in_use):
-            self._clock_state, self._is_in_use = clock_state, is_in_use
+        flags = (self.log.get_clock_state(), self._check_use(), self.forwarder.is_served)
+        if is_changed or flags != (self._clock_state, self._is_in_use, self._is_forwarding):
+            self._clock_state, self._is_in_use, self._is_forwarding = flags
             self._send_status(self.sessions)
 
     def _check_use(self) -> bool:
@@ -452,6 +401,7 @@ class LedgerService:
             self._clock_state,
             self._is_in_use,
             stores_confirmations=True,
+            is_forwarding=self._is_forwarding,
         )
         for session in sessions:
             session.send(status)

@@ -180,6 +180,8 @@ class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
     """An ID was committed under the server's layout, and workers of that layout have been linked since."""
     stores_confirmations: bool = False
     """False in 0.3.0, which never acknowledges them."""
+    is_forwarding: bool = False
+    """This standby can commit, because the active server appends what it forwards."""
 
 
 class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):

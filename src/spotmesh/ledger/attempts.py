@@ -1,0 +1,136 @@
+"""The open attempts of a server's workers, and the verdicts that the log gives on them."""
+
+import collections
+import itertools
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from spotmesh.ledger.format import NEEDS_CONFIRMATION, TOKEN, Records, build_records
+from spotmesh.ledger.log import PendingCommits, PendingConfirmations, RequestLog, join_tokens
+from spotmesh.ledger.session import Session
+from spotmesh.ledger.timing import SUSPICION_TICKS
+from spotmesh.protocol.ledger import REVOCATION_BIT, Verdict
+
+_GRANTED, _IN_PROGRESS, _UNAVAILABLE, _PENDING = map(
+    int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE, Verdict.PENDING)
+)
+
+
+class AttemptBatch:
+    """Attempts of several workers, each a dictionary from token to encoded key, and their records."""
+
+    def __init__(self, attempts: list[tuple[Session, dict[int, bytes]]]) -> None:
+        self._attempts = attempts
+        self.records: Records = build_records(
+            itertools.chain.from_iterable(keys.values() for _, keys in attempts),
+            list(itertools.chain.from_iterable(keys for _, keys in attempts)),
+        )
+        self.records[:, NEEDS_CONFIRMATION] = np.repeat(
+            [session.sends_confirmations for session, _ in attempts], [len(keys) for _, keys in attempts]
+        )
+
+    def split_verdicts(
+        self, verdicts: NDArray[np.uint8]
+    ) -> Iterator[tuple[Session, dict[int, bytes], bytes]]:
+        codes, offset = verdicts.tobytes(), 0
+        for session, keys in self._attempts:
+            yield session, keys, codes[offset : offset + len(keys)]
+            offset += len(keys)
+
+
+def _omit_verdict(tokens: list[int], codes: bytes, omitted_code: int) -> tuple[list[int], bytes]:
+    if omitted_code not in codes:
+        return tokens, codes
+    tokens = [token for token, code in zip(tokens, codes, strict=True) if code != omitted_code]
+    return tokens, codes.replace(bytes([omitted_code]), b"")
+
+
+def _count_verdicts(counts: collections.Counter[int], verdicts: bytes) -> None:
+    counts.update(dict(enumerate(np.bincount(np.frombuffer(verdicts, np.uint8)).tolist())))
+
+
+class OpenAttempts:
+    """A worker is served only if the log contains its checkpoints: the log may lag, or be rolled back."""
+
+    def __init__(self, log: RequestLog) -> None:
+        self.sessions: set[Session] = set()
+        self.claim_owners: dict[bytes, int] = {}
+        self.claim_counts: collections.Counter[int] = collections.Counter()
+        self.commit_counts: collections.Counter[int] = collections.Counter()
+        self._log = log
+
+    def list_votes(self) -> list[bool]:
+        """Return for each responsive worker whether it has selected this server."""
+        return [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
+
+    def has_writes(self) -> bool:
+        return any(session.unanswered_commits or session.confirmations for session in self.sessions)
+
+    def list_pending_commits(self) -> PendingCommits:
+        return [session.unanswered_commits for session in self.sessions]
+
+    def list_confirmations(self) -> PendingConfirmations:
+        return [session.confirmations for session in self.sessions]
+
+    def select_commits(self, max_count: int) -> AttemptBatch:
+        sessions = [item for item in self.sessions if item.unanswered_commits and self._is_verified(item)]
+        attempts: list[tuple[Session, dict[int, bytes]]] = []
+        # Short queues go first, and leave their unused share of the batch to the long ones.
+        for session in sorted(sessions, key=lambda session: len(session.unanswered_commits)):
+            share = max_count // (len(sessions) - len(attempts))
+            keys = dict(itertools.islice(session.unanswered_commits.items(), share))
+            attempts.append((session, keys))
+            max_count -= len(keys)
+        return AttemptBatch(attempts)
+
+    def select_claims(self) -> AttemptBatch:
+        sessions = [item for item in self.sessions if item.unanswered_claims and self._is_verified(item)]
+        return AttemptBatch([(session, session.unanswered_claims) for session in sessions])
+
+    def judge_batch(self, batch: AttemptBatch) -> NDArray[np.uint8]:
+        return self._log.get_verdicts(batch.records, self.list_pending_commits(), self.list_confirmations())
+
+    def answer_commits(self, batch: AttemptBatch, verdicts: NDArray[np.uint8]) -> None:
+        """A commit whose verdict is UNAVAILABLE or PENDING stays open."""
+        for session, keys, all_codes in batch.split_verdicts(verdicts):
+            tokens, codes = _omit_verdict(*_omit_verdict(list(keys), all_codes, _UNAVAILABLE), _PENDING)
+            if tokens:
+                session.end_attempts(tokens)
+                session.send_verdicts(self._log.head.get_checkpoint(), True, tokens, codes)
+        _count_verdicts(self.commit_counts, verdicts[batch.records[:, TOKEN] < REVOCATION_BIT].tobytes())
+
+    def answer_claims(self, batch: AttemptBatch, log_verdicts: NDArray[np.uint8]) -> None:
+        checkpoint, replies = self._log.head.get_checkpoint(), []
+        for session, keys, codes in batch.split_verdicts(log_verdicts):
+            acquire_claim = session.acquire_claim
+            verdicts = bytes(
+                [
+                    code if code != _UNAVAILABLE else _GRANTED if acquire_claim(*attempt) else _IN_PROGRESS
+                    for attempt, code in zip(keys.items(), codes, strict=True)
+                ]
+            )
+            tokens, verdicts = _omit_verdict(list(keys), verdicts, _PENDING)
+            pending_tokens = keys.keys() - tokens if len(tokens) < len(keys) else ()
+            session.unanswered_claims = {token: keys[token] for token in pending_tokens}
+            if tokens:
+                session.send_verdicts(checkpoint, False, tokens, verdicts)
+            replies.append(verdicts)
+        _count_verdicts(self.claim_counts, b"".join(replies))
+
+    def drop_stored_confirmations(self) -> None:
+        # A worker's checkpoint is at or after the commits that it confirms.
+        sessions = [item for item in self.sessions if item.confirmations and self._is_verified(item)]
+        tokens = join_tokens(session.confirmations for session in sessions)
+        is_unconfirmed, start = self._log.unconfirmed.contains(tokens).tobytes(), 0
+        for session in sessions:
+            end = start + len(session.confirmations)
+            first_unconfirmed = is_unconfirmed.find(1, start, end)
+            del session.confirmations[: (end if first_unconfirmed < 0 else first_unconfirmed) - start]
+            start = end
+            if not session.unanswered_commits:
+                session.acknowledge_confirmations(self._log.head.get_checkpoint())
+
+    def _is_verified(self, session: Session) -> bool:
+        return all(map(self._log.contains, session.list_checkpoints()))
