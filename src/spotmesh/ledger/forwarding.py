@@ -64,11 +64,13 @@ class Forwarder:
         """When the store accepted the probe."""
         self._served_time = -math.inf
 
-    def update(self, store_latency_s: float) -> None:
+    def update(self, store_latency_s: float, was_stalled: bool) -> None:
         """Call after each successful store call of the log."""
         now, timeout_s = time.monotonic(), PROBE_TIMEOUT_S + PROBE_STORE_CALL_COUNT * store_latency_s
         if self._probe is not None and self._log.index.find_tokens(self._probe).any():
             self._served_time, self._probe, self._probe_time = now, None, None
+        if was_stalled:  # The writer has probably waited for the store too.
+            self._probe_time = None
         is_idle = self._log.is_writer or not any(self._attempts.list_votes())
         if is_idle or self._log.is_watermark_provisional:
             self._probe_time, self.is_yielding = None, False

@@ -326,7 +326,7 @@ class LedgerService:
             self._baseline_conflict_count = log.conflict_count
         elif was_writer or log.conflict_count - self._baseline_conflict_count >= YIELD_CONFLICT_COUNT:
             forwarder.is_yielding, self._baseline_conflict_count = True, log.conflict_count
-        forwarder.update(self.store_latency_s)
+        forwarder.update(self.store_latency_s, was_stalled=self.state is ServerState.STALLED)
         if not log.is_writer and self._can_answer():
             batch = self.attempts.select_commits(MAX_BATCH_RECORDS)
             self.attempts.answer_commits(batch, self.attempts.judge_batch(batch))
