@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.protocol.slots import Offering
-from spotmesh.providers.base import LaunchRequest, UnknownOutcomeError
+from spotmesh.providers.base import IncompleteListingError, LaunchRequest, UnknownOutcomeError
 from tests.support.control_plane.asynchronous_market import AsynchronousMarket
 from tests.support.control_plane.world import build_config
 
@@ -129,6 +129,20 @@ def test_paused_leader_does_not_repeat_its_launch_after_the_machine_was_deleted(
     world.run_for(100)
     world.checker.check_no_double_launch()
     assert world.is_converged()
+
+
+def test_lost_launch_is_replaced_in_its_own_offering_while_listings_stay_incomplete(start_cloud, monkeypatch):
+    def list_some_machines(market):
+        raise IncompleteListingError("one host is down", list_machines(market))
+
+    list_machines = AsynchronousMarket.list_machines
+    monkeypatch.setattr(AsynchronousMarket, "list_machines", list_some_machines)
+    world = start_cloud(build_config(1, 1), is_converged=False, launch_error=UnknownOutcomeError("lost"))
+    world.run_until(world.read_records, 30)
+    world.run_for(1)
+    [lost_record], world.markets["r0"].launch_error = world.read_records(), None
+    world.run_until(world.list_ready_machines, 90)
+    assert lost_record not in world.read_records()
 
 
 def test_uncertain_launch_stays_open_for_the_providers_listing_delay_and_is_replaced_meanwhile(start_world):

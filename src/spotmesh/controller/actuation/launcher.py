@@ -13,36 +13,30 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-import msgspec
-
 from spotmesh.controller.actuation.call_pacer import CallPacer
+from spotmesh.controller.actuation.refusals import OfferingRefusals
 from spotmesh.controller.health.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.decisions import DecisionLog
 from spotmesh.controller.state.table import SlotTable
-from spotmesh.policy.backoff import OfferingBackoff
 from spotmesh.policy.base import Launch, MarketEvent
 from spotmesh.policy.topology import list_offerings
 from spotmesh.protocol.slots import Offering, SlotRecord
 from spotmesh.providers.base import (
-    InsufficientCapacityError,
     LaunchNotFoundError,
     LaunchRefusedError,
     LaunchRequest,
     Machine,
     ProviderError,
-    QuotaExceededError,
     RequestDeniedError,
     ThrottledError,
-    UnknownOutcomeError,
 )
 
 MAX_CALLS_PER_OFFERING = 4
 """Concurrent calls. It also bounds the refusals with which a stockout is discovered."""
 MIN_REPLAY_INTERVAL_S = 0.25
 MAX_REPLAY_INTERVAL_S = 8.0
-WARNING_DURATION_S = 1800.0
 UNRESOLVED_TIMEOUT_S = 20.0
 """Calls that have only been throttled, or had an unknown outcome, for this long count as a refusal."""
 MAX_QUEUE_DURATION_S = 45.0
@@ -64,18 +58,11 @@ class _PendingLaunch:
     failing_since: float = math.inf
     error: ProviderError | None = None
     """Of the last call with an unknown outcome."""
+    not_found_at: float = -math.inf
+    """When the last replay was sent that only looked for the machine, and found none."""
     is_overdue: bool = False
     """The outcome has been unknown for UNRESOLVED_TIMEOUT_S."""
     task: asyncio.Task[None] | None = None
-
-
-@dataclass(slots=True)
-class _Failure:
-    """An offering's consecutive refusals for another cause than a stockout, which needs an operator."""
-
-    started_at: float
-    failed_at: float
-    error: ProviderError
 
 
 class Launcher:
@@ -90,15 +77,10 @@ class Launcher:
         rng: random.Random,
         refusal_times: Iterable[tuple[Offering, float]],
     ) -> None:
-        self.backoff = OfferingBackoff()
-        self.refusal_times: dict[Offering, float] = {}
-        """The offerings whose last launch was refused."""
+        self.refusals = OfferingRefusals(list_offerings(observer.config), refusal_times, observer.get_time())
         self.provisioning_since: dict[str, float] = {}
         """By slot ID, the launches that the cloud has accepted and may still refuse. They are `loading`."""
-        self._failures: dict[Offering, _Failure] = {}
-        self._success_times: dict[Offering, float] = {}
         self._observer = observer
-        self._offerings = list_offerings(observer.config)
         self._table = table
         self._decisions = decisions
         self._events = events
@@ -111,8 +93,6 @@ class Launcher:
             lambda: asyncio.Semaphore(MAX_CALLS_PER_OFFERING)
         )
         self._probe_locks: defaultdict[Offering, asyncio.Lock] = defaultdict(asyncio.Lock)
-        for offering, refused_at in refusal_times:
-            self._start_backoff(offering, min(refused_at, observer.get_time()))
 
     def launch_replicas(self, launch: Launch, revision: str) -> None:
         has_credential = self._observer.authenticator.supports_credentials(revision)
@@ -167,14 +147,13 @@ class Launcher:
         The next refusal can take longer than a backoff lasts. Counted slots would alternate between exhausted
         offerings for ever: see journal/decisions/asynchronous-refusals.md.
         """
-        return [record for record in self.list_provisioning_slots() if record.offering in self.refusal_times]
+        return [record for record in self.list_provisioning_slots() if record.offering in self.refusals.times]
 
     def list_warnings(self, now: float) -> list[str]:
         """Return one warning per region whose launches fail for another cause than a stockout."""
         errors = {
-            offering: _describe_error(failure.error)
-            for offering, failure in self._failures.items()
-            if now - failure.failed_at < WARNING_DURATION_S
+            offering: _describe_error(error)
+            for offering, error in self.refusals.get_recent_errors(now).items()
         } | self.get_unresolved_offerings(now)
         errors_by_region = {offering.region: error for offering, error in sorted(errors.items())}
         return [f"launches fail in {region}: {error}" for region, error in errors_by_region.items()]
@@ -198,11 +177,7 @@ class Launcher:
         started_at = self.provisioning_since.pop(record.slot_id, None)
         if started_at is None:
             return
-        if not self._was_refused_since(record.offering, started_at):
-            self.refusal_times.pop(record.offering, None)
-            self._clear_failures(record.offering)
-            self._success_times[record.offering] = self._observer.get_time()
-            self.backoff.record_success(record.offering)
+        self.refusals.record_success(record.offering, started_at, self._observer.get_time())
         self._events.append(MarketEvent(self._observer.get_time(), record.offering, "launched"))
 
     def record_end(self, record: SlotRecord, machine: Machine) -> None:
@@ -212,14 +187,6 @@ class Launcher:
             self._boot_failures.record_end(record, machine.failure)
         else:
             self._record_refusal(record, machine.refusal, record.created_at)
-
-    def _clear_failures(self, offering: Offering) -> None:
-        """A success also ends the throttling of the region's other offerings."""
-        for other, failure in list(self._failures.items()):
-            if other == offering or (
-                other.region == offering.region and isinstance(failure.error, ThrottledError)
-            ):
-                del self._failures[other]
 
     def _start_task(self, pending: _PendingLaunch) -> None:
         self._pending[pending.record.slot_id] = pending
@@ -231,7 +198,7 @@ class Launcher:
         replay_interval_s = MIN_REPLAY_INTERVAL_S
         while True:
             async with self._call_permits[offering]:
-                is_probe = self.backoff.is_probing(offering)
+                is_probe = self.refusals.backoff.is_probing(offering)
                 async with self._probe_locks[offering] if is_probe else contextlib.nullcontext():
                     await self._call_until_accepted(pending)
             if slot_id not in self._pending:
@@ -283,6 +250,7 @@ class Launcher:
                 self._close_if_excluded(pending)
             except LaunchNotFoundError:
                 pacer.record_accepted()
+                pending.not_found_at = sent_at
                 self._close_if_excluded(pending)
             except ProviderError as error:
                 logger.warning("launch outcome unknown: %s", error, extra={"slot_id": record.slot_id})
@@ -325,21 +293,16 @@ class Launcher:
             return
         if pending.is_overdue:
             # At max_replicas, the freed slot must not go to another offering that would hold it as long.
-            for offering, failure in self._failures.items():
-                if (
-                    isinstance(failure.error, UnknownOutcomeError)
-                    and now - failure.failed_at < WARNING_DURATION_S
-                ):
-                    for affected_offering in self._list_affected_offerings(offering, failure):
-                        self._start_backoff(affected_offering, now)
+            self.refusals.renew_unresolved_backoffs(now, self._get_pending_offerings())
         self._close_slot(record.slot_id)
 
     def _is_unlisted(self, pending: _PendingLaunch, delay_s: float) -> bool:
-        """Whether a complete listing, requested delay_s after the last uncertain call, omits the slot."""
+        """Whether a replay or a complete listing, delay_s after the last uncertain call, found no machine."""
+        if pending.uncertain_at is None:
+            return False
         listing = self._observer.markets[pending.record.offering.region].listing
-        return (
-            pending.uncertain_at is not None
-            and listing is not None
+        return pending.not_found_at > pending.uncertain_at + delay_s or (
+            listing is not None
             and listing.is_complete
             and listing.requested_at > pending.uncertain_at + delay_s
             and all(machine.identity.slot_id != pending.record.slot_id for machine in listing.machines)
@@ -352,14 +315,14 @@ class Launcher:
         if pending.reason is None and not self._can_replay_inherited(pending):
             return False
         market = self._observer.markets[offering.region]
-        is_refused = self._was_refused_since(offering, pending.queued_at)
+        is_refused = self.refusals.was_refused_since(offering, pending.queued_at)
         if pending.uncertain_at is None:
-            is_probed = offering in self.refusal_times and any(
+            is_probed = offering in self.refusals.times and any(
                 record.offering == offering for record in self._list_probes()
             )
             return market.is_reachable and not is_refused and not is_probed
         # A stockout answers a replay at once. Without complete listings, only a replay can resolve the slot.
-        is_region_failing = is_refused and any(item.region == offering.region for item in self._failures)
+        is_region_failing = is_refused and self.refusals.has_failure(offering.region)
         return not (pending.is_overdue or is_region_failing) or not market.has_complete_listing
 
     def _can_replay_inherited(self, pending: _PendingLaunch) -> bool:
@@ -374,48 +337,17 @@ class Launcher:
         observer = self._observer
         regions = {name for name, market in observer.markets.items() if market.is_reachable}
         regions -= {region, *observer.mirror.settings.cordoned_regions}
-        return any(item.region in regions and item not in self.refusal_times for item in self._offerings)
+        return self.refusals.has_selling_offering(regions)
 
-    def _was_refused_since(self, offering: Offering, time: float) -> bool:
-        return self.refusal_times.get(offering, -math.inf) >= time
+    def _get_pending_offerings(self) -> set[Offering]:
+        return {pending.record.offering for pending in self._pending.values()}
 
     def _record_refusal(self, record: SlotRecord, error: ProviderError, sent_at: float) -> None:
         now, offering = self._observer.get_time(), record.offering
-        affected_offerings = [offering]
-        previous = self._failures.pop(offering, None)
-        if not isinstance(error, InsufficientCapacityError):
-            failure = self._failures[offering] = _Failure(
-                previous.started_at if previous else sent_at, now, error
-            )
-            affected_offerings = self._list_affected_offerings(offering, failure)
-        for affected_offering in affected_offerings:
-            # Concurrent calls that meet one stockout lengthen the backoff once.
-            if not self._was_refused_since(affected_offering, sent_at):
-                self._start_backoff(affected_offering, now)
+        self.refusals.record_refusal(offering, error, sent_at, now, self._get_pending_offerings())
         self._events.append(MarketEvent(now, offering, "refused"))
         self._decisions.record("refused", _describe_error(error), offering, slot_id=record.slot_id)
         self._observer.changed.set()
-
-    def _list_affected_offerings(self, offering: Offering, failure: _Failure) -> list[Offering]:
-        """Return `offering`, which may be unconfigured, and those that probably share its failure."""
-        siblings = [item for item in self._offerings if item.region == offering.region]
-        if isinstance(failure.error, ThrottledError):
-            return [offering, *siblings]
-        if not isinstance(failure.error, QuotaExceededError | RequestDeniedError | UnknownOutcomeError):
-            return [offering]
-        # A zone's own answer, received since the failure began or still pending, overrides the inference.
-        pending_offerings = {pending.record.offering for pending in self._pending.values()}
-        return [offering] + [
-            sibling
-            for sibling in siblings
-            if msgspec.structs.replace(sibling, zone=offering.zone) == offering
-            and sibling not in pending_offerings
-            and self._success_times.get(sibling, -math.inf) < failure.started_at
-        ]
-
-    def _start_backoff(self, offering: Offering, refused_at: float) -> None:
-        self.refusal_times[offering] = refused_at
-        self.backoff.record_refusal(offering, refused_at)
 
     def _close_slot(self, slot_id: str) -> None:
         self._pending.pop(slot_id, None)

@@ -183,7 +183,7 @@ class Reconciler:
         # An offering that the policy never tries never refuses, and is no alternative to a failing one.
         available_offerings = {
             offering
-            for offering in usable_offerings - self._launcher.refusal_times.keys()
+            for offering in usable_offerings - self._launcher.refusals.times.keys()
             if self._policy.uses_spot or offering.capacity_type != "spot"
         }
         restrictions = self._boot_failures.get_restrictions(
@@ -198,7 +198,8 @@ class Reconciler:
         )
         is_below_floor = not self._holds_floor(_count_durable_replicas(replicas))
         self.offerings_in_backoff = (
-            self._launcher.backoff.get_unavailable(now, is_below_floor) | restrictions.closed_offerings
+            self._launcher.refusals.backoff.get_unavailable(now, is_below_floor)
+            | restrictions.closed_offerings
         )
         if not is_below_floor or other_offerings - assessment.offerings_at_risk:
             self.offerings_in_backoff |= assessment.offerings_at_risk
@@ -431,7 +432,7 @@ class Reconciler:
             for record in self._table.records.values()
             if record.revision == revision and has_never_loaded(record)
         }
-        closed_offerings = self._launcher.backoff.get_unavailable(snapshot.now, is_below_floor=True)
+        closed_offerings = self._launcher.refusals.backoff.get_unavailable(snapshot.now, is_below_floor=True)
         for offering in self._boot_failures.list_fallback_offerings(self._launch_revision):
             if offering.region in regions and offering in self._offerings - closed_offerings:
                 reason = f"floor: revision {self._launch_revision} does not boot in {offering.region}"

@@ -173,7 +173,7 @@ class Term:
             is_initial_fleet_ready=is_initial_fleet_ready,
             is_store_unverified=reconciler.is_store_unverified,
             decisions=tuple(decisions.decisions),
-            refusal_times=tuple(launcher.refusal_times.items()),
+            refusal_times=tuple(launcher.refusals.times.items()),
             unavailable_offerings=tuple(sorted(reconciler.offerings_in_backoff)),
             failure_streaks=boot_failures.export_streaks(),
             fallback_revision=boot_failures.fallback_revision,
