@@ -281,3 +281,16 @@ def test_hosts_may_divide_the_ledger_shards(tmp_path, indexes, message):
     ):
         assert [item.endpoint.shard_index for item in plan.local_instances] == [1, 1]
         assert list(plan.config.ledger.shards[1].servers) == ["ledger-2"]
+
+
+@pytest.mark.parametrize(
+    ("region", "message"), [("aws-us", None), ("gcp-eu", "more than once"), ("mars", "no region 'mars'")]
+)
+def test_further_host_of_a_market_has_replica_ports_at_its_own_address(tmp_path, region, message):
+    hosts = HOSTS | {"second": HOSTS["second"] | {"replicas": [region]}}
+    with (
+        pytest.raises(ConfigError, match=message) if message else contextlib.nullcontext(),
+        prepare_host(tmp_path, "second", time.time() + 100, hosts) as plan,
+    ):
+        listener = plan.layout.replica_listeners["second", "aws-us"]
+        assert plan.layout.topology.find_endpoint("127.0.0.3", listener.first_port).region == "aws-us"

@@ -109,6 +109,7 @@ def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_pa
     quorum_roles = ("controllers", "ledgers", "store_members", "ledger_store_members")
     hosts = {region: {"markets": [region], "routers": [region]} for region in ("aws-us", "gcp-eu")}
     hosts |= {f"control-{index}": dict.fromkeys(quorum_roles, ("aws-us",)) for index in range(3)}
+    hosts["gcp-eu"]["replicas"] = ["aws-us"]
     for index, host in enumerate(hosts.values()):
         host["address"] = f"{network}.{index + 1}"
     (tmp_path / "hosts.yaml").write_text(json.dumps({"hosts": hosts}))
@@ -153,5 +154,6 @@ def test_hosts_share_a_run_and_one_rejoins_after_losing_all_its_processes(tmp_pa
     assert report["flex"]["requests"] > 0 < report["cached_token_share"]
     targets = {fault["names"][0] for path in directories for fault in read_json_lines(path / "faults.jsonl")}
     assert len(targets) == len(events)
+    assert all(list((tmp_path / name / "engines").glob("aws-us-*")) for name in ("aws-us", "gcp-eu"))
     store_log = (tmp_path / "control-0" / "logs" / "store-1.log").read_text()
     assert store_log.count("voting as member") >= 2

@@ -51,6 +51,9 @@ class HostProcesses:
         for instance in plan.local_instances:
             if instance.endpoint.role != "controller":
                 self._start_role(instance.endpoint)
+        for region in plan.layout.hosts[plan.host_name].replicas:
+            # With the market's own endpoint, no partition separates the two processes.
+            self._start_role(plan.layout.get_market(region).endpoint)
         indexes = [index for index, name in enumerate(plan.generator_hosts) if name == plan.host_name]
         for local_index, index in enumerate(indexes):
             self.roles[f"generator-{index}"] = "generator"
@@ -103,8 +106,15 @@ class HostProcesses:
         cpus = plan.cpus.shared_cpus if plan.cpus else ()
         market = None
         if endpoint.role == "market":
+            instance = plan.layout.get_market(endpoint.region)
             market = MarketArguments(
-                plan.layout.replica_listeners[endpoint.region], plan.secrets.replica_security
+                replica_listener=plan.layout.replica_listeners[plan.host_name, endpoint.region],
+                replica_security=plan.secrets.replica_security,
+                hosts_address=instance.get_address("peer"),
+                further_host_count=sum(
+                    endpoint.region in host.replicas for host in plan.layout.hosts.values()
+                ),
+                is_further_host=instance.host_name != plan.host_name,
             )
         spec = ProcessSpec(
             endpoint=endpoint,

@@ -27,12 +27,13 @@ SMALL_FLEET_REPLICAS = 50
 class Host(Section, frozen=True):
     """Each list has one region per process: the region in which that process counts as running.
 
-    Except in markets, a geography stands for its first region.
+    Except in markets and replicas, a geography stands for its first region.
     """
 
     address: str
     markets: tuple[Name, ...] = ()
-    """A market's replicas run on its host."""
+    replicas: tuple[Name, ...] = ()
+    """A market's replicas are divided evenly between its own host and the hosts that list it here."""
     routers: tuple[Name, ...] = ()
     controllers: tuple[Name, ...] = ()
     ledgers: tuple[Name, ...] = ()
@@ -114,6 +115,12 @@ def _validate_placement(hosts: dict[str, Host], scenario: Scenario) -> None:
             for region in getattr(host, field):
                 if region not in scenario.regions:
                     raise ConfigError(f"hosts.{name}.{field}: the scenario has no region {region!r}")
+    for name, host in hosts.items():
+        for region, count in Counter(host.replicas + host.markets).items():
+            if region not in scenario.regions:
+                raise ConfigError(f"hosts.{name}.replicas: the scenario has no region {region!r}")
+            if count > 1 and region in host.replicas:
+                raise ConfigError(f"hosts.{name} lists {region} more than once in markets and replicas")
     market_counts = Counter(region for host in hosts.values() for region in host.markets)
     for region in scenario.regions:
         if market_counts[region] != 1:

@@ -5,6 +5,7 @@ those pages.
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import math
@@ -20,8 +21,11 @@ from multiprocessing.process import BaseProcess
 from msgspec.structs import asdict, replace
 
 from spotmesh.protocol.control import MachineIdentity
+from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.link import accept_links
 from spotmesh.sim.cluster.processes import ClusterError
 from spotmesh.sim.cluster.replica import ReplicaProcessSpec
+from spotmesh.sim.cluster.replica_hosts import HostPool, follow_market
 from spotmesh.sim.cluster.spec import MarketArguments, ProcessSpec, run_role
 from spotmesh.sim.cluster.state import HostState, subscribe_to_state, wait_for_time_zero
 from spotmesh.sim.market.service import serve_market
@@ -157,17 +161,36 @@ async def serve_market_role(spec: ProcessSpec) -> None:
     scenario = read_scenario(spec.run_directory.scenario_file)
     launcher = ReplicaLauncher(spec, spec.market, scenario)
     subscribe_to_state(spec.state_directory, launcher.apply_faults)
-    await asyncio.gather(
-        launcher.failure,
-        serve_market(
+    serve = _serve_further_host if spec.market.is_further_host else _serve_market
+    await asyncio.gather(launcher.failure, serve(spec, spec.market, scenario, launcher))
+
+
+async def _serve_further_host(
+    spec: ProcessSpec, arguments: MarketArguments, _: Scenario, launcher: ReplicaLauncher
+) -> None:
+    await follow_market(arguments.hosts_address, load_credentials(spec.config.security), launcher)
+    # The market's host may end the run slightly before this one.
+    await asyncio.Future()
+
+
+async def _serve_market(
+    spec: ProcessSpec, arguments: MarketArguments, scenario: Scenario, launcher: ReplicaLauncher
+) -> None:
+    pool = HostPool(launcher)
+    with contextlib.ExitStack() as stack:
+        if arguments.further_host_count:
+            credentials = load_credentials(spec.config.security)
+            stack.callback((await accept_links(arguments.hosts_address, credentials, pool.create_link)).close)
+            # Otherwise the first fleet would crowd onto the hosts that happened to start first.
+            await pool.wait_for_hosts(arguments.further_host_count)
+        await serve_market(
             scenario,
             spec.endpoint.region,
             spec.config.regions[spec.endpoint.region].provider_options["address"],
             spec.run_directory.path,
             spec.config.security,
             wait_for_time_zero=partial(wait_for_time_zero, spec.state_directory),
-            start_machine=launcher.start_machine,
-            stop_machine=launcher.stop_machine,
-            has_machine_exited=launcher.has_machine_exited,
-        ),
-    )
+            start_machine=pool.start_machine,
+            stop_machine=pool.stop_machine,
+            has_machine_exited=pool.has_machine_exited,
+        )

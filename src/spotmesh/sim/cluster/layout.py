@@ -52,8 +52,8 @@ class Instance:
 class Layout:
     hosts: Mapping[str, Host]
     instances: list[Instance]
-    replica_listeners: dict[str, Listener]
-    """By region."""
+    replica_listeners: dict[tuple[str, str], Listener]
+    """By host name and region."""
     routes: dict[tuple[str, Role], list[Route]]
     """By host name and store role. Each entry is one proxy process."""
     topology: Topology
@@ -61,6 +61,9 @@ class Layout:
     @property
     def shard_count(self) -> int:
         return 1 + max(instance.endpoint.shard_index for instance in self.instances)
+
+    def get_market(self, region: str) -> Instance:
+        return next(item for item in self.list_instances("market") if item.endpoint.region == region)
 
     def list_instances(self, role: Role, shard_index: int | None = None) -> list[Instance]:
         return [
@@ -104,10 +107,10 @@ def create_layout(
                     shard_index,
                 )
                 instances.append(Instance(endpoint, host_name, host.address, allocate_ports(len(PORT_NAMES))))
-        for region in host.markets:
+        for region in host.markets + host.replicas:
             port_count = _count_replica_ports(scenario, region)
             endpoint = Endpoint("replica", "", region)
-            replica_listeners[region] = Listener(
+            replica_listeners[host_name, region] = Listener(
                 endpoint, host.address, allocate_ports(port_count), port_count
             )
 

@@ -232,10 +232,10 @@ def _is_rejoining(options: HostOptions, layout: Layout) -> bool:
     if time.time() < options.start_time:
         return False
     host = layout.hosts[options.host_name]
-    if host.markets or host.routers:
+    if host.markets or host.replicas or host.routers:
         raise ConfigError(
             f"--start-time {options.start_time:.0f} has passed, and host {options.host_name} cannot join "
-            "a run in progress: its markets and traffic generators keep their state in memory"
+            "a run in progress: its markets, replicas and traffic generators keep their state in memory"
         )
     return True
 

@@ -29,6 +29,11 @@ ENTRY_POINTS: dict[Role, str] = {
 class MarketArguments(msgspec.Struct, frozen=True):
     replica_listener: Listener
     replica_security: SecurityConfig
+    hosts_address: str
+    """Where the market accepts the further hosts of its replicas."""
+    further_host_count: int
+    is_further_host: bool
+    """The process runs only replicas, for the market on another host."""
 
 
 class ProcessSpec(msgspec.Struct, frozen=True, kw_only=True):

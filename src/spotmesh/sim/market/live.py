@@ -23,8 +23,8 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class ProcessControl:
-    start_machine: Callable[[MachineIdentity, float, str], int]
-    """Takes the identity, load time (infinite: never ready) and slot credential. Returns the pid."""
+    start_machine: Callable[[MachineIdentity, float, str], int | None]
+    """Takes the identity, load time (infinite: never ready) and slot credential. Returns any local pid."""
     stop_machine: Callable[[str], None]
     """Sends SIGKILL to the processes of a machine ID, if any remain."""
     has_machine_exited: Callable[[str], bool]
@@ -38,7 +38,7 @@ class LiveMarket:
         self.model = RegionMarket(scenario, region, machine_id_prefix=f"{region}-{secrets.token_hex(2)}")
         self._processes = processes
         self._audit_log = audit_log
-        self._pids: dict[str, int] = {}
+        self._pids: dict[str, int | None] = {}
         self._notice_events: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
         self._sellable_count: int | None = None
         self._clock_offset_s = time.time() - time.monotonic()

@@ -27,7 +27,7 @@ async def serve_market(
     security: SecurityConfig,
     *,
     wait_for_time_zero: Callable[[], Awaitable[float]],
-    start_machine: Callable[[MachineIdentity, float, str], int],
+    start_machine: Callable[[MachineIdentity, float, str], int | None],
     stop_machine: Callable[[str], None],
     has_machine_exited: Callable[[str], bool],
 ) -> None:
