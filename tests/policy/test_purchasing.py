@@ -1,5 +1,8 @@
 """Machine types, prices, reservations, schedules, the budget and overflow, in the offline simulator."""
 
+import random
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -78,6 +81,27 @@ def test_cheap_small_machines_leave_slots_for_the_demand():
     scenario = build_mixed_scenario([(0, 30), (6000, 120)], {"small": 3}, max_replicas=100, duration_s=6000)
     result, _ = run_policy(scenario)
     assert result.report.unserved_per_million == 0
+
+
+def test_small_spot_machines_do_not_take_the_slots_that_on_demand_needs_for_the_demand():
+    zone = ZoneSpec(spot_capacity=0, machine_types={"small": PoolSpec(spot_capacity=100)})
+    regions = {"east": build_region("aws", "east", {"a": zone})}
+    result, _ = run_policy(replace(build_scenario(30, regions=regions, max_replicas=40), machine_types=SIZES))
+    assert result.report.unserved_per_million == 0
+
+
+def test_full_fleet_of_small_machines_is_exchanged_when_larger_ones_return():
+    def hide_larger_types(snapshot):
+        offerings = {
+            item for item in Topology(derive_fleet_config(scenario)).offerings if item.machine_type != "small"
+        }
+        return replace(snapshot, unavailable_offerings=offerings) if snapshot.now < 100 else snapshot
+
+    scenario = build_mixed_scenario(30, max_replicas=40, duration_s=1500)
+    result, policy = run_policy(scenario, alter_snapshot=hide_larger_types)
+    assert (result.ready_replicas[0], result.ready_replicas.min()) == (20, 19)
+    assert result.ready_replicas[900:].min() >= 30
+    assert not policy.list_launches(after_s=1000)
 
 
 def test_floor_counts_machines_and_real_regions_and_buys_the_cheapest_machines():
@@ -249,3 +273,32 @@ def test_clairvoyant_bound_buys_the_cheapest_capacity_at_each_price():
     scenario = build_mixed_scenario(60, {"large": 12}, rate_noise=0)
     regions = {key: replace(item, spot_price_changes=[(450, 3)]) for key, item in scenario.regions.items()}
     assert compute_clairvoyant_cost(replace(scenario, regions=regions)) == pytest.approx((6 + 3) / 2 / 30)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_mix_of_sizes_prices_and_limits_serves_a_steady_demand_without_churn(seed):
+    generator = random.Random(seed)
+    capacities = {name: generator.choice([0.125, 0.3, 0.5, 2, 8]) for name in ("x", "y")}
+    regions = {}
+    for name, region in build_regions().items():
+        names = [item for item in capacities if generator.random() < 0.7]
+        pools = {item: PoolSpec(spot_capacity=generator.choice([2, 40])) for item in names}
+        regions[name] = replace(
+            region,
+            zones={"a": ZoneSpec(spot_capacity=generator.choice([0, 3, 40]), machine_types=pools)},
+            spot_price=generator.uniform(6, 20),
+            reserved_capacity=generator.choice([0, 0, 0, 3]),
+            machine_types={
+                key: PriceSpec(spot_price=capacities[key] * generator.uniform(5, 20)) for key in names
+            },
+        )
+    demand = generator.choice([3.4, 12.5, 60.5])
+    limits = {
+        "floor": generator.choice([0, 6]),
+        "max_replicas": generator.choice([int(2 * demand) + 16, 1000]),
+    }
+    scenario = build_scenario(demand, regions=regions, duration_s=6000, rate_noise=0, **limits)
+    machine_types = {name: MachineTypeSpec(capacity=capacity) for name, capacity in capacities.items()}
+    result, _ = run_policy(replace(scenario, machine_types=machine_types))
+    assert (result.report.unserved_per_million, result.report.below_floor_s) == (0, 0)
+    assert np.maximum(np.diff(result.ready_replicas[3000:]), 0).sum() <= max(0.15 * demand, 8)

@@ -86,6 +86,7 @@ def find_warnings(config: FleetConfig, plan: Plan, capacity: float, hourly_cost:
     if plan.unaffordable_replicas:
         warnings.append(f"max_hourly_cost withholds {plan.unaffordable_replicas:g} replicas of the target")
     sold_types = {name for region in config.regions.values() for name in region.machine_types}
+    sold_types |= {item.machine_type for region in config.regions.values() for item in region.reservations}
     warnings += [
         f"no region lists machine_types.{name}" for name in config.machine_types if name not in sold_types
     ]

@@ -40,8 +40,8 @@ def _validate_machine_types(fleet: FleetConfig) -> None:
                 f"ttft_target_s ({fleet.ttft_target_s})"
             )
     for name, region in fleet.regions.items():
-        if not region.get_machine_types():
-            raise ConfigError(f"regions.{name} has neither prices nor machine_types")
+        if not region.get_machine_types() and not region.reservations:
+            raise ConfigError(f"regions.{name} has no prices, machine_types or reservations")
         for machine_type, regional_type in region.machine_types.items():
             path = f"regions.{name}.machine_types.{machine_type}"
             if machine_type not in fleet.machine_types:
@@ -55,8 +55,10 @@ def _validate_machine_types(fleet: FleetConfig) -> None:
         )
         for index, reservation in enumerate(region.reservations):
             path, machine_type = f"regions.{name}.reservations[{index}]", reservation.machine_type
-            if machine_type not in region.get_machine_types():
-                raise ConfigError(f"{path}.machine_type is {machine_type!r}, for which {name} has no prices")
+            if machine_type and machine_type not in fleet.machine_types:
+                raise ConfigError(
+                    f"{path}.machine_type is {machine_type!r}; expected one of {sorted(fleet.machine_types)}"
+                )
             if reservation.zone not in region.zones:
                 raise ConfigError(f"{path}.zone is {reservation.zone!r}; expected one of {region.zones}")
 

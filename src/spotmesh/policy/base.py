@@ -93,8 +93,8 @@ class Retire(msgspec.Struct, frozen=True):
     reason: str
     frees_slot: bool = False
     """The fleet is at max_replicas, and the floor needs this slot in a region that has no replica."""
-    is_over_budget: bool = False
-    """max_hourly_cost takes this replica, although the demand may need it."""
+    may_leave_shortage: bool = False
+    """A limit of cost or of slots takes this replica, although the demand may need it. The floor does not."""
 
 
 class Plan(msgspec.Struct, frozen=True):

@@ -22,7 +22,7 @@ class OnDemandPolicy(Planner):
         spare = 3 * forecast.deviation if extra_count is None else extra_count
         target = min(math.ceil(forecast.replicas + spare), self._max_size)
         reason = f"demand of {forecast.replicas:.1f} replicas"
-        pools = self._topology.on_demand_pools
+        pools = [*self._base_pools, *self._fallback_pools]
         draft.launch_capacity(
             target - (draft.held.units - draft.held.spot_units), pools, self._get_rank(draft), reason
         )

@@ -46,8 +46,12 @@ def compute_on_demand_cost(
             )
             for machine_type in region.get_machine_types()
         }
+        if not prices:
+            continue
         unit_prices.append(min(price / config.get_capacity_units(key) for key, price in prices.items()))
         machine_prices.append(min(prices.values()))
+    if not unit_prices:
+        return 0.0
     return max(
         needed_replicas * statistics.fmean(unit_prices),
         config.min_ready_replicas * statistics.fmean(machine_prices),

@@ -8,10 +8,7 @@ from spotmesh.policy.floor import Requirement, can_remove_replica
 
 def is_budget_binding(draft: FleetDraft, pools: Iterable[int]) -> bool:
     """Return whether one of `pools` would sell a machine that the budget does not allow."""
-    return any(
-        draft.is_available(pool) and not draft.is_refusing(pool) and not draft.is_affordable(pool)
-        for pool in pools
-    )
+    return any(draft.is_selling(pool) and not draft.is_affordable(pool) for pool in pools)
 
 
 def retire_over_budget(
@@ -37,5 +34,5 @@ def retire_over_budget(
             and can_remove_replica(floor, held.by_region, region)
             and (not topology.is_base[pool] or can_remove_replica(base_floor, held.base_by_region, region))
         ):
-            draft.retire_ready(pool, "the fleet costs more than max_hourly_cost", is_over_budget=True)
+            draft.retire_ready(pool, "the fleet costs more than max_hourly_cost", may_leave_shortage=True)
             cost -= topology.prices[pool]

@@ -16,9 +16,7 @@ def get_max_cloud_size(config: FleetConfig, draft: FleetDraft, floor: Requiremen
     spare_count = config.max_replicas - floor.replica_count - 1
     if spare_count >= floor.replica_count:
         return math.inf
-    cloud_count = len(
-        _list_clouds(draft, lambda pool: draft.is_available(pool) and not draft.is_refusing(pool))
-    )
+    cloud_count = len(_list_clouds(draft, draft.is_selling))
     if cloud_count < 2:
         return math.inf
     if floor.replica_count * cloud_count > config.max_replicas * (cloud_count - 1):

@@ -49,6 +49,7 @@ class FleetDraft:
         self.budget = math.inf
         """Limits `held.cost` in the launches that follow."""
         self._probe_cost = 0.0
+        self._required_units = self._largest_units = 0.0
         self._free_reserved_counts = dict(topology.reserved_counts)
         self._group_replicas(snapshot.replicas)
 
@@ -117,8 +118,26 @@ class FleetDraft:
             self._launch_limit > 0
             and pool not in self._closed_pools
             and pool not in self.avoided_pools
+            and (self.topology.units[pool] >= self._largest_units or self._leaves_enough_slots(pool))
             and (self.budget == math.inf or self.is_affordable(pool))
         )
+
+    def keep_slots_for(self, units: float) -> None:
+        """From now on, launch a smaller machine only if the largest on sale can still reach `units`."""
+        self._required_units, self._largest_units = units, self.get_largest_units()
+
+    def get_largest_units(self) -> float:
+        """Return the capacity of the largest machine on sale."""
+        return max(
+            (units for pool, units in enumerate(self.topology.units) if self.is_selling(pool)), default=0.0
+        )
+
+    def is_selling(self, pool: int) -> bool:
+        return pool not in self._closed_pools and pool not in self._refusing_pools
+
+    def _leaves_enough_slots(self, pool: int) -> bool:
+        later_units = (self._launch_limit - 1) * self._largest_units
+        return self.held.units + self.topology.units[pool] + later_units >= self._required_units
 
     def is_affordable(self, pool: int) -> bool:
         held, price = self.held, self.topology.prices[pool]

@@ -8,6 +8,9 @@ from spotmesh.policy.spothedge import SpotHedgePolicy
 
 
 def create_policy(config: FleetConfig, seed: int) -> Policy:
+    if not any(region.get_machine_types() for region in config.regions.values()):
+        # Reservations are never reclaimed, so every policy would do the same.
+        return OnDemandPolicy(config)
     match config.policy.name:
         case "risk":
             return RiskPolicy(config)

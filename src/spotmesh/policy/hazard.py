@@ -120,10 +120,7 @@ class HazardModel:
         offerings = topology.offerings[: topology.spot_pool_count]
         self._names = list(map(describe_pool, offerings))
         self._pools = [state.pools.setdefault(name, PoolState()) for name in self._names]
-        self._correlations = [
-            state.correlations.setdefault(offerings[pools[0]].region, Ratio())
-            for pools in topology.spot_pools_by_region
-        ]
+        self._correlations = [state.correlations.setdefault(name, Ratio()) for name in topology.region_names]
         self.siblings: list[list[int]] = [[] for _ in offerings]
         self._pair_correlations: list[dict[int, Ratio]] = [{} for _ in offerings]
         """By pool, for its siblings and for the other types of its zone."""

@@ -30,7 +30,7 @@ from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
 from spotmesh.policy.hazard import HazardState, Ratio
 from spotmesh.policy.prices import AcceptedPrice, PriceTracker
 from spotmesh.policy.schedule import ScheduledDemand
-from spotmesh.policy.size_preference import SizePreference
+from spotmesh.policy.size_preference import SizePreference, free_slots_for_larger_machines
 from spotmesh.policy.storm import StormState
 from spotmesh.policy.topology import Topology
 from spotmesh.protocol.slots import Offering
@@ -132,6 +132,7 @@ class Planner(abc.ABC):
         self._use_reserved_slots(draft)
         self._fill_reservations(draft)
         self._meet_floor(draft, forecast)
+        draft.keep_slots_for(forecast.replicas + 3 * forecast.deviation)
         size = full_size = self._scale_out(draft, forecast)
         if draft.budget < math.inf:
             size = self._fit_budget(draft, size, snapshot.is_paused)
@@ -144,6 +145,8 @@ class Planner(abc.ABC):
                 self._scale_in(draft, size)
                 surge_count = self._config.max_replicas - get_rollout_size(self._config)
                 free_slots_for_reserve(self._config, draft, self._floor, size.target, surge_count)
+                if draft.ready.total >= self._config.max_replicas and size == full_size:
+                    free_slots_for_larger_machines(draft, self._floor, self._demand, surge_count)
             self._free_slot_for_successor(draft)
             self._free_slots_for_regions(draft)
         target_count = max(math.ceil(size.target / draft.held.mean_units), self._floor_size)
@@ -289,7 +292,7 @@ class Planner(abc.ABC):
         return frozenset(
             region
             for pool, region in enumerate(regions)
-            if region in outdated_regions and draft.is_available(pool) and not draft.is_refusing(pool)
+            if region in outdated_regions and draft.is_selling(pool)
         )
 
     def _free_slots_for_regions(self, draft: FleetDraft) -> None:

@@ -1,8 +1,10 @@
 """Chooses among machine sizes where a limit counts machines, as the floor and max_replicas do."""
 
 import math
+from collections.abc import Sequence
 
 from spotmesh.policy.draft import FleetDraft
+from spotmesh.policy.floor import Requirement, can_remove_replica
 from spotmesh.policy.topology import Topology
 
 SCARCE_SLOT_SHARE = 0.6
@@ -37,3 +39,27 @@ class SizePreference:
         if free_count < 0:
             return math.floor(max_count * counts.mean_units)
         return math.ceil(counts.units + free_count * self._topology.max_units)
+
+
+def free_slots_for_larger_machines(
+    draft: FleetDraft, floor: Sequence[Requirement], demand_units: float, max_count: int
+) -> None:
+    """In a full fleet that lacks capacity, retire the smallest machines if larger ones are on sale."""
+    topology, missing_units = draft.topology, demand_units - draft.ready.units
+    if missing_units <= 0 or draft.retirements or draft.outdated_replicas:
+        return
+    largest_units = draft.get_largest_units()
+    for units, pool in sorted(
+        (units, pool) for pool, units in enumerate(topology.units) if units < largest_units
+    ):
+        while (
+            missing_units > 0
+            and len(draft.retirements) < max_count
+            and draft.ready_replicas[pool]
+            and pool not in topology.reserved_counts
+            and can_remove_replica(floor, draft.ready.by_region, topology.region_by_pool[pool])
+        ):
+            draft.retire_ready(
+                pool, "frees a slot at max_replicas for a larger machine", may_leave_shortage=True
+            )
+            missing_units -= largest_units - units

@@ -36,6 +36,7 @@ class Topology:
     """A pool is the index of an offering. Capacity is in units: replicas of the default machine type."""
 
     def __init__(self, config: FleetConfig) -> None:
+        self.region_names = list(config.regions)
         self.regions = list(config.regions.values())
         self.offerings = list_offerings(config)
         self.pool_by_offering = {offering: pool for pool, offering in enumerate(self.offerings)}

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.machines import MachineTypeConfig, RegionalTypeConfig, ReservationConfig
+from spotmesh.config.validation import validate_fleet
 from spotmesh.protocol.status import SupplyStatus
 from spotmesh.providers.base import UnknownOutcomeError
 from tests.support.control_plane.market import MarketClient
@@ -189,3 +190,17 @@ def test_status_shows_capacity_and_cost_by_source_and_type_at_current_prices(sta
     assert status.traffic.capacity_streams == 700
     assert status.cost.price_age_s >= 100
     assert any("r1 keeps its previous prices: the spot price 0" in warning for warning in status.warnings)
+
+
+@pytest.mark.parametrize("policy", ["risk", "spothedge", "even-spread", "on-demand"])
+@pytest.mark.parametrize("region_count", [1, 3])
+def test_region_may_have_only_a_reservation(start_world, policy, region_count):
+    config = build_config(6, region_count, policy=policy, min_ready_replicas=2)
+    reservations = [ReservationConfig("rack", "a", 4, 0)]
+    region = replace(config.regions["r0"], spot_price=None, on_demand_price=None, reservations=reservations)
+    config = replace(config, regions=config.regions | {"r0": region})
+    validate_fleet(config)
+    world = start_and_settle(start_world, config)
+    assert count_serving(world, "reservation_id")["rack"] == count_serving(world, "region")["r0"] == 4
+    assert len(world.list_serving_machines()) >= (6 if region_count > 1 else 4)
+    assert world.leader.get_status().health == "healthy"

@@ -119,7 +119,7 @@ class RetirementGate:
             counts[region] += record.slot_id not in verified
             if retirement.frees_slot:
                 return counts[region] > 1 and floor.get_shortfall(counts).region_count > 0
-            if retirement.is_over_budget:
+            if retirement.may_leave_shortage:
                 return can_remove_replica(self._floor, counts, region)
             if (
                 self._sum_units(item for key, item in verified.items() if key != record.slot_id)

@@ -376,8 +376,9 @@ class Reconciler:
     def _find_similar_offering(self, offering: Offering) -> Offering:
         """Return one that the policy knows, for a zone, type or reservation that is no longer configured."""
         return min(
-            (item for item in self._offerings if item.region == offering.region and not item.reservation_id),
+            (item for item in self._offerings if item.region == offering.region),
             key=lambda item: (
+                bool(item.reservation_id),
                 item.capacity_type != offering.capacity_type,
                 item.machine_type != offering.machine_type,
                 self._config.get_capacity_units(item.machine_type),

@@ -30,7 +30,7 @@ class PriceFeed:
         return self.prices.get(offering) or get_configured_price(self._config, offering)
 
     async def run(self, source: PriceSource) -> None:
-        while True:
+        while self._offerings:
             try:
                 with convert_errors():
                     self._apply_prices(await source.fetch_prices(self._offerings))
