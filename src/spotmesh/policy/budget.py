@@ -14,7 +14,7 @@ def is_budget_binding(draft: FleetDraft, pools: Iterable[int]) -> bool:
 def retire_over_budget(
     draft: FleetDraft, floor: Sequence[Requirement], base_floor: Sequence[Requirement], max_count: int
 ) -> None:
-    """Retire the ready replicas with the highest price per unit until the ready ones fit the budget.
+    """Retire fallback replicas, then those with the highest price per unit, until the ready ones fit.
 
     Loading replicas count once they are ready, so that a cheaper successor serves before its predecessor
     stops. `base_floor` is what the next pass would launch base replicas for, whatever the budget.
@@ -23,7 +23,8 @@ def retire_over_budget(
     cost = sum(len(items) * price for items, price in zip(draft.ready_replicas, topology.prices, strict=True))
     if cost <= draft.budget:
         return
-    for pool in sorted(range(len(topology.prices)), key=topology.get_unit_price, reverse=True):
+    pools = range(len(topology.prices))
+    for pool in sorted(pools, key=lambda pool: (topology.is_base[pool], -topology.get_unit_price(pool))):
         region = topology.region_by_pool[pool]
         while (
             cost > draft.budget

@@ -48,6 +48,8 @@ class FleetDraft:
         """Pools that may sell, but that the policy has closed."""
         self.budget = math.inf
         """Limits `held.cost` in the launches that follow."""
+        self.has_removable_fallback = False
+        """The floor could spare a fallback replica, so a base replica may exceed the budget to replace it."""
         self._probe_cost = 0.0
         self._required_units = self._largest_units = 0.0
         self._free_reserved_counts = dict(topology.reserved_counts)
@@ -145,7 +147,8 @@ class FleetDraft:
         if cost + price <= self.budget or not price:
             return True
         return (
-            self.topology.is_base[pool]
+            self.has_removable_fallback
+            and self.topology.is_base[pool]
             and held.base_cost + self._probe_cost + price <= self.budget
             and cost <= (1 + BUDGET_SURGE_SHARE) * self.budget
         )

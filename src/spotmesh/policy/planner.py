@@ -230,6 +230,11 @@ class Planner(abc.ABC):
         if self._config.max_hourly_cost is not None:
             self._meet_requirements(draft, self._floor, balance)
             draft.budget = self._config.max_hourly_cost - self._config.reserved_hourly_cost
+            draft.has_removable_fallback = any(
+                can_remove_replica(self._floor, draft.held.by_region, self._topology.region_by_pool[pool])
+                for pool in self._fallback_pools
+                if draft.ready_replicas[pool]
+            )
         self._meet_requirements(draft, self._requirements, balance)
 
     def _meet_requirements(
