@@ -55,8 +55,8 @@ class Start(Message, tag=0):
     """The worker decodes Fragment, which those of 0.2.0 do not."""
     handle: bytes = b""
     """Random per Start. If set, the agent frames the output as records, and retains it for an Attach."""
-    client_transcript_size: int = 0
-    """This many bytes of transcript came from the client, so they are untrusted and billed as prompt."""
+    client_transcript_size: int | None = None
+    """Set if the client asked for the resume. It supplied this many bytes of transcript."""
 
 
 class Cancel(Message, tag=1):
@@ -158,7 +158,7 @@ class Attached(Message, tag=13):
     stream_id: int
     output: bytes
     transcript: bytes
-    client_transcript_size: int
+    client_transcript_size: int | None
 
 
 class RevocationConsent(Message, tag=14):

@@ -379,3 +379,50 @@ async def test_id_of_a_client_that_leaves_during_the_commit_is_freed_after_the_g
         await wait_until(lambda: not ledger.has_pending_revocations)
         engine._script = lambda generation: generation.finish()
         assert await get_retry_status(pair) == 200
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+async def test_answer_continues_from_the_clients_text_when_its_replica_is_gone_too(tmp_path, is_streaming):
+    async with start_router_pair(tmp_path, 2) as pair:
+        client = ManualClient(FIELDS | {"stream": is_streaming})
+        exchange = client.start_exchange(pair.first)
+        await wait_until(
+            lambda: client.text or (not is_streaming and pair.count_starts() and client.raw_body)
+        )
+        pair.first.kill()
+        pair.plane.get_busy_replica().kill()
+        await exchange
+        held_token_count = sum(get_expected_text("hello", count) in client.text for count in range(1, 101))
+        await client.run_exchange(pair.second)
+        reply = client.list_events()[-1] if is_streaming else json.loads(client.response.reply.body)
+        assert (client.text if is_streaming else reply["choices"][0]["text"]) == EXPECTED_TEXT
+        assert reply["usage"]["completion_tokens"] == 100 - held_token_count
+        assert reply["usage"]["prompt_tokens"] > held_token_count
+        assert not reply["usage"].get("prompt_tokens_details", {}).get("cached_tokens")
+        assert len({event["id"] for event in [reply, *client.list_events()]}) == 1
+        assert await get_retry_status(pair) == 409
+
+
+@pytest.mark.parametrize(
+    "transcript", [b"not json", b'[-500,"a"]\t', b'[1,{"tool_calls":"a"}]\t', b'[1,"a"', b"\xff"]
+)
+async def test_malformed_transcript_gets_410(tmp_path, transcript):
+    async with start_router_pair(tmp_path, 2) as pair:
+        client = ManualClient(FIELDS)
+        await client.run_exchange(pair.first, lambda: client.text)
+        pair.plane.get_busy_replica().kill()
+        client.response._transcript[:] = transcript
+        await client.run_exchange(pair.second)
+        assert client.get_error() == (410, "stream_lost")
+
+
+async def test_forged_counts_in_a_transcript_do_not_lower_the_bill(tmp_path):
+    async with start_router_pair(tmp_path, 2) as pair:
+        client = ManualClient(FIELDS)
+        await client.run_exchange(pair.first, lambda: client.text)
+        pair.plane.get_busy_replica().kill()
+        client.response._transcript[:] = json.dumps([1, "x" * 4000, [], 1, False, {}, 5000]).encode() + b"\t"
+        await client.run_exchange(pair.second)
+        usage = client.list_events()[-1]["usage"]
+        assert usage["prompt_tokens"] >= 1000 and usage["completion_tokens"] == 99
+        assert not usage.get("prompt_tokens_details", {}).get("cached_tokens")

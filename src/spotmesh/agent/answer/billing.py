@@ -14,7 +14,8 @@ def correct_cached_tokens(usage: JsonObject | None, start: Start, first_count: i
     first_count is the first engine's. If that was lost with it, report the most that it can have been: an
     engine computes at least the last token of a prompt.
     """
-    if not (usage and is_resumed(start)):
+    # A client can ask for a resume at will, so that gets no discount.
+    if not (usage and is_resumed(start)) or start.client_transcript_size is not None:
         return
     prompt_field = "input_tokens" if start.endpoint == "responses" else "prompt_tokens"
     details = usage.get(f"{prompt_field}_details") or {}

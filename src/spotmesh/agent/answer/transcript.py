@@ -7,7 +7,7 @@ from typing import Literal
 
 import msgspec
 
-from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, TEXT_LABELS
 from spotmesh.agent.answer.errors import NotResumableError
 
 SEAL_ENTRY = b'"seal"\n'
@@ -78,8 +78,8 @@ def decode_transcript(transcript: bytes) -> Prefix:
     parts: dict[str, list[str]] = defaultdict(list)
     try:
         entries = _decode_lines(transcript)
-    except msgspec.ValidationError:
-        raise NotResumableError("the transcript has the format of another release") from None
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise NotResumableError("the transcript is malformed, or has the format of another release") from None
     for entry in entries:
         if entry == "restart":
             prefix = Prefix(cached_tokens=prefix.cached_tokens)
@@ -105,3 +105,11 @@ def decode_transcript(transcript: bytes) -> Prefix:
                 prefix.cached_tokens = entry.cached_tokens
     prefix.texts = {label: "".join(pieces) for label, pieces in parts.items()}
     return prefix
+
+
+def count_trusted_tokens(transcript: bytes, client_size: int) -> int:
+    """Return the tokens after the first client_size bytes, which came from the client and may be forged."""
+    client_prefix = decode_transcript(transcript[:client_size])
+    if client_prefix.token_count < 0 or not TEXT_LABELS.issuperset(client_prefix.texts):
+        raise NotResumableError("the client's transcript has a negative token count or an unknown label")
+    return decode_transcript(transcript).token_count - client_prefix.token_count

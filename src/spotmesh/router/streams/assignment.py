@@ -48,8 +48,9 @@ class Assignment:
         self.attached_at = time.monotonic()
         self.transcript = bytearray()
         """The stream's link appends to it in batches, and at the latest when the stream leaves."""
-        self.handle, self.client_transcript_size = b"", 0
-        """For Start. Only a ResumableStream sets them."""
+        self.handle = b""
+        self.client_transcript_size: int | None = None
+        """Both are for Start. Only a ResumableStream sets them."""
         self.link: StreamLink | None = None
         self.failed_link: StreamLink | None = None
         self.failures: FailureHistory | None = None

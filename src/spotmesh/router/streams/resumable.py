@@ -70,9 +70,9 @@ class ResumableStream(Stream):
         cursor, self.reconnect = reconnect.cursor, reconnect
         self.created, self.revision, self.slot_id = cursor.created, cursor.revision, cursor.replica.slot_id
         if self.request.is_streaming:
-            self.transcript[:], self.client_transcript_size = reconnect.transcript, len(reconnect.transcript)
+            self.transcript[:] = reconnect.transcript
             self._has_output = self._has_client_output = bool(reconnect.transcript or reconnect.offset)
-        self.is_resume, self._ttft_s = True, 0.0
+        self.is_resume, self._ttft_s, self.client_transcript_size = True, 0.0, len(self.transcript)
         self._registry.streams_by_handle[cursor.handle] = self
 
     def claim(self, key: RequestKey) -> None:

@@ -35,6 +35,8 @@ class Prefix:
     blocks: list[Block] = field(default_factory=list)
     token_count: int = 0
     event_count: int = 0
+    trusted_token_count: int | None = None
+    """Set if the prefix begins with text that the client supplied: the tokens after that text."""
     is_at_limit: bool = False
     """The continuation has one token, which is discarded, only to obtain the server's final events."""
     is_omitted: bool = False
@@ -44,18 +46,29 @@ class Prefix:
 _decode_lines = msgspec.json.Decoder(Entry | Literal["seal"]).decode_lines
 
 
-def decode_prefix(transcript: bytes) -> Prefix:
+def decode_prefix(transcript: bytes, client_size: int | None = None) -> Prefix:
+    """The first client_size bytes came from the client, and may be forged."""
     prefix = Prefix()
-    for entry in _decode_lines(transcript):
+    try:
+        entries = _decode_lines(transcript)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise NotResumableError("the transcript is malformed") from None
+    for entry in entries:
         if entry == "seal":
             raise NotResumableError("the client has output that cannot be continued")
         if entry.new_block:
             prefix.blocks.append(Block(entry.new_block[0], id=entry.new_block[1]))
+        if not prefix.blocks or entry.token_count < 0:
+            raise NotResumableError("the transcript has text outside a block, or a negative token count")
         prefix.blocks[-1].text += entry.text
         for block in prefix.blocks[: entry.closed_count]:
             block.is_closed = True
         prefix.token_count += entry.token_count
         prefix.event_count = entry.event_count
+    if prefix.blocks and not prefix.blocks[-1].text:
+        raise NotResumableError("the transcript ends in an empty block")
+    if client_size:
+        prefix.trusted_token_count = prefix.token_count - decode_prefix(transcript[:client_size]).token_count
     return prefix
 
 
@@ -80,6 +93,8 @@ class Splicer:
     def __init__(self, response: ResponseEvents, prefix: Prefix) -> None:
         self._response = response
         self._token_count = prefix.token_count
+        trusted_count = prefix.trusted_token_count
+        self._client_token_count = 0 if trusted_count is None else max(0, prefix.token_count - trusted_count)
         self._is_at_limit = prefix.is_at_limit
         self._given_count = 0 if prefix.is_omitted else prefix.token_count
         self._blocks: list[Block | None] = [replace(block) for block in prefix.blocks]
@@ -97,6 +112,9 @@ class Splicer:
             if self._is_at_limit:
                 response.counts = response.counts._replace(completion_tokens=0)
             response.extend_final_event(event, self._blocks, self._token_count, self._given_count)
+            if self._client_token_count and (usage := event["response"].get("usage")):
+                usage["input_tokens"] += self._client_token_count
+                usage["output_tokens"] -= self._client_token_count
             return [*closing_events, (event, role)]
         if role not in (Role.OTHER, Role.DETAIL):
             return []

@@ -123,7 +123,8 @@ class ResponseExchange:
             shapes, stop_strings = frozenset(), ()
         if has_schema and "structured_output" in withheld:
             withheld = (*withheld, "text")
-        prefix, token_limit = decode_prefix(generation.request.transcript), fields.get(LIMIT_FIELD)
+        prefix = decode_prefix(generation.request.transcript, generation.request.client_transcript_size)
+        token_limit = fields.get(LIMIT_FIELD)
         if prefix.blocks:
             fields = await self._plan_continuation(prefix, shapes)
         self._set_limits(fields)
