@@ -1,6 +1,7 @@
 """Resuming clients against scripted routers that speak the resume protocol."""
 
 import asyncio
+import time
 from functools import partial
 
 import pytest
@@ -155,3 +156,19 @@ async def test_client_that_hangs_up_cancels_its_cursor_at_its_own_position(direc
     assert {attempt.outcome for attempt in attempts} == {Outcome.HANG_UP}
     assert all(attempt.received_tokens >= attempt.hang_up_tokens for attempt in attempts)
     assert [call.resume_header for call in calls].count("c.cancel") == len(attempts)
+
+
+async def test_stall_of_the_generator_is_no_silence_of_the_router(directory, set_silence_timeout):
+    set_silence_timeout(1.5)
+    stalls_s = [2.0]
+
+    async def respond(call):
+        records, marker = create_records(call)
+        if stalls_s:
+            time.sleep(stalls_s.pop())
+            await asyncio.sleep(0.1)
+        send_blocks(call, CURSOR, *records, *marker, END)
+
+    attempts, _, calls = await play_with_routers(directory, respond)
+    assert get_endings(attempts) == {COMPLETE}
+    assert len(calls) == len(attempts)

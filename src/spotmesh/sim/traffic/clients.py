@@ -29,6 +29,8 @@ from spotmesh.sim.traffic.resumption import ResumingClient, has_end_comment
 from spotmesh.sim.traffic.retries import compute_retry_delay
 from spotmesh.sim.traffic.routing import RouterSelector
 
+MAX_SCAN_INTERVAL_S = 0.1
+"""Any longer time between two calls of expire_timeouts() is a stall of the generator."""
 FIRST_SOURCE_ADDRESS = IPv4Address("127.255.0.1")
 _ROUTER_FAILURES = (Outcome.BROKEN, Outcome.TIMEOUT, Outcome.CONNECT_FAILED)
 
@@ -72,6 +74,7 @@ class Clients:
         self._exchanges: set[Exchange] = set()
         self._unverified_answers = DeferredQueue()
         self._is_closed = False
+        self._scan_time = monotonic()
         self.request_count = 0
         self.open_request_count = 0
         self.good_count = 0
@@ -92,8 +95,16 @@ class Clients:
         return sum(pool.local_error_count for pool in self._pools)
 
     def expire_timeouts(self) -> None:
-        """Call several times a second: one scan is far cheaper than a timer reset on each read."""
+        """Call several times a second: one scan is far cheaper than a timer reset on each read.
+
+        Time in which this process read no socket is no silence of a router. Otherwise a stall would make all
+        resuming clients reconnect at once, and that work would prolong the stall.
+        """
         now = monotonic()
+        stalled_s, self._scan_time = now - self._scan_time - MAX_SCAN_INTERVAL_S, now
+        if stalled_s > 0:
+            for exchange in self._exchanges:
+                exchange.last_read_time += max(0.0, min(stalled_s, now - exchange.last_read_time))
         for exchange in [item for item in self._exchanges if now - item.last_read_time > item.timeout_s]:
             exchange.end(Outcome.TIMEOUT)
 
