@@ -25,8 +25,9 @@ from sweep_requests import REQUESTS, find_corrupted_word, find_defect
 
 END_OF_TURN = "<|im_end|>"
 MIN_CONTINUED_SHARE = 0.98
+NO_TIMEOUT = aiohttp.ClientTimeout()
 SLOW_REPLICA = {
-    "load_time_s": 120,
+    "load_time_s": 600,
     "rated_streams": 32,
     "tokens_per_s": 0.1,
     "first_token_s": 60,
@@ -62,7 +63,9 @@ class CuttingProxy:
             request.transport.abort()
             return response
         url, headers, reply_body = self._server_url + request.path, {"Content-Type": "application/json"}, b""
-        async with aiohttp.request(request.method, url, data=body, headers=headers) as reply:
+        async with aiohttp.request(
+            request.method, url, data=body, headers=headers, timeout=NO_TIMEOUT
+        ) as reply:
             response.set_status(reply.status)
             await response.prepare(request)
             async for data in reply.content.iter_any():
