@@ -48,6 +48,9 @@ the digest in the agent, the search of the directory by hash, and draining repli
 My first key came from the cluster token. Replicas hold that token, and a cursor makes a router dial an address, so the key now comes from the admin token.
 
 A reconnect bypasses overload refusals. To bound that, a worker keeps one stream per cursor, and a continuation is charged to the resume budget.
+At first any unknown handle led to a continuation. A client could then have cancelled, and replayed one cursor on every worker for an hour, ahead of all new requests.
+An agent now remembers for 30 s how each unfinished answer ended, and allows one continuation, only if the service lost the answer.
+The cost is a 410 if the connection breaks again within the round trip that delivers the next cursor.
 
 ## Noticing silence in 2 s
 
@@ -77,4 +80,5 @@ Five are new: a continuation that keeps its token, revokes a commit or keeps its
 
 - A client that presents its cursor twice reads the marker twice. No server can prevent that.
 - A dead worker's claims vanish, so a duplicate can start and win. The original then ends with 409. That happened once in 2,944 reconnects, with 0.2% duplicates.
+- A dead replica's cursors can be replayed until they expire. Only the resume budget and one stream per worker bound that.
 - A continuation that lands on an agent of 0.3.0 is not validated, and is billed as a move.

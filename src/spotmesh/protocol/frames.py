@@ -20,17 +20,20 @@ CutCause = Literal[
     "engine_failure",
     "not_resumable",
     "not_retained",
+    "expired",
     "superseded",
 ]
 """`unavailable`: the engine did not take the request. `engine_failure`: it did, and then failed or died.
 
-`not_retained` refuses an Attach. `superseded`: the client has reconnected elsewhere, or has cancelled.
-Only a stream with a handle gets these two.
+`not_retained` and `expired` refuse an Attach, and only the first allows a continuation. `superseded`: the
+client has reconnected elsewhere, or has cancelled. Only a stream with a handle gets these three.
 """
 STATUS_INTERVAL_S = 0.2
 """An idle agent repeats its Status after this time, so silence on a link is a failure."""
 RECONNECT_GRACE_S = 3.0
 """An answer waits this long for a client whose connection has ended."""
+RETENTION_S = 30.0
+"""For a finished answer. It covers the ledger's commit timeout and then a client's reconnect timeout."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):
@@ -131,6 +134,8 @@ class Attach(Message, tag=9):
     """The bytes of records that the client has."""
     attach_number: int
     """The client counts its reconnects, so a delayed Attach cannot displace a later one."""
+    is_recent: bool = False
+    """The cursor is younger than RETENTION_S."""
 
 
 class Detach(Message, tag=10):

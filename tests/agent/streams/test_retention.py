@@ -6,9 +6,10 @@ import pytest
 
 from spotmesh.agent.replica import WorkerSession
 from spotmesh.agent.streams import retention
-from spotmesh.agent.streams.retention import IDLE_RECONNECT_GRACE_S, RETENTION_S
+from spotmesh.agent.streams.retention import IDLE_RECONNECT_GRACE_S
 from spotmesh.protocol.frames import (
     RECONNECT_GRACE_S,
+    RETENTION_S,
     Attach,
     Attached,
     Cut,
@@ -42,9 +43,9 @@ class Worker:
         start.handle = handle
         self.session.start_stream(start)
 
-    def attach_answer(self, handle, attach_number=1, offset=0):
+    def attach_answer(self, handle, attach_number=1, offset=0, is_recent=False):
         self.frames.clear()
-        self.session.attach_stream(Attach(100 + attach_number, handle, offset, attach_number))
+        self.session.attach_stream(Attach(100 + attach_number, handle, offset, attach_number, is_recent))
         self.plane.loop.run_for(0.01)
         return self.list_messages()[0]
 
@@ -107,9 +108,9 @@ def test_finished_answer_expires_after_the_retention(plane):
     worker.start_answer(b"a", 5)
     plane.loop.run_for(RETENTION_S)
     assert isinstance(worker.attach_answer(b"a"), Attached) and isinstance(worker.list_messages()[1], Finish)
-    assert worker.attach_answer(b"a", 2, offset=1 << 20) == Cut(102, "not_retained")
+    assert worker.attach_answer(b"a", 2, offset=1 << 20) == Cut(102, "expired")
     plane.loop.run_for(SWEEP_S)
-    assert (worker.attach_answer(b"a", 3), answers.size) == (Cut(103, "not_retained"), 0)
+    assert (worker.attach_answer(b"a", 3), answers.size) == (Cut(103, "expired"), 0)
 
 
 def test_memory_cap_evicts_finished_answers_before_running_ones(plane):
@@ -123,7 +124,7 @@ def test_memory_cap_evicts_finished_answers_before_running_ones(plane):
     while len(answers) > 1:
         plane.loop.run_for(retention.SWEEP_INTERVAL_S)
         sizes.append(answers.size)
-    assert [type(worker.attach_answer(handle)) for handle in (b"old", b"new")] == [Cut, Cut]
+    assert [worker.attach_answer(handle).cause for handle in (b"old", b"new")] == ["not_retained"] * 2
     while len(answers):
         plane.loop.run_for(retention.SWEEP_INTERVAL_S)
         sizes.append(answers.size)
@@ -151,3 +152,20 @@ def test_hidden_reasoning_reaches_no_client_through_the_transcript(plane):
     plane.loop.run_for(1)
     attached = worker.attach_answer(b"a")
     assert b"reasoning" in attached.transcript and b"reasoning" not in attached.output
+
+
+def test_cursor_allows_one_continuation_and_only_of_an_answer_that_the_service_lost(plane):
+    worker, replica = Worker(plane), plane.replicas[0]
+    for handle in (b"cancelled", b"lost", b"lost long ago"):
+        worker.start_answer(handle, 2000)
+    replica.answers.abandon_answer(b"cancelled")
+    replica.cut_streams("engine_failure")
+    plane.loop.run_for(0.1)
+
+    def list_causes(handle, is_recent):
+        return [worker.attach_answer(handle, number, is_recent=is_recent).cause for number in (1, 2)]
+
+    assert list_causes(b"lost", False) == list_causes(b"never arrived", True) == ["not_retained", "expired"]
+    assert list_causes(b"cancelled", True) == ["expired"] * 2
+    plane.loop.run_for(RETENTION_S)
+    assert list_causes(b"lost long ago", False) == ["expired"] * 2

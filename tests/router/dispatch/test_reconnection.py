@@ -217,11 +217,14 @@ async def test_forged_foreign_or_expired_cursor_gets_410_and_disturbs_nothing(tm
 async def test_cancel_stops_the_generation_through_another_router(tmp_path):
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
         client, exchange, _ = await begin_answer(pair, engine)
+        stale = copy.deepcopy(client)
         headers = client.headers | {"Spotmesh-Resume": client.response.format_cancel_header()}
         async with httpx2.AsyncClient() as http:
             reply = await http.post(pair.second.url + client.path, headers=headers, content=client.body)
         await exchange
         assert (reply.status_code, engine.generations, client.response.has_error_event) == (200, [], True)
+        await stale.run_exchange(pair.second)
+        assert stale.get_error() == (410, "invalid_cursor")
 
 
 @pytest.mark.parametrize("has_other_worker_attached", [False, True])

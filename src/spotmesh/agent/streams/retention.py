@@ -8,11 +8,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from spotmesh.agent.engine import Engine
+from spotmesh.agent.streams.endings import Endings
 from spotmesh.agent.streams.generation import ForwardedGeneration, StreamTable
 from spotmesh.agent.streams.outbox import Outbox
 from spotmesh.agent.streams.recorder import Recorder, create_recorder
 from spotmesh.protocol.frames import (
     RECONNECT_GRACE_S,
+    RETENTION_S,
     Attach,
     Cut,
     RequestRevocation,
@@ -20,8 +22,6 @@ from spotmesh.protocol.frames import (
     Start,
 )
 
-RETENTION_S = 30.0
-"""For a finished answer. It covers the ledger's commit timeout and then a client's reconnect timeout."""
 IDLE_RECONNECT_GRACE_S = 10.0
 """Replaces RECONNECT_GRACE_S after the loss of a worker, while no other request needs the capacity."""
 MAX_RETAINED_BYTES = 256 << 20
@@ -69,6 +69,7 @@ class AnswerStore:
         self._running: dict[bytes, _Answer] = {}
         self._finished: OrderedDict[bytes, _Answer] = OrderedDict()
         """In order of expiry."""
+        self._endings = Endings()
         self._stream_ids = itertools.count(1)
         self._is_sweep_scheduled = False
 
@@ -94,8 +95,13 @@ class AnswerStore:
         answer = self._running.get(attach.handle) or self._finished.get(attach.handle)
         if answer is not None and attach.attach_number <= answer.attach_number:
             table.outbox.add_message(Cut(attach.stream_id, "superseded"), is_urgent=True)
-        elif answer is None or not answer.is_replayable or not answer.recorder.has_offset(attach.offset):
-            table.outbox.add_message(Cut(attach.stream_id, "not_retained"), is_urgent=True)
+        elif answer is None or not (answer.is_replayable and answer.recorder.has_offset(attach.offset)):
+            if answer is not None and not answer.is_replayable:
+                self._stop_generation(answer)
+                answer = None
+            may_continue = answer is None and self._endings.take_permission(attach, self._get_time())
+            cut = Cut(attach.stream_id, "not_retained" if may_continue else "expired")
+            table.outbox.add_message(cut, is_urgent=True)
         else:
             previous_outbox, previous_id = answer.outbox, answer.stream_id
             self._move_answer(answer, table, attach.stream_id)
@@ -119,16 +125,25 @@ class AnswerStore:
 
     def abandon_answer(self, handle: bytes) -> None:
         """A finished answer stays, since its worker may need consent to a revocation."""
-        if (answer := self._running.get(handle)) and answer.generation:
-            self._engine.cancel(answer.generation)
-            answer.generation.cut("superseded")
+        if answer := self._running.get(handle):
+            self._stop_generation(answer)
+        self._endings.record_ending(handle, self._get_time(), may_continue=False)
 
     def answer_revocation_request(self, request: RequestRevocation, outbox: Outbox) -> None:
         """Consent only if no other worker can send the completion marker, now or later."""
         answer = self._finished.get(request.handle)
         if answer and answer.attach_number == request.attach_number and answer.finish_holder_count == 1:
-            self.size -= self._finished.pop(request.handle).charged_size
+            self._discard_early(request.handle, self._finished.pop(request.handle))
             outbox.add_message(RevocationConsent(0, request.handle), is_urgent=True)
+
+    def _stop_generation(self, answer: _Answer) -> None:
+        if answer.generation is not None:
+            self._engine.cancel(answer.generation)
+            answer.generation.cut("superseded")
+
+    def _discard_early(self, handle: bytes, answer: _Answer) -> None:
+        self.size -= answer.charged_size
+        self._endings.record_ending(handle, self._get_time(), may_continue=True)
 
     def _move_answer(self, answer: _Answer, table: StreamTable, stream_id: int) -> None:
         # The recorder keeps the output that the previous outbox has not taken.
@@ -141,7 +156,7 @@ class AnswerStore:
         answer = self._running.pop(generation.request.handle)
         answer.generation = None
         if answer.recorder.finish is None or not answer.is_replayable:
-            self.size -= answer.charged_size
+            self._discard_early(generation.request.handle, answer)
             return
         answer.finish_holder_count = int(answer.outbox is not self._outbox)
         self.finished_at = self._get_time()
@@ -157,8 +172,10 @@ class AnswerStore:
 
     def _evict_finished_answers(self, now: float) -> None:
         finished = self._finished
-        while finished and (self.size > self._max_bytes or next(iter(finished.values())).deadline <= now):
+        while finished and next(iter(finished.values())).deadline <= now:
             self.size -= finished.popitem(last=False)[1].charged_size
+        while finished and self.size > self._max_bytes:
+            self._discard_early(*finished.popitem(last=False))
 
     def _schedule_sweep(self) -> None:
         if not self._is_sweep_scheduled and len(self):
@@ -167,12 +184,12 @@ class AnswerStore:
 
     def _sweep_answers(self) -> None:
         now = self._get_time()
-        for handle, answer in list(self._running.items()):
+        for answer in list(self._running.values()):
             if not answer.is_replayable:
                 answer.recorder.clear()
             self._update_size(answer)
             if answer.deadline <= now or (answer.busy_deadline <= now and self._is_busy()):
-                self.abandon_answer(handle)
+                self._stop_generation(answer)
         self._evict_finished_answers(now)
         if self.size > self._max_bytes:
             self._clear_largest_answers()

@@ -56,7 +56,7 @@ class Reconnector:
         cursor = reconnect.cursor
         if stream := self.streams_by_handle.get(cursor.handle):
             stream.cut_exchange()
-        self._send_message(cursor.replica, Abandon(stream.handle if stream else cursor.handle))
+        self._send_message(cursor.replica, Abandon(cursor.handle))
 
     def request_revocation(
         self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey, delay_s: float

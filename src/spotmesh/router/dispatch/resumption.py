@@ -73,8 +73,8 @@ class Resumer:
         if cut.cause == "not_retained":
             self.continue_from_client(stream)
             return
-        if cut.cause == "superseded":
-            stream.fail(errors.create_superseded_error())
+        if cut.cause in ("superseded", "expired"):
+            stream.fail(errors.CURSOR_EXPIRED if cut.cause == "expired" else errors.create_superseded_error())
             return
         # A replica that has handed over returns every Start at once.
         is_returned = cut.cause == "handover" and not stream.is_served and stream.has_left(link)

@@ -13,7 +13,6 @@ import msgspec
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.frames import (
     AgentFrame,
-    Attach,
     Attached,
     Cancel,
     Cut,
@@ -133,9 +132,8 @@ class ReplicaLink(Link[AgentFrame]):
 
     def attach_stream(self, stream: ResumableStream) -> None:
         stream_id = next(self._stream_ids)
-        reconnect = stream.attach_retained(self, stream_id)
         self.streams[stream_id] = stream
-        self.send(Attach(stream_id, stream.handle, reconnect.offset, reconnect.attach_number))
+        self.send(stream.attach_retained(self, stream_id))
 
     def cancel_stream(self, stream: Stream, *, may_reconnect: bool = False) -> None:
         self._detach_stream(stream)

@@ -33,7 +33,7 @@ class Cursor(msgspec.Struct, array_like=True, gc=False):
     revision: str
     completion_id: str
     created: int
-    expires_at: int
+    issued_at: int
 
 
 class Reconnect(NamedTuple):
@@ -47,6 +47,7 @@ class Reconnect(NamedTuple):
     offset: int
     attach_number: int
     is_cancel: bool
+    age_s: float
 
 
 def compute_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> bytes:
@@ -80,6 +81,15 @@ class CursorCodec:
         except (InvalidTag, ValueError):
             raise ApiError(*INVALID_CURSOR) from None
         cursor = msgspec.msgpack.decode(plaintext, type=Cursor)
-        if wall_time >= cursor.expires_at:
+        if wall_time >= cursor.issued_at + CURSOR_LIFETIME_S:
             raise ApiError(*INVALID_CURSOR)
-        return Reconnect(cursor, binding, body, transcript, offset, attach_number, match[2] is None)
+        return Reconnect(
+            cursor,
+            binding,
+            body,
+            transcript,
+            offset,
+            attach_number,
+            match[2] is None,
+            wall_time - cursor.issued_at,
+        )

@@ -9,14 +9,22 @@ import time
 from typing import Protocol
 
 from spotmesh.protocol.envelope import BLOCK_END, CURSOR_PREFIX
-from spotmesh.protocol.frames import RECONNECT_GRACE_S, Attached, Finish, RequestRevocation, format_chunk
+from spotmesh.protocol.frames import (
+    RECONNECT_GRACE_S,
+    RETENTION_S,
+    Attach,
+    Attached,
+    Finish,
+    RequestRevocation,
+    format_chunk,
+)
 from spotmesh.protocol.ledger import RequestKey, Verdict, derive_token
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.http.connection import HttpConnection
-from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S, HANDLE_BYTES, Cursor, CursorCodec, Reconnect
+from spotmesh.router.streams.cursor import HANDLE_BYTES, Cursor, CursorCodec, Reconnect
 from spotmesh.router.streams.responder import EnvelopeResponder
 from spotmesh.router.streams.stream import State, Stream, StreamLink, StreamOwner
 
@@ -91,9 +99,8 @@ class ResumableStream(Stream):
         if self._binding:
             self.handle = secrets.token_bytes(HANDLE_BYTES)
             self._registry.streams_by_handle[self.handle] = self
-            expires_at = int(time.time()) + CURSOR_LIFETIME_S
             cursor = Cursor(
-                self.handle, link.entry, link.revision, self.completion_id, self.created, expires_at
+                self.handle, link.entry, link.revision, self.completion_id, self.created, int(time.time())
             )
             text = self._codec.encode_cursor(cursor, self._binding)
         chunk = format_chunk(CURSOR_PREFIX + text + BLOCK_END)
@@ -104,12 +111,13 @@ class ResumableStream(Stream):
         if self._attempt and not self._attempt.has_claim:
             self._send_claim()
 
-    def attach_retained(self, link: StreamLink, stream_id: int) -> Reconnect:
+    def attach_retained(self, link: StreamLink, stream_id: int) -> Attach:
         assert self.reconnect is not None
         super().attach(link, stream_id)
         self.handle, self.attach_number = self.reconnect.cursor.handle, self.reconnect.attach_number
         self._replica = link.entry
-        return self.reconnect
+        is_recent = self.reconnect.age_s < RETENTION_S
+        return Attach(stream_id, self.handle, self.reconnect.offset, self.attach_number, is_recent)
 
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
