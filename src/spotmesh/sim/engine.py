@@ -1,18 +1,16 @@
 """A model server that sleeps instead of computing.
 
-All work is scheduled in engine time, which advances at `speed` times the loop's clock, so a slow or hung
-replica needs no other code. One timer serves every stream, and none runs while the engine is idle.
+All work is scheduled in engine time, so a slow or hung replica needs no other code.
+One timer serves every stream, and none runs while the engine is idle.
 """
 
 import asyncio
 import math
 import time
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
-from zlib import crc32
 
 from spotmesh.agent.answer.answer import Answer, Ending
 from spotmesh.agent.answer.errors import (
@@ -25,24 +23,20 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
+from spotmesh.sim.engine_clock import EngineClock
+from spotmesh.sim.engine_decoder import Decoder
 from spotmesh.sim.engine_request import parse_engine_request
 from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.prefill_queue import PrefillQueue
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.records.stall_log import MIN_STALL_S
-from spotmesh.sim.tokens import TOKEN_BYTES, TOKEN_FORMAT, count_prompt_tokens
+from spotmesh.sim.tokens import count_prompt_tokens
 
 UNHEALTHY_LOAD = 1.5
 CRASH_LOAD = 2.0
 CRASH_DELAY_S = 10.0
-MAX_CATCH_UP_S = 0.5
-"""A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
-MAX_BATCH_S = 0.1
-"""Below the agent's sample interval, so that every sample still sees tokens of every stream."""
 SLOW_FLUSH_S = 0.2
 """With a longer flush interval, a token gap may exceed 250 ms although no process stalls."""
 _FLUSH_SCAN_INTERVAL_S = 0.25
-_TIMER_RESOLUTION_S = 0.001
 TRAITS = EngineTraits(
     continues_messages=True, keeps_trailing_whitespace=True, continues_reasoning=True, keeps_reasoning=True
 )
@@ -104,15 +98,8 @@ class SleepingEngine:
         """Added to the count of all generated tokens, this gives kv_used_tokens."""
         self._ending: set[Generation] = set()
         self._prefill = PrefillQueue[EngineStream](spec.prefill_tokens_per_s, cache_tokens)
-        self._step = 0
-        self._due_streams: defaultdict[int, list[EngineStream]] = defaultdict(list)
-        """By the step at which each next passes its tokens on."""
-        self._next_step = math.inf
-        self._speed = 1.0
-        self._engine_time_origin = 0.0
-        self._loop_time_origin = 0.0
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_due_time = math.inf
+        self._decoder = Decoder(self._log, self._emit_tokens)
+        self._clock = EngineClock(self._log, self._run_due_work)
         self._flush_scan_time = 0.0
         self._crash_timer: asyncio.TimerHandle | None = None
 
@@ -136,11 +123,7 @@ class SleepingEngine:
 
     def set_speed(self, speed: float) -> None:
         """Run at speed times the normal rate. 0 hangs the engine."""
-        if not 0 <= speed < math.inf:
-            raise ValueError(f"speed must be finite and at least 0, not {speed}")
-        self._engine_time_origin = self._get_engine_time()
-        self._loop_time_origin = asyncio.get_running_loop().time()
-        self._speed = speed
+        self._clock.set_speed(speed)
         self._schedule_timer()
 
     async def wait_until_ready(self) -> None:
@@ -180,7 +163,7 @@ class SleepingEngine:
         stream = EngineStream(generation, answer, engine_request, self._log)
         if isinstance(generation, ForwardedGeneration):
             stream.agent_wait_s = time.monotonic() - generation.received_at
-        now, wait_s = self._get_engine_time(), 0.0
+        now, wait_s = self._clock.get_time(), 0.0
         if self._waiting or not self._has_memory(stream):
             self._waiting[generation] = _WaitingRequest(stream, engine_request.prompt, now)
         else:
@@ -195,7 +178,7 @@ class SleepingEngine:
         self._ending.discard(generation)
         if stream := self._streams.get(generation):
             self._remove_stream(stream)
-            self._prefill.cancel_prompt(stream, self._get_engine_time())
+            self._prefill.cancel_prompt(stream, self._clock.get_time())
         elif self._waiting.pop(generation, None) is None:
             return
         self._log.write(EngineEvent.CANCEL, compute_request_key(generation.request.request_id))
@@ -221,7 +204,7 @@ class SleepingEngine:
 
     def _start_waiting_requests(self) -> None:
         while self._waiting and self._has_memory((first := next(iter(self._waiting.values()))).stream):
-            generation, now = first.stream.generation, self._get_engine_time()
+            generation, now = first.stream.generation, self._clock.get_time()
             del self._waiting[generation]
             wait_s = now - first.arrival_time + self._start_prefill(first.stream, first.prompt, now)
             self._log.write(EngineEvent.KV_WAIT, first.stream.request_key, wait_s)
@@ -242,10 +225,6 @@ class SleepingEngine:
         self._ending.add(generation)
         asyncio.get_running_loop().call_soon(end_unless_cancelled)
 
-    def _get_engine_time(self) -> float:
-        elapsed_s = asyncio.get_running_loop().time() - self._loop_time_origin
-        return self._engine_time_origin + elapsed_s * self._speed
-
     def _get_step_interval(self) -> float:
         return max(1.0, len(self._streams) / self._spec.rated_streams) / self._spec.tokens_per_s
 
@@ -254,28 +233,16 @@ class SleepingEngine:
         return entries[0].ends_at + self._spec.first_token_s if entries else math.inf
 
     def _schedule_timer(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-            self._timer = None
-        due = min(self._next_step, self._get_first_token_time())
-        if due < math.inf and self._speed > 0:
-            delay_s = max((due - self._get_engine_time()) / self._speed, _TIMER_RESOLUTION_S)
-            loop = asyncio.get_running_loop()
-            # A timer that is replaced while it is overdue has been late since then.
-            self._timer_due_time = loop.time() + (due - self._get_engine_time()) / self._speed
-            self._timer = loop.call_later(delay_s, self._run_due_work)
+        self._clock.set_timer(min(self._decoder.next_step_time, self._get_first_token_time()))
 
-    def _run_due_work(self) -> None:
-        self._timer = None
+    def _run_due_work(self, now: float) -> None:
         loop_time = asyncio.get_running_loop().time()
-        if loop_time - self._timer_due_time >= MIN_STALL_S:
-            self._log.write(EngineEvent.STALL, delay_s=loop_time - self._timer_due_time)
         if loop_time >= self._flush_scan_time:
             self._flush_scan_time = loop_time + _FLUSH_SCAN_INTERVAL_S
             self._log_slow_flushes()
-        now = self._get_engine_time() + _TIMER_RESOLUTION_S / 2 * self._speed
-        if self._next_step <= now:
-            self._run_steps(now)
+        if self._decoder.next_step_time <= now:
+            # A slowed engine's steps may already be further apart than a flush.
+            self._decoder.run_steps(now, self._get_step_interval(), is_batching=self._clock.speed >= 1)
         while (first_token_time := self._get_first_token_time()) <= now:
             prefill = self._prefill.entries.popleft()
             stream = prefill.owner
@@ -286,14 +253,8 @@ class SleepingEngine:
             self._log.add_prompt_tokens(stream.prompt_tokens, prefill.cached_tokens)
             stream.answer.record_prompt(stream.prompt_tokens, prefill.cached_tokens)
             self._emit_tokens(stream, 1)
-            if not stream.remaining_count:
-                continue
-            # It skips a step that is already scheduled, which is less than one interval away.
-            stream.emitted_step = self._step + (self._next_step < math.inf)
-            stream.steady_batch_size = self._choose_batch_size(stream.generation)
-            self._due_streams[stream.emitted_step + 1].append(stream)
-            if self._next_step == math.inf:
-                self._next_step = first_token_time + self._get_step_interval()
+            if stream.remaining_count:
+                self._decoder.add_stream(stream, first_token_time, self._get_step_interval())
         self._start_waiting_requests()
         self._update_load()
         self._schedule_timer()
@@ -302,55 +263,6 @@ class SleepingEngine:
         for generation, stream in self._streams.items():
             if isinstance(generation, ForwardedGeneration) and generation.flush_interval_s > SLOW_FLUSH_S:
                 self._log.write(EngineEvent.SLOW_FLUSH, stream.request_key, generation.flush_interval_s)
-
-    def _run_steps(self, now: float) -> None:
-        interval_s = self._get_step_interval()
-        self._next_step = max(self._next_step, now - MAX_CATCH_UP_S)
-        step_count = 1 + int((now - self._next_step) / interval_s)
-        first_step, self._step = self._step + 1, self._step + step_count
-        for step in range(first_step, self._step + 1):
-            self._emit_due_tokens(self._due_streams.pop(step, ()))
-        self._next_step = self._next_step + step_count * interval_s if self._due_streams else math.inf
-
-    def _choose_batch_size(self, generation: Generation) -> int:
-        """Pass on several steps' tokens at once where the agent would hold them for longer anyway.
-
-        Every flush still has output of the stream, and its first three tokens and its last keep their times.
-        """
-        if not isinstance(generation, ForwardedGeneration):
-            return 1
-        interval_s = self._get_step_interval()
-        return max(1, int(min(MAX_BATCH_S, generation.flush_interval_s - interval_s) / interval_s + 0.01))
-
-    def _emit_due_tokens(self, streams: Iterable[EngineStream]) -> None:
-        step, due_streams, total_count = self._step, self._due_streams, 0
-        # A slowed engine's steps may already be further apart than a flush.
-        is_batching = self._speed >= 1
-        for stream in streams:
-            token_count = step - stream.emitted_step
-            remaining_count = stream.remaining_count - token_count
-            if remaining_count > 0:
-                # EngineStream.emit_tokens() inside one phase, inlined: this is the hot path.
-                text = TOKEN_FORMAT % (stream.state & 0xFFFF)
-                state = crc32(text, stream.state)
-                while len(text) < token_count * TOKEN_BYTES:
-                    token = TOKEN_FORMAT % (state & 0xFFFF)
-                    state = crc32(token, state)
-                    text += token
-                stream.state, stream.remaining_count = state, remaining_count
-                total_count += token_count
-                stream.sink.add_text(stream.label, text.decode(), token_count)
-            else:
-                self._emit_tokens(stream, token_count)
-                if not (remaining_count := stream.remaining_count):
-                    continue
-            stream.emitted_step = step
-            batch_size = stream.batch_size if is_batching else 1
-            stream.batch_size = stream.steady_batch_size
-            due_streams[step + (batch_size if batch_size < remaining_count else remaining_count)].append(
-                stream
-            )
-        self._log.add_tokens(total_count)
 
     def _emit_tokens(self, stream: EngineStream, token_count: int) -> None:
         stream.emit_tokens(token_count)
@@ -385,8 +297,7 @@ class SleepingEngine:
         self._kv_offset = -self._log.token_count
         self._ending.clear()
         self._prefill = PrefillQueue(self._spec.prefill_tokens_per_s, self._cache_tokens)
-        self._due_streams.clear()
-        self._next_step = math.inf
+        self._decoder.clear()
         self._update_load()
         self._schedule_timer()
         self._log.write(cause)

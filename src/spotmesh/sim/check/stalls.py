@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from spotmesh.sim.check.fleet import EngineLog
 from spotmesh.sim.check.run import Run, parse_binary_records
-from spotmesh.sim.engine import MAX_CATCH_UP_S
+from spotmesh.sim.engine_decoder import MAX_CATCH_UP_S
 from spotmesh.sim.records.engine_log import EngineEvent
 from spotmesh.sim.records.files import read_bytes
 from spotmesh.sim.records.stall_log import RECORD_FIELDS, compute_link_key
