@@ -88,8 +88,8 @@ class Clients:
     def __init__(self, fleet, prompts_type):
         self.loop, self.totals = fleet.loop, fleet.totals
         self.ttft_target_s = fleet.config.ttft_target_s
-        self.surge_until = 0.0
-        """Until then, every request is accompanied by one of a new user."""
+        self.surge_count = 0
+        """Every request is accompanied by this many of new users."""
         self._fleet, self._scenario = fleet, fleet.scenario
         traffic = fleet.scenario.traffic
         self.turns = load_conversations(traffic.conversations).turns if traffic.conversations else None
@@ -106,8 +106,8 @@ class Clients:
             self.loop.run_until(arrival.due_s)
             self.totals["requests"] += not arrival.is_flex
             self.send_call(self.create_call(arrival))
-            if arrival.due_s < self.surge_until:
-                call = self.create_call(arrival._replace(user=arrival.seed, seed=arrival.seed + 1))
+            for seed in range(arrival.seed + 1, arrival.seed + 1 + self.surge_count):
+                call = self.create_call(arrival._replace(user=seed, seed=seed))
                 call.has_result = True
                 self.send_call(call)
             if arrival.due_s >= end_s:

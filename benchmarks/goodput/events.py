@@ -18,9 +18,10 @@ def reclaim_replicas(fleet, clients, *, share, notice_s, over_s, is_local=False)
     return over_s + notice_s
 
 
-def double_traffic(fleet, clients, *, for_s):
+def multiply_traffic(fleet, clients, *, factor, for_s):
     """The added requests are of new users, and are not scored."""
-    clients.surge_until = fleet.loop.now + for_s
+    clients.surge_count = factor - 1
+    fleet.loop.call_later(for_s, setattr, clients, "surge_count", 0)
     return for_s
 
 
@@ -65,7 +66,7 @@ EVENTS = {
     "kill-2": partial(reclaim_replicas, share=0.02, notice_s=0, over_s=2, is_local=True),
     "kill-8": partial(reclaim_replicas, share=0.08, notice_s=0, over_s=90, is_local=True),
     "kill-20": partial(reclaim_replicas, share=0.2, notice_s=0, over_s=1),
-    "surge": partial(double_traffic, for_s=5),
+    "surge": partial(multiply_traffic, factor=2, for_s=5),
     "slow-fleet": partial(slow_replicas, share=1.0, speed=0.5, for_s=20),
     "slow-third": partial(slow_replicas, share=1 / 3, speed=0.5, for_s=20),
     "stall-workers": partial(stall_workers, share=1 / 6, stall_s=1.0, for_s=20),

@@ -206,3 +206,27 @@ def test_resume_leaves_a_lost_region_for_a_replica_outside_the_cells_share(fleet
 def test_resume_prefers_a_busy_fast_replica_to_an_idle_slow_one(fleet):
     replicas = fleet.start({}, {"streams": 92}, {"speed": 0.5})
     assert resume_stream(fleet, replicas[0]) is replicas[1]
+
+
+def test_resumes_of_many_workers_do_not_all_go_to_the_replica_with_the_best_report(fleet):
+    lost_replica, best_replica, *_ = fleet.start({}, {}, *[{"streams": 10}] * 62)
+    for _ in range(16):
+        worker = fleet.plane.add_worker([0.002, 0.1])
+        while (
+            fleet.get_replica(attempt := fleet.plane.send_request(worker, max_tokens=200)) is not lost_replica
+        ):
+            attempt.stream._handle_hang_up()
+    fleet.plane.kill_replica(lost_replica)
+    fleet.run_for(0.5)
+    assert best_replica.start_counts["resumed"] <= 8
+
+
+@pytest.mark.parametrize(
+    ("survivor_stream_count", "remaining_s", "is_served"),
+    [(106, 40, True), (106, 20, False), (125, 40, False)],
+)
+def test_replica_under_notice_takes_answers_of_unknown_length_while_the_survivor_could_continue_them(
+    fleet, survivor_stream_count, remaining_s, is_served
+):
+    replica, _ = fleet.start({"remaining_s": remaining_s}, {"streams": survivor_stream_count})
+    assert (fleet.find_replica(fleet.send_request(max_tokens=32_000)) is replica) == is_served

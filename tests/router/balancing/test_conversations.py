@@ -212,3 +212,12 @@ def test_turn_stays_on_a_slow_replica_if_a_miss_would_cost_more(fleet, token_cou
     fleet.set_loads({holder: {"speed": 0.5}})
     attempt = fleet.send_request(token_count, prompt_cache_key="a", max_tokens=50)
     assert (fleet.find_replica(attempt, 20) is holder) == stays
+
+
+@pytest.mark.parametrize("load", [{"speed": 0.5}, {"remaining_s": 40}])
+@pytest.mark.parametrize(("other_wait_s", "stays"), [(0.0, False), (0.6, True)])
+def test_long_answer_leaves_an_impaired_replica_only_for_spare_prefill(fleet, load, other_wait_s, stays):
+    replicas = start_fleet(fleet, {}, {})
+    holder = serve_cached_turn(fleet)
+    fleet.set_loads({each: load if each is holder else {"wait_s": other_wait_s} for each in replicas})
+    assert (serve_turn(fleet, "topic", 3, max_tokens=32_000) is holder) == stays

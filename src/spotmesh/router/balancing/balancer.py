@@ -13,9 +13,10 @@ from spotmesh.router.balancing.affinity import ConversationKeys
 from spotmesh.router.balancing.cache_warming import CacheWarmer
 from spotmesh.router.balancing.cell_links import OVERFLOW_COST_S, CellLinks
 from spotmesh.router.balancing.cells import CellPlan
-from spotmesh.router.balancing.sampling import SAMPLE_SIZE, get_cost, sample_links
+from spotmesh.router.balancing.sampling import SAMPLE_SIZE, get_cost, sample_distinct_links, sample_links
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.fleet_load import (
+    can_absorb_handovers,
     compute_prefill_occupancy,
     compute_quartile_wait_s,
     compute_stream_utilization,
@@ -39,6 +40,10 @@ STALE_REPORT_WEIGHT = 4
 """While a load report and a Start are in flight, a queue that all workers prefer grows this fast."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
+TYPICAL_OUTPUT_TOKENS = 256
+"""A replica with less time left takes no answer of unknown length: most would need a resume at its end."""
+MAX_MOVE_DELAY_S = 0.6
+"""A cached turn leaves a replica that is slow or under notice if another can prefill it this soon."""
 MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, beyond the prefill that its cache
 saves. It gets others only as a last resort."""
@@ -66,6 +71,8 @@ class Balancer:
         self._cell = CellLinks()
         self._cache_warmer = CacheWarmer(config, bounds, self.placements, self._cell)
         self._link_set: set[ReplicaLink] = set()
+        self._noticed_links: list[ReplicaLink] = []
+        self._can_absorb_handovers = False
         self._uncounted_links: list[ReplicaLink] = []
         self._idle_queue_links: list[ReplicaLink] = []
         self._long_flex_links: list[ReplicaLink] | None = None
@@ -83,6 +90,8 @@ class Balancer:
         self._cell.set_links(links, has_reuse=self.keys.has_reuse)
         self._uncounted_links = [link for link in links if has_uncounted_streams(link.load)]
         self._idle_queue_links = [link for link in links if link.load.has_idle_queue()]
+        self._noticed_links = [link for link in links if link.load.remaining_s != NO_NOTICE]
+        self._can_absorb_handovers = can_absorb_handovers([link.load for link in links])
         self._long_flex_links = None
         self._prefill_occupancy = 0.0
         if loads := [link.load for link in links]:
@@ -130,7 +139,7 @@ class Balancer:
             and (not lacks_prefill or link.load.has_idle_queue())
         ]
         return (
-            self._search_links(links, request, self._estimate_output_tokens(request, 0), 0.0)
+            self._search_links(links, request, self._estimate_least_output_tokens(request), 0.0)
             if links
             else None
         )
@@ -217,7 +226,11 @@ class Balancer:
             or holder is failed_link
             or not self._can_keep_affinity(holder, request, output_count, elapsed_s)
         ):
-            return self._choose_by_load(request, output_count, elapsed_s, failed_link)
+            link = self._choose_by_load(request, output_count, elapsed_s, failed_link)
+            if link and link.load.has_prefill_room(request.prompt_token_count, MAX_MOVE_DELAY_S):
+                return link
+            holder = None if holder is failed_link else holder
+            return self._choose_impaired_link(request, elapsed_s, failed_link, holder, link)
         prefill_s = holder.load.estimate_prefill_s(request.prompt_token_count)
         min_gain_s = NEGLIGIBLE_LOSS_S + MAX_LOSS_PER_SAVED_S * prefill_s
         if self._has_spare_prefill and self._should_rebalance(holder):
@@ -226,6 +239,30 @@ class Balancer:
             return holder
         link = self._choose_by_load(request, output_count, elapsed_s, failed_link)
         return link if link and holder.load.loss_s - link.load.loss_s > min_gain_s else holder
+
+    def _choose_impaired_link(
+        self,
+        request: CompletionRequest,
+        elapsed_s: float,
+        failed_link: StreamLink | None,
+        holder: ReplicaLink | None,
+        other_link: ReplicaLink | None,
+    ) -> ReplicaLink | None:
+        """Use a replica that is slow or under notice, while other_link is missing or has no spare prefill.
+
+        A move is a cache miss. Beyond the spare prefill, misses displace requests, whose retries miss too.
+        """
+        if request.is_flex:
+            return other_link
+        output_count = self._estimate_least_output_tokens(request)
+        if holder:
+            has_notice = holder.load.remaining_s != NO_NOTICE
+            if self._can_keep_affinity(holder, request, output_count * has_notice, elapsed_s):
+                return holder
+        if other_link:
+            return other_link
+        links = [link for link in self._noticed_links if link is not failed_link]
+        return self._search_links(links, request, output_count, elapsed_s)
 
     def _get_holder(self, key: int) -> ReplicaLink | None:
         link = self.placements.get_holder(key)
@@ -300,6 +337,7 @@ class Balancer:
     ) -> ReplicaLink | None:
         bounds = self._bounds
         max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
+        links = sample_distinct_links(links)
         open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
         links = [
             link for link in open_links if self._has_capacity(link, request, output_count, 0.0, uses_slack)
@@ -365,7 +403,12 @@ class Balancer:
             would_wait = not link.load.has_memory_room(token_count)
             return would_wait, stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
 
-        return min(filter(is_candidate, links), key=get_rank, default=None)
+        sample = sample_distinct_links(links)
+        candidates = list(filter(is_candidate, sample))
+        if not candidates and sample is not links:
+            # A stream that has begun must find the few replicas of its revision, or the last with room.
+            candidates = sample_distinct_links(list(filter(is_candidate, links)))
+        return min(candidates, key=get_rank, default=None)
 
     def _list_links_without_credit(
         self, links: list[ReplicaLink], token_count: int, elapsed_s: float
@@ -447,3 +490,9 @@ class Balancer:
             # Many clients set max_tokens far above the answer's length, and a handover costs only a prefill.
             token_count = min(token_count, ASSUMED_MAX_TOKENS)
         return token_count
+
+    def _estimate_least_output_tokens(self, request: CompletionRequest) -> int:
+        """Return the same for a request that has no better replica."""
+        token_count = self._estimate_output_tokens(request, 0)
+        can_hand_over = request.can_resume and self._can_absorb_handovers
+        return min(token_count, TYPICAL_OUTPUT_TOKENS) if can_hand_over else token_count

@@ -8,8 +8,15 @@ from spotmesh.router.replicas.link import ReplicaLink
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
 
+SEARCH_SIZE = 16
+"""The same, for the second look that precedes a refusal, and for resumes."""
+
 get_cost = attrgetter("load.cost")
 
 
 def sample_links(links: list[ReplicaLink], size: int = SAMPLE_SIZE) -> list[ReplicaLink]:
     return links if len(links) <= size else random.choices(links, k=size)
+
+
+def sample_distinct_links(links: list[ReplicaLink]) -> list[ReplicaLink]:
+    return links if len(links) <= SEARCH_SIZE else random.sample(links, SEARCH_SIZE)

@@ -213,8 +213,13 @@ class Resumer:
         return health.accumulated_delay_s > link.load.estimate_prefill_s(token_count) + withheld_s
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
-        """In a shortage, a slow replica keeps its streams: the slack is for those that have none."""
-        return link.load.relative_speed == 1 and link.load.has_stream_room(1, link.load.bounds.rated_streams)
+        """A move from a slow replica uses only spare streams and idle prefill, so it displaces no request."""
+        load = link.load
+        return (
+            load.relative_speed == 1
+            and load.has_stream_room(1, load.bounds.rated_streams)
+            and load.has_idle_queue()
+        )
 
     def _handle_rejection(self, stream: Stream, *, may_retry: bool, is_refusal_late: bool) -> None:
         if stream.is_resume:

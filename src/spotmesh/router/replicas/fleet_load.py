@@ -1,7 +1,7 @@
 """How full a worker's replicas are as a whole. No I/O."""
 
 from spotmesh.protocol.bounds import ReplicaBounds
-from spotmesh.router.replicas.load import ReplicaLoad
+from spotmesh.router.replicas.load import NO_NOTICE, ReplicaLoad
 
 SLOW_RELATIVE_SPEED = 0.8
 """Above this share of the fast replicas' speed, a difference may be noise."""
@@ -28,6 +28,17 @@ def compute_prefill_occupancy(wait_s: float, bounds: ReplicaBounds, *, has_reuse
         return wait_s / bounds.target_prefill_wait_s
     # A wave fills the queues for a few seconds, which ends by itself as conversations become cached.
     return max(0.0, 1 - 4 * (1 - wait_s / bounds.placement_prefill_wait_s))
+
+
+def can_absorb_handovers(loads: list[ReplicaLoad]) -> bool:
+    """Return whether the replicas without a notice have the slack to continue all streams."""
+    lasting_loads = [load for load in loads if load.remaining_s == NO_NOTICE]
+    max_count = sum([load.bounds.credit_streams for load in lasting_loads])
+    max_tokens = sum([load.memory_capacity_tokens for load in lasting_loads])
+    return (
+        sum([load.stream_count for load in loads]) < max_count
+        and sum([load.memory_tokens for load in loads]) < max_tokens
+    )
 
 
 def has_uncounted_streams(load: ReplicaLoad) -> bool:
