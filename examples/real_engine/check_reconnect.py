@@ -1,6 +1,6 @@
 """Kills a router in mid-answer, and compares the answer with an uninterrupted one.
 
-Usage: python check_reconnect.py CACHE_DIRECTORY (run.sh fills that directory)
+Usage: python check_reconnect.py CACHE_DIRECTORY [PART_OF_A_CHECK_NAME] (run.sh fills that directory)
 
 It needs npm, and a Python with spotmesh's development dependencies. If `codex` is on PATH, it also runs
 Codex through `spotmesh proxy`.
@@ -82,13 +82,15 @@ def run_victim_router(directory):
     )
 
 
-def count_decoded_tokens(service):
-    counts = [0]
+def find_busy_engine(service):
+    """Return the engine that has generated KILL_AFTER_TOKEN_COUNT tokens of an answer, if there is one."""
     for process in service.list_engines():
         port = process.cmdline()[process.cmdline().index("--port") + 1]
-        slots = json.loads(fetch_text(f"http://127.0.0.1:{port}/slots"))
-        counts += [slot["next_token"][0]["n_decoded"] for slot in slots if slot["is_processing"]]
-    return max(counts)
+        with contextlib.suppress(OSError):
+            for slot in json.loads(fetch_text(f"http://127.0.0.1:{port}/slots")):
+                if slot["is_processing"] and slot["next_token"][0]["n_decoded"] >= KILL_AFTER_TOKEN_COUNT:
+                    return process
+    return None
 
 
 def read_counter(service, name):
@@ -96,7 +98,9 @@ def read_counter(service, name):
     return next(float(line.split()[1]) for line in lines if line.startswith(f"spotmesh_router_{name}_total"))
 
 
-def check_reconnect(service, directory, name, command, *, kills_engine=False):
+def check_reconnect(service, directory, name, command, *, kills_replica=False):
+    if sys.argv[2:] and sys.argv[2] not in name:
+        return True
     options = {"env": os.environ | {"SPOTMESH_API_KEY": service.api_key}, "cwd": directory / "empty"}
     options |= {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "text": True}
     service.wait_until_healthy()
@@ -104,18 +108,23 @@ def check_reconnect(service, directory, name, command, *, kills_engine=False):
     with run_victim_router(directory) as kill_router:
         expected = subprocess.run(command, check=True, **options).stdout
         with subprocess.Popen(command, **options) as client:
-            while client.poll() is None and count_decoded_tokens(service) < KILL_AFTER_TOKEN_COUNT:
+            while not (engine := find_busy_engine(service)):
+                if client.poll() is not None:
+                    sys.exit(f"error: {name} ended before the kill")
                 time.sleep(0.05)
+            if kills_replica:
+                # A stopped agent neither replays the answer nor tells the router of its end.
+                (agent := engine.parent()).suspend()
+                kill_router()
+                agent.kill()
             kill_router()
-            if kills_engine:
-                service.kill_busy_engine()
             text = client.stdout.read()
     time.sleep(1)
     replay_count, resume_count = (
         read_counter(service, counter) - count
         for counter, count in zip(("replays", "resumes"), counts, strict=True)
     )
-    is_recovered = resume_count >= 1 if kills_engine else (replay_count, resume_count) == (1, 0)
+    is_recovered = (replay_count, resume_count) == ((0, 1) if kills_replica else (1, 0))
     is_passed = client.returncode == 0 and text == expected and is_recovered
     print(f"{'PASS' if is_passed else 'FAIL'} {name}: {replay_count:g} replays, {resume_count:g} resumes")
     if text != expected:
@@ -185,8 +194,8 @@ def main():
                 command = [*client, api, json.dumps({"model": MODEL, **fields}), *ROUTER_URLS]
                 results.append(check_reconnect(service, directory, f"{sdk} SDK, {api}", command))
                 if sdk == "Python":
-                    name = f"{sdk} SDK, {api}, with the engine killed too"
-                    results.append(check_reconnect(service, directory, name, command, kills_engine=True))
+                    name = f"{sdk} SDK, {api}, with the replica killed too"
+                    results.append(check_reconnect(service, directory, name, command, kills_replica=True))
     sys.exit(0 if all(results) else 1)
 
 

@@ -63,6 +63,7 @@ The prototype waited 6 s, because an idle stream gets a comment only every 1.5 t
   2,524 reconnects without a fault, and 2,559 streams given up. That run was invalid, but the feedback is real. A response's read timeout now doubles with each silence.
   Adapting to the observed gaps would be better, but httpcore fixes the timeout when the body begins. The doubling has not been measured under that load.
 - A router that reaches no replica used to hold its clients with heartbeats until their streams failed. It now cuts them, and they go elsewhere.
+  So does one whose commit times out. I first made that error final, but another router can commit the same token.
 
 ## The agent's cost
 

@@ -15,6 +15,7 @@ import pytest
 from spotmesh.agent.replica import WorkerSession
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
+from spotmesh.router.streams.resumable import MAX_COMMIT_RECONNECTS
 from spotmesh.router.streams.stream import State
 from tests.support.data_plane import MODEL, OTHER_API_KEY, format_request, get_expected_text, wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
@@ -227,28 +228,48 @@ async def test_cancel_stops_the_generation_through_another_router(tmp_path):
         assert stale.get_error() == (410, "invalid_cursor")
 
 
-@pytest.mark.parametrize("has_other_worker_attached", [False, True])
-async def test_commit_timeout_frees_the_id_only_with_the_agents_consent(tmp_path, has_other_worker_attached):
-    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
-        ledger, pending = pair.first.dispatcher.ledger, []
-        commit = ledger.commit
-        ledger.commit = lambda key, token, *callbacks: commit(key, token, lambda _: pending.extend(callbacks))
-        client, exchange, generation = await begin_answer(pair, engine)
-        generation.finish()
-        on_verdict, request_revocation = await wait_until(lambda: pending)
-        if has_other_worker_attached:
-            await (other := copy.deepcopy(client)).run_exchange(pair.second)
-            assert other.response.is_complete
-        request_revocation()
-        on_verdict(Verdict.UNAVAILABLE)
-        await exchange
-        assert b"commit_timeout" in client.events and client.response.has_error_event
-        answers = pair.plane.replicas[0].replica.answers
-        await (asyncio.sleep(0.5) if has_other_worker_attached else wait_until(lambda: not len(answers)))
-        await asyncio.sleep(0.2)
-        await wait_until(lambda: not ledger.has_pending_revocations)
-        engine._script = lambda generation: generation.finish()
-        assert await get_retry_status(pair) == (409 if has_other_worker_attached else 200)
+def time_out_commits(router):
+    """The ledger stores each commit, and the worker does not learn of it."""
+    ledger = router.dispatcher.ledger
+    commit = ledger.commit
+
+    def commit_without_reply(key, token, on_verdict, request_revocation):
+        def report_timeout(_):
+            ledger.defer_confirmation(key, token)
+            request_revocation()
+            on_verdict(Verdict.UNAVAILABLE)
+
+        commit(key, token, report_timeout)
+
+    ledger.commit = commit_without_reply
+
+
+@pytest.mark.parametrize("reconnects", [False, True])
+async def test_commit_timeout_frees_the_id_unless_another_router_completes_it(tmp_path, reconnects):
+    async with start_router_pair(tmp_path) as pair:
+        time_out_commits(pair.first)
+        replies, answers = [], pair.plane.replicas[0].replica.answers
+        answer_request = answers.answer_revocation_request
+        answers.answer_revocation_request = lambda *arguments: replies.append(answer_request(*arguments))
+        await (client := ManualClient(FIELDS | {"max_tokens": 5})).run_exchange(pair.first)
+        assert not client.response.has_ended
+        if reconnects:
+            await client.run_exchange(pair.second)
+            assert client.response.is_complete
+        await wait_until(lambda: replies)
+        await wait_until(lambda: reconnects or not pair.first.dispatcher.reconnector._revocation_keys)
+        await wait_until(lambda: not pair.first.dispatcher.ledger.has_pending_revocations)
+        assert (len(answers), await get_retry_status(pair)) == ((1, 409) if reconnects else (0, 200))
+
+
+async def test_repeated_commit_timeouts_end_with_an_error(tmp_path):
+    async with start_router_pair(tmp_path) as pair:
+        time_out_commits(pair.first)
+        client = ManualClient(FIELDS | {"max_tokens": 5})
+        for _ in range(1 + MAX_COMMIT_RECONNECTS):
+            assert not client.response.has_ended
+            await client.run_exchange(pair.first)
+        assert client.get_error() == (504, "commit_timeout")
 
 
 async def test_overloaded_router_still_serves_a_reconnect(tmp_path):

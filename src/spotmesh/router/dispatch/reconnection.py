@@ -8,7 +8,7 @@ from functools import partial
 
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S
-from spotmesh.protocol.frames import Abandon, RequestRevocation
+from spotmesh.protocol.frames import RECONNECT_GRACE_S, Abandon, RequestRevocation
 from spotmesh.protocol.ledger import RequestKey, derive_token
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
@@ -58,12 +58,11 @@ class Reconnector:
             stream.cut_exchange()
         self._send_message(cursor.replica, Abandon(cursor.handle))
 
-    def request_revocation(
-        self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey, delay_s: float
-    ) -> None:
+    def request_revocation(self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey) -> None:
+        """Consent discards the answer, so the client first has time to reconnect."""
         loop = asyncio.get_running_loop()
         self._revocation_keys[request.handle] = key
-        loop.call_later(delay_s, self._send_message, replica, request)
+        loop.call_later(RECONNECT_GRACE_S, self._send_message, replica, request)
         loop.call_later(CONSENT_TIMEOUT_S, self._revocation_keys.pop, request.handle, None)
 
     def handle_consent(self, handle: bytes) -> None:

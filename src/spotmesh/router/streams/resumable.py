@@ -10,7 +10,6 @@ from typing import Protocol
 
 from spotmesh.protocol.envelope import BLOCK_END, CURSOR_PREFIX
 from spotmesh.protocol.frames import (
-    RECONNECT_GRACE_S,
     RETENTION_S,
     Attach,
     Attached,
@@ -28,12 +27,15 @@ from spotmesh.router.streams.cursor import HANDLE_BYTES, Cursor, CursorCodec, Re
 from spotmesh.router.streams.responder import EnvelopeResponder
 from spotmesh.router.streams.stream import State, Stream, StreamLink, StreamOwner
 
+MAX_COMMIT_RECONNECTS = 2
+"""A client takes heartbeats for progress, so it would otherwise follow commit timeouts forever."""
+
 
 class ResumeRegistry(Protocol):
     streams_by_handle: dict[bytes, "ResumableStream"]
 
     def request_revocation(
-        self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey, delay_s: float
+        self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey
     ) -> None: ...
 
 
@@ -167,6 +169,13 @@ class ResumableStream(Stream):
             # The worker that the client has left may still hold the claim.
             self._stop_holding()
 
+    def _handle_commit_verdict(self, verdict: Verdict) -> None:
+        # Another router may reach the ledger, and commit the same token.
+        reconnect_count = self.reconnect.attach_number if self.reconnect else 0
+        may_retry = verdict is Verdict.UNAVAILABLE and reconnect_count < MAX_COMMIT_RECONNECTS
+        if not (may_retry and self.release_client()):
+            super()._handle_commit_verdict(verdict)
+
     def _handle_hang_up(self) -> None:
         if self.handle and self.link is not None:
             self.link.cancel_stream(self, may_reconnect=True)
@@ -174,10 +183,8 @@ class ResumableStream(Stream):
 
     def _request_revocation(self, key: RequestKey) -> None:
         assert self._replica is not None
-        # Consent discards the answer, so a client that got no error first has time to reconnect.
-        delay_s = RECONNECT_GRACE_S if self.state is State.ENDED else 0.0
         request = RequestRevocation(self.handle, self.attach_number)
-        self._registry.request_revocation(self._replica, request, key, delay_s)
+        self._registry.request_revocation(self._replica, request, key)
 
     def _unregister_handle(self) -> None:
         """The presented cursor stays registered, so that it has only one continuation per worker."""
