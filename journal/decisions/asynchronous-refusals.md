@@ -53,6 +53,12 @@ Counting a probe for its first 10 s was rejected on paper: it still cycles when 
 
 The first attempt in each offering still waits for its refusal. That adds one refusal delay per round of offerings to the floor's recovery.
 
+## Interleavings
+
+The crash and pause interleavings run against two such markets: one deletes ended machines, and one leaves them stopped and boots a refused machine 4 s later.
+2,000 seeds each were run once. Three failed to converge, because the fake booted a machine that it had already reclaimed. They pass with the fake corrected.
+Tracking stopped machines within 60 s failed too, as it must: with every controller down nothing can delete one. The guarantee says so.
+
 ## Listings that lag for minutes
 
 EC2 may omit a new instance for 300 s, and a launch with an unknown outcome closed after 20 s. A provider now declares its delay. The

@@ -28,4 +28,6 @@ enforce users, resource limits or hooks, and has no Services, `exec` or port for
 `tests/deploy/test_helm.py` runs the guide's commands, and then an eviction during a spot stockout and a SIGKILL of the leader, under four streaming clients.
 In its first run all 121 streams were complete and exact, and no Pod remained. It takes 65 s.
 
+`helm upgrade` with a new image was run once, in a namespace that enforces the `restricted` Pod security level. It replaced every Pod of the chart, and no replica.
+
 No image was built. The Dockerfile's Python steps were run by hand on Python 3.11: a wheel from only the copied files, and its installation with the constraints and extras.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import importlib
 import secrets
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering
 from spotmesh.providers.base import (
+    ApiClock,
     InsufficientCapacityError,
     LaunchNotFoundError,
     LaunchRefusedError,
@@ -24,7 +26,7 @@ from spotmesh.providers.base import (
 from tests.support.documents import load_test_config
 from tests.support.providers import provision_machine, terminate_until_gone
 
-PROVIDER_NAMES = ["market", "ec2", "kubernetes"]
+PROVIDER_NAMES = ["market", "ec2", "kubernetes", "static"]
 EXTERNAL_PROVIDER_NAMES = {"kubernetes"}
 PAGE_SIZE = 5
 REVISION = "Release_7."
@@ -43,8 +45,15 @@ async def cloud(request, tmp_path, monkeypatch):
         yield cloud
 
 
-def create_request(cloud, capacity_type="spot"):
-    offering = Offering("east", cloud.zone, capacity_type)
+def list_offerings(cloud):
+    """A cloud that sells no spot and on-demand machines names all its offerings."""
+    if hasattr(cloud, "offerings"):
+        return cloud.offerings
+    return [*(Offering("east", cloud.zone, item) for item in CAPACITY_TYPES), *cloud.extended_offerings]
+
+
+def create_request(cloud):
+    offering = list_offerings(cloud)[0]
     return LaunchRequest(secrets.token_hex(26), offering, REVISION, slot_credential=secrets.token_hex(32))
 
 
@@ -58,7 +67,7 @@ async def list_identities(provider):
 
 async def test_another_controller_lists_a_machine_with_its_whole_identity(cloud):
     identities = []
-    for offering in [*(Offering("east", cloud.zone, x) for x in CAPACITY_TYPES), *cloud.extended_offerings]:
+    for offering in list_offerings(cloud):
         request = replace(create_request(cloud), offering=offering)
         identity = (await provision_machine(cloud.create_provider(), request)).identity
         assert identity == MachineIdentity(request.slot_id, identity.machine_id, offering, REVISION)
@@ -89,7 +98,7 @@ async def test_lost_reply_is_an_unknown_outcome_that_a_replay_resolves(cloud):
 async def test_replay_with_other_parameters_never_launches_and_is_not_called_a_refusal(cloud):
     provider, request = cloud.create_provider(), create_request(cloud)
     first = await provider.launch_machine(request)
-    other_request = replace(request, offering=create_request(cloud, "on-demand").offering)
+    other_request = replace(request, offering=list_offerings(cloud)[1])
     [outcome] = await asyncio.gather(replay_launch(provider, other_request), return_exceptions=True)
     assert isinstance(outcome, UnknownOutcomeError) or outcome.identity == first.identity
     assert await list_identities(provider) == [first.identity]
@@ -173,6 +182,16 @@ async def test_failed_calls_never_look_like_an_empty_listing_or_a_termination(cl
             await provider.get_machine(identity)
         with pytest.raises(ProviderError):
             await provider.terminate_machine(identity.machine_id)
+
+
+async def test_api_time_comes_from_any_reply_even_one_that_refuses(cloud):
+    provider, start_time = cloud.create_provider(), time.time()
+    if not isinstance(provider, ApiClock):
+        pytest.skip("the provider has no API with a clock")
+    assert start_time - 2 <= await provider.read_api_time() <= time.time()
+    with pytest.MonkeyPatch.context() as patch:
+        cloud.inject_fault(patch, "throttling")
+        assert start_time - 2 <= await provider.read_api_time() <= time.time()
 
 
 async def test_unknown_zone_is_refused(cloud):

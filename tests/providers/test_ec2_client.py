@@ -231,6 +231,17 @@ def test_regions_that_share_an_aws_region_do_not_satisfy_min_regions(tmp_path):
         create_cloud_provider(replace(config, regions=regions, min_regions=2), "east")
 
 
+async def test_region_may_have_only_a_reservation(tmp_path):
+    changes = {f"regions.east.{key}": None for key in ("spot_price", "on_demand_price")}
+    changes["regions.east.reservations"] = [
+        {"reservation_id": "cr-1", "zone": ZONE, "replica_count": 1, "price": 1}
+    ]
+    provider = create_cloud_provider(load_ec2_config(tmp_path, changes), "east")
+    with pytest.raises(UnknownOutcomeError, match=r"127\.0\.0\.1:1"):
+        await launch_instance(provider, Offering("east", ZONE, "on-demand", "", "cr-1"))
+    await provider.close()
+
+
 def test_machine_type_may_not_move_to_another_aws_region(tmp_path):
     regional_type = {"spot_price": 1, "on_demand_price": 2, "provider_options": {"aws_region": "us-west-2"}}
     changes = {

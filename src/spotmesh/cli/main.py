@@ -10,6 +10,7 @@ from spotmesh.cli import (
     check,
     cluster,
     demo,
+    host,
     keys,
     ledger,
     market,
@@ -26,7 +27,7 @@ from spotmesh.config.base import ConfigError
 MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
     "Set up": (setup,),
-    "Run one process": (roles, proxy),
+    "Run one process": (roles, host, proxy),
     "Operate": (operate, ledger, store, keys),
 }
 

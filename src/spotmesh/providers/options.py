@@ -1,4 +1,4 @@
-"""A region's provider_options, for each machine type that it sells."""
+"""A region's provider_options, for each machine type that it sells or has reserved."""
 
 from collections.abc import Set
 
@@ -12,9 +12,11 @@ def read_options_by_type(
 ) -> dict[str, Structure]:
     """A machine type may replace only type_keys, so any value of the result has the region's other keys."""
     region_config, options = config.regions[region], {}
-    for name, regional_type in region_config.get_machine_types().items():
+    reserved_types = (reservation.machine_type for reservation in region_config.reservations)
+    for name in dict.fromkeys([*region_config.get_machine_types(), *reserved_types]):
         source = f"regions.{region}{f'.machine_types.{name}' if name else ''}.provider_options"
-        if keys := regional_type.provider_options.keys() - type_keys:
+        regional_type = region_config.machine_types.get(name)
+        if regional_type and (keys := regional_type.provider_options.keys() - type_keys):
             raise ConfigError(f"{source} sets {min(keys)}; a machine type may set only {sorted(type_keys)}")
         options[name] = convert_document(region_config.get_provider_options(name), options_type, source)
     return options

@@ -86,7 +86,8 @@ class AsynchronousMarket(FakeMarket):
             self._deleted_at.setdefault(machine, self._world.now)
 
     def _boot_machine(self, machine):
-        if machine not in self._deleted_at:
+        is_reclaimed = machine.termination_cause == "reclaimed" or machine.notice_deadline is not None
+        if machine not in self._deleted_at and not is_reclaimed:
             machine.termination_cause, machine.terminated_at = None, math.inf
             machine.ready_at = self._world.now + self._world.config.replica.load_time_s
             self._run_agent(machine)
