@@ -226,6 +226,8 @@ class ParsingServer:
         head, separator, _ = prompt.rpartition(HEADER if "messages" in fields else QUESTION)
         given_ids = prompt_ids[len(self.encode_text(head + separator)) :]
         if QUESTION not in prompt:
+            if self.is_sglang and "regex" in fields:
+                return given_ids, self.encode_text(fields["regex"][1:-2].replace("\\", "") * 9)
             if fields.get("logit_bias") and self.accepts_logit_bias:
                 return given_ids, [self._choose_biased_token(prompt_ids, fields)] * fields["max_tokens"]
             if fields.get("allowed_token_ids") and self.accepts_allowed_token_ids:
@@ -262,6 +264,9 @@ class ParsingServer:
             yield released_text, reason, None
 
     def _build_delta(self, earlier_text, text):
+        if self.is_sglang:
+            # Its parsers hold all of a text that ends in the start of a tag.
+            earlier_text, text = (each.rstrip("<") for each in (earlier_text, text))
         if self.strips_newlines:
             earlier_text, text = earlier_text.lstrip("\n"), text.lstrip("\n")
         if self.has_pythonic_parser and text.startswith("["):

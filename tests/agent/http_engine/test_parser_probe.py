@@ -40,8 +40,8 @@ async def test_complete_answer_equals_the_uncut_one(parser, endpoint, options):
                 check_answer(server, endpoint, body, generation)
 
 
-@pytest.mark.parametrize("options", [{}, SPECULATIVE])
-async def test_ordinary_parser_is_recognized_with_either_way_of_forcing(options):
+@pytest.mark.parametrize("options", [{}, SPECULATIVE, {"is_sglang": True}])
+async def test_ordinary_parser_is_recognized_with_each_way_of_forcing(options):
     async with open_server(is_vllm=True, **options) as (_, engine):
         assert not (engine.traits.may_strip_whitespace or engine.traits.may_parse_leading_text)
         assert engine.resumable_typed_endpoints == ["messages", "responses"]

@@ -17,7 +17,6 @@ from spotmesh.agent.http_engine.probe_requests import (
     NO_THINKING,
     PREFIX,
     QUESTION,
-    ProbeResult,
     build_continued_chat,
     ignore_refusal,
     try_probe,
@@ -41,17 +40,17 @@ async def probe_parsers(client: ServerClient, traits: EngineTraits) -> EngineTra
     # A server without a tool parser refuses tools.
     has_tools = bool((await try_probe(client, {"messages": [QUESTION], **TOOL_FIELDS})).prompt_token_count)
     whitespace_cases = itertools.product(PREFIXES_BY_WHITESPACE, ({}, TOOL_FIELDS) if has_tools else ({},))
-    spaced = await asyncio.gather(*(_obtain_text(client, traits, *case) for case in whitespace_cases))
-    opened = await asyncio.gather(*(_obtain_text(client, traits, text, TOOL_FIELDS) for text in CALL_OPENERS))
-    # A parser that holds an opener until the end has been waiting for a call.
-    keeps_openers = all(result and result.has_early_output for result in opened)
-    return replace(traits, may_strip_whitespace=not all(spaced), may_parse_leading_text=not keeps_openers)
+    spaced = await asyncio.gather(*(_probe_leading_text(client, traits, *case) for case in whitespace_cases))
+    opened = await asyncio.gather(
+        *(_probe_leading_text(client, traits, text, TOOL_FIELDS) for text in CALL_OPENERS)
+    )
+    return replace(traits, may_strip_whitespace=not all(spaced), may_parse_leading_text=not all(opened))
 
 
-async def _obtain_text(
+async def _probe_leading_text(
     client: ServerClient, traits: EngineTraits, text: str, options: JsonObject
-) -> ProbeResult | None:
-    """Return an answer whose content begins as text does, or None if no way of asking gives one."""
+) -> bool:
+    """Return whether any way of asking gives content that begins as text does."""
     prefix = PREFIXES_BY_WHITESPACE.get(text, PREFIX)
     fields = build_continued_chat(prefix) if traits.continues_messages else {"messages": [QUESTION]}
     # A parser may strip only the first token, so a second newline would hide the loss.
@@ -60,11 +59,12 @@ async def _obtain_text(
         # Some reasoning parsers read NO_THINKING, and Mistral's tokenizers refuse it.
         for thinking_fields in (NO_THINKING, {}):
             result = await try_probe(client, fields | forcing_fields | thinking_fields)
-            if result.content.startswith(text[0]):
-                return result
+            # A parser that holds an opener until the end has been waiting for a call.
+            if result.content.startswith(text[0]) and (result.has_early_output or text not in CALL_OPENERS):
+                return True
             if result.prompt_token_count:
                 break
-    return None
+    return False
 
 
 async def _list_forcing_fields(client: ServerClient, text: str) -> list[JsonObject]:
@@ -74,7 +74,9 @@ async def _list_forcing_fields(client: ServerClient, text: str) -> list[JsonObje
         # Some tokenizers put a space before the first token.
         for token_id in (await fetch_token_ids(client, "a" + text))[-1:]:
             by_token = [{"logit_bias": {str(token_id): MAX_BIAS}}, {"allowed_token_ids": [token_id]}]
-    return [*by_token, {"regex": f"({re.escape(text)})+"}, {}]
+    # SGLang's parsers hold all text that ends in the start of their tag, as `<<<` does.
+    suffix = " a" if text in CALL_OPENERS else ""
+    return [*by_token, {"regex": f"({re.escape(text)}{suffix})+"}, {}]
 
 
 async def _probe_whole_replies(client: ServerClient, traits: EngineTraits) -> EngineTraits:
