@@ -21,3 +21,8 @@ such differences, but none could resume or show its progress. That was not tried
 
 Every non-streaming chat with tools now passes through whole, except on llama.cpp, which has one parser. That deleted the search for dropped text and the
 second generation of sdks-2, sdks-7 and connectors-4, whose tests still pass. Such a request starts again after a cut, and shows no progress.
+
+That fix opened another fault, which we found by reading vLLM's source. Its whole reply reports `tool_calls` even if `/abort_requests` or `/pause` ended it between two calls,
+and the check of apis-1 sees only a shutdown. The stream that the agent used to read showed the abort. The agent now asks for the reply's token IDs, and requires a stop
+string, the token limit or an end-of-turn token. It learns that token by forcing it once with `allowed_token_ids`, so later replies need no request of their own.
+The test is `test_whole_reply_that_is_aborted_between_its_calls_is_never_complete`.

@@ -202,7 +202,7 @@ async def test_whole_reply_without_dropped_text_is_generated_once(group_size, sc
     body = build_body("chat", stream=False, tools=TOOLS)
     async with open_server(is_vllm=True, script=script, group_sizes=[group_size]) as (server, engine):
         check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
-    assert len(server.requests) == 1
+    assert [request["messages"] for request in server.requests].count(MESSAGES) == 1
 
 
 async def test_whole_reply_whose_streamed_call_has_no_arguments_passes_through():

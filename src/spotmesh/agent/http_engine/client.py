@@ -48,6 +48,8 @@ class ServerClient:
         self.url = url
         self.model = model
         self.unsalted_cache: UnsaltedCache | None = None
+        self.end_token_ids: set[int] = set()
+        """Those at which the server has been seen to end an answer."""
         self._metrics_lock = asyncio.Lock()
         self._metrics, self._metrics_requested_at = b"", -math.inf
         headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}

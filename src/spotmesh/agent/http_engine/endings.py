@@ -6,11 +6,12 @@ import re
 import time
 from collections import defaultdict
 
-from spotmesh.agent.answer.deltas import is_json
+from spotmesh.agent.answer.deltas import JsonObject, is_json
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
+from spotmesh.agent.http_engine.probe_requests import QUESTION, try_probe
 
 METRICS_INTERVAL_S = 0.25
 _find_token_counts = re.compile(rb"^vllm:generation_tokens_total(\{.*\}) (\S+)", re.MULTILINE).findall
@@ -27,6 +28,31 @@ class CallArguments:
         return not all(is_json("".join(parts) or "{}") for parts in self._parts_by_index.values())
 
 
+async def confirm_ending(client: ServerClient, choice: JsonObject, token_limit: float) -> bool:
+    """Raise EngineError if the tokens of choice show an abort. Return False if they cannot tell.
+
+    vLLM reports `tool_calls` for any whole reply with a call, also if it was aborted before its next call.
+    """
+    if not (token_ids := choice.get("token_ids")):
+        return False
+    last_id = token_ids[-1]
+    if (
+        choice.get("stop_reason") is not None
+        or len(token_ids) >= token_limit
+        or last_id in client.end_token_ids
+    ):
+        return True
+    # No endpoint names the end-of-turn token, so the server is made to generate this one.
+    forcing_fields = {"allowed_token_ids": [last_id], "return_token_ids": True, "max_tokens": 2}
+    choices = (await try_probe(client, {"messages": [QUESTION], **forcing_fields})).choices
+    generated_ids = [token_id for each in choices for token_id in each.token_ids or ()]
+    if generated_ids == [last_id, last_id]:
+        raise EngineError("the server ended a reply with a tool call before its end-of-turn token")
+    if generated_ids == [last_id]:
+        client.end_token_ids.add(last_id)
+    return last_id in client.end_token_ids
+
+
 async def rule_out_abort(client: ServerClient, generation: Generation, traits: EngineTraits) -> None:
     """Raise EngineError unless the server still generates. Call after an ending that may hide an abort.
 
@@ -37,7 +63,7 @@ async def rule_out_abort(client: ServerClient, generation: Generation, traits: E
     if traits.has_timings:
         return
     generation.expect_silence()
-    fields = {"model": client.model, "messages": [{"role": "user", "content": "Count."}]}
+    fields = {"model": client.model, "messages": [QUESTION]}
     check = asyncio.create_task(client.fetch_prompt_count(CHAT_PATH, fields))
     # On a full server, that request queues until another answer ends.
     watch = asyncio.create_task(_wait_for_generated_tokens(client))

@@ -1,6 +1,7 @@
 """Runs one generation of a chat or a completion against the server."""
 
 import contextlib
+import math
 from collections.abc import Collection
 
 import msgspec
@@ -32,7 +33,7 @@ from spotmesh.agent.answer.verifier import (
 )
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
-from spotmesh.agent.http_engine.endings import rule_out_abort
+from spotmesh.agent.http_engine.endings import confirm_ending, rule_out_abort
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
@@ -57,6 +58,7 @@ class Exchange:
         self._generation = generation
         self._traits = traits
         self._withheld = withheld
+        self._max_model_len = max_model_len
         self._answer = Answer(generation, traits, withheld, max_tokens, max_model_len)
         self._request = self._answer.request
         self._path = CHAT_PATH if self._request.is_chat else COMPLETIONS_PATH
@@ -244,10 +246,22 @@ class Exchange:
             relay.finish_answer()
             return
         generation.expect_silence()
-        body = await self._client.fetch_body(self._path, self._request.fields)
+        fields = self._request.fields
+        adds_token_ids = (
+            self._traits.continues_token_ids and fields.get("tools") and not fields.get("return_token_ids")
+        )
+        body = await self._client.fetch_body(
+            self._path, fields | {"return_token_ids": True} if adds_token_ids else fields
+        )
         reply, counts = await run_step(lambda: relay.parse_whole_reply(body))
-        if any(choice["finish_reason"] == "tool_calls" for choice in reply["choices"]):
+        free_count = (self._max_model_len or math.inf) - counts.prompt_tokens
+        token_limit = min(self._request.get_token_limit() or math.inf, free_count)
+        call_choices = [choice for choice in reply["choices"] if choice["finish_reason"] == "tool_calls"]
+        if not all([await confirm_ending(self._client, choice, token_limit) for choice in call_choices]):
             await rule_out_abort(self._client, generation, self._traits)
+        if adds_token_ids:
+            reply["prompt_token_ids"] = None
+            reply["choices"] = [choice | {"token_ids": None} for choice in reply["choices"]]
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
 
     async def _read_stream(self, fields: JsonObject, relay: StreamRelay | OpaqueRelay) -> None:
