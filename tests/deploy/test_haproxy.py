@@ -37,6 +37,7 @@ def run_haproxy(service, address):
     for name, router in service.entries["router"].items():
         replacement = f"{router['address']} agent-port {router['weight_port']}"
         text = text.replace(f"{name}.example.com:8400 agent-port 8406", replacement)
+    text = re.sub(r"  server .* backup\n", "", text)
     assert "example.com" not in text
     (directory / "haproxy.cfg").write_text(text)
     # -n keeps it below the descriptor limit of any machine.

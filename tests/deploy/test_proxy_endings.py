@@ -43,7 +43,8 @@ process.exit();
 
 def prepare_haproxy(text, directory, address, router_address):
     text = text.replace("bind :443", f"bind {address}").replace("/etc/haproxy", str(directory))
-    text = re.sub(r"  server router-.*\n", "", text) + f"  server router {router_address} no-agent-check\n"
+    text = text.replace("router-1.example.com:8400 agent-port 8406", f"{router_address} no-agent-check")
+    text = re.sub(r"  server .*example.com.*\n", "", text)
     (directory / "haproxy.cfg").write_text(text)
     return ["haproxy", "-n", "100", "-f", str(directory / "haproxy.cfg")]
 
@@ -313,31 +314,6 @@ async def test_nginx_uses_a_restarted_router_when_the_other_stops(tmp_path):
         for router_address in router_addresses:
             async with await asyncio.start_server(greet_client, *split_address(router_address)):
                 assert [await read_greeting() for _ in range(4)] == [b"hello"] * 4
-
-
-@pytest.mark.external
-@pytest.mark.skipif(not NGINX_STREAM_MODULE.exists(), reason="requires nginx with its stream module")
-@pytest.mark.xfail(reason="callers-6: a TCP proxy reads no /readyz", raises=AssertionError, strict=True)
-async def test_nginx_avoids_a_router_without_replicas(tmp_path):
-    async def fetch_status():
-        async with aiohttp.request("GET", f"http://{address}/readyz") as response:
-            return response.status
-
-    async def answer_as_ready(reader, writer):
-        await reader.readuntil(b"\r\n\r\n")
-        writer.write(b"HTTP/1.0 200 OK\r\n\r\n")
-        writer.close()
-
-    address, ready_address = reserve_address(), reserve_address()
-    ready_router = await asyncio.start_server(answer_as_ready, *split_address(ready_address))
-    async with ready_router, start_data_plane(tmp_path) as plane:
-        plane.replicas[0].kill()
-        await wait_until(lambda: not plane.worker.dispatcher.links)
-        command = bind_command_to_parent(prepare_nginx(tmp_path, address, plane.address, ready_address))
-        with subprocess.Popen(command) as process, contextlib.ExitStack() as stack:
-            stack.callback(process.terminate)
-            await wait_until((tmp_path / "nginx.pid").exists)
-            assert [await fetch_status() for _ in range(4)] == [200] * 4
 
 
 def test_haproxy_notices_a_restarted_router_before_the_next_one_can_be_stopped():

@@ -123,7 +123,7 @@ class _ShardClient:
         self.witnessed_checkpoint = Checkpoint()
         self.is_awaiting_agents = False
         self.on_commit: Callable[[Checkpoint], None] = lambda _: None
-        self.is_available = False
+        self.is_available = self.is_responsive = False
         self.is_cold = True
         self.is_layout_confirmed = False
         """A server with this worker's layout has found that layout in its store."""
@@ -298,7 +298,8 @@ class _ShardClient:
         )
         active_links = [link for link in links if link.state is ServerState.ACTIVE]
         forwarding_links = [link for link in standby_links if link.is_forwarding]
-        if active_links or forwarding_links:
+        self.is_responsive = bool(active_links or forwarding_links)
+        if self.is_responsive:
             self.is_available, self.is_cold = True, False
             self._last_active_tick = self._tick_count
         if active_links:
@@ -422,6 +423,10 @@ class LedgerClient:
         return shard.is_available and (
             shard.is_in_use or all(other.is_layout_confirmed for other in self._shards)
         )
+
+    def is_responsive(self, key: RequestKey | None = None) -> bool:
+        """Whether a server commits for the shard of key, or for every shard. False during a failover."""
+        return all(shard.is_responsive for shard in ([self._get_shard(key)] if key else self._shards))
 
     @property
     def has_pending_revocations(self) -> bool:

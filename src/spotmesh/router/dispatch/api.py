@@ -156,7 +156,7 @@ class Api:
             elif request.method == b"OPTIONS":
                 connection.respond(200, b"", format_options_headers(routes.get_allowed_methods(request.path)))
             else:
-                connection.respond(200, self._get_resource(request.path), _format_id_header(request))
+                connection.respond(200, self._get_resource(request), _format_id_header(request))
         except ApiError as raised:
             self._reject_request(connection, request, raised)
 
@@ -177,7 +177,7 @@ class Api:
             demand_token_count = completion.prompt_token_count
             completion.body_hash = self._count_attempt(request, key)
         tenant = Tenant(completion.api_key_id, completion.user)
-        has_ledger = key is None or dispatcher.ledger.is_available_for(key)
+        has_ledger = key is None or dispatcher.can_commit(key)
         link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
         if isinstance(link, ApiError):
             self._counters.totals["prompt_tokens"] += demand_token_count
@@ -241,7 +241,8 @@ class Api:
         headers = _format_id_header(request)
         if error.status == 405:
             headers += b"Allow: %b\r\n" % b", ".join(routes.get_allowed_methods(request.path))
-        if error is errors.NO_REPLICAS:
+        is_cut_off = error is errors.LEDGER_UNAVAILABLE and self._dispatcher.is_isolated_from_ledger
+        if error is errors.NO_REPLICAS or is_cut_off:
             # A TCP proxy reads no /readyz, and can give the retry to another router only on a new connection.
             connection.request_reconnect()
         is_retryable = error is not errors.ROUTER_OVERLOADED or self._admission.should_allow_retries()
@@ -257,9 +258,12 @@ class Api:
             counters.sampled_ids.append(int.from_bytes(digest[:8], "little"))
         return None
 
-    def _get_resource(self, path: bytes) -> bytes:
-        if path in routes.PROBE_PATHS:
-            if path == b"/readyz" and (reason := self.get_unready_reason()):
+    def _get_resource(self, request: HttpRequest) -> bytes:
+        if (path := request.path) in routes.PROBE_PATHS:
+            reason = self.get_unready_reason()
+            if request.target.endswith(b"?ledger") and not self._dispatcher.ledger.is_responsive():
+                reason = reason or "no ledger server serves this router"
+            if path == b"/readyz" and reason:
                 raise ApiError(503, "not_ready", f"Not ready: {reason}.")
             return b'{"status":"ok"}'
         model = {"id": self._model, "object": "model", "created": self._started_at, "owned_by": "spotmesh"}

@@ -10,6 +10,7 @@ from spotmesh.ledger.client import LedgerClient
 from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.frames import Cut, SetFlushInterval
 from spotmesh.protocol.ledger import RequestKey
+from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.dispatch.reconnection import Reconnector
@@ -18,7 +19,7 @@ from spotmesh.router.replicas import health
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.scheduling.batch_queue import BatchQueue
 from spotmesh.router.scheduling.send_queue import SendQueue
-from spotmesh.router.streams.stream import Stream
+from spotmesh.router.streams.stream import State, Stream
 from spotmesh.router.telemetry.counters import Counters
 
 AGENT_LINK_TIMEOUT_S = ReplicaLink.heartbeat_interval_s * (ReplicaLink.max_silent_intervals + 1)
@@ -51,6 +52,8 @@ class Dispatcher:
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
         self.flush_interval_s = 0.0
+        self.is_isolated_from_ledger = False
+        """The ledger's silence is this router's own fault, so a wait for a failover would be in vain."""
         self.on_pause: Callable[[], object] = lambda: None
         """Called when this process continues after a pause that has cost it its links."""
         self.on_wake_up: Callable[[], object] = lambda: None
@@ -87,6 +90,17 @@ class Dispatcher:
         self.resumer.discard_stream(stream)
         self.reconnector.discard_stream(stream)
         self.balancer.handle_end(stream)
+
+    def can_commit(self, key: RequestKey) -> bool:
+        is_cut_off = self.is_isolated_from_ledger and not self.ledger.is_responsive(key)
+        return self.ledger.is_available_for(key) and not is_cut_off
+
+    def end_streams_without_replica(self) -> None:
+        """Call while no replica is reachable, and other routers would serve the clients."""
+        for stream in [each for each in self.streams if each.state is not State.COMMITTING]:
+            with stream.isolate_errors():
+                if not stream.release_client():
+                    stream.fail(errors.NO_REPLICAS)
 
     def count_generating_streams(self) -> int:
         return sum([len(link.streams) for link in self.links]) + self.resumer.queued_count
@@ -148,6 +162,8 @@ class Dispatcher:
         is_moving_streams = not self._batches.is_idle
         self.resumer.run_tick(interval_s, len(self.streams))
         self.reconnector.run_tick(now, interval_s)
+        if self.reconnector.streams and not self.ledger.is_responsive():
+            self._release_uncommittable_streams()
         if not is_moving_streams:
             self._send_overdue_heads(now + interval_s - 2 * KEEP_ALIVE_INTERVAL_S)
         if now >= self._keep_alive_at:
@@ -157,6 +173,19 @@ class Dispatcher:
     def _handle_ledger_outage(self) -> None:
         for stream in list(self.streams):
             stream.handle_ledger_outage()
+
+    def _release_uncommittable_streams(self) -> None:
+        """Let resumable clients commit at another router, before the commit times out here.
+
+        A client that still receives tokens stays, since the ledger may return before the answer ends.
+        """
+        for stream in list(self.reconnector.streams):
+            is_waiting = stream.state is State.COMMITTING or (
+                self.is_isolated_from_ledger and not stream.request.is_streaming
+            )
+            if is_waiting and (key := stream.key) is not None and not self.can_commit(key):
+                with stream.isolate_errors():
+                    stream.release_client()
 
     def _send_overdue_heads(self, admitted_before: float) -> None:
         while (

@@ -86,7 +86,7 @@ class ResumeApi:
             reconnector.abandon_answer(reconnect)
             connection.respond(200, b"{}")
             return None
-        if key is not None and not dispatcher.ledger.is_available_for(key):
+        if key is not None and not dispatcher.can_commit(key):
             return errors.LEDGER_UNAVAILABLE
         request.body, request.scanner = reconnect.body, None
         completion = self._parse_body(request)

@@ -77,7 +77,7 @@ class Listener:
         listening_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
         disable_pacing(listening_socket)
         listening_socket.listen(ACCEPT_QUEUE_LENGTH)
-        self._is_closed = False
+        self._is_closed = self._is_suspended = False
         self._is_accepting = False
         poller.add_source(self._own.handoff_reader.fileno(), partial(self._serve_handoffs, self._own))
         self.run_tick(0.0, 1.0)
@@ -86,7 +86,7 @@ class Listener:
         """Publish this worker's state, and serve the connections that wait for stopped siblings."""
         if self._is_closed:
             return
-        if not self._is_accepting:
+        if not (self._is_accepting or self._is_suspended):
             self._is_accepting = True
             serve_accepts = partial(self._serve_accepts, self._own)
             self._poller.add_source(self._own.listening_socket.fileno(), serve_accepts)
@@ -94,6 +94,17 @@ class Listener:
         self.handoff_target = self._group.choose_handoff_target(load)
         # A sibling may only be slow. Without a slice, this tick would be so late that it does the same.
         self._poller.read_source(self._serve_stopped_siblings)
+
+    def set_suspended(self, is_suspended: bool) -> None:
+        """While suspended, the kernel refuses connections. The port stays bound, so listen() cannot fail."""
+        if is_suspended == self._is_suspended:
+            return
+        self._is_suspended, self._is_accepting = is_suspended, False
+        if is_suspended:
+            self._poller.remove_source(self._own.listening_socket.fileno())
+            self._own.stop_listening()
+        else:
+            self._own.listening_socket.listen(ACCEPT_QUEUE_LENGTH)
 
     def close(self) -> None:
         """Serve the connections that already wait, since they would be reset."""

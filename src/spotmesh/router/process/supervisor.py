@@ -22,6 +22,7 @@ from spotmesh.protocol.status import RouterStatus
 from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.auth.key_reloader import KeyGrants
 from spotmesh.router.directory import Directory
+from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMonitor
 from spotmesh.router.process.siblings import claim_address
 from spotmesh.router.process.worker_pool import WorkerPool
 from spotmesh.router.telemetry.counters import Counters
@@ -38,6 +39,7 @@ from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
 SUCCESSOR_POLL_INTERVAL_S = 0.2
+DEPENDENCY_INTERVAL_S = 0.2
 DRAIN_ANNOUNCEMENT_S = 1.0
 """Two of HAProxy's agent-checks. Closing a listener resets the connections that are not accepted yet, so the
 workers listen for this long after weight_port has begun to answer "drain"."""
@@ -73,6 +75,7 @@ class Supervisor:
         )
         self._store = open_store(config.control_store, config.security)
         self._directory = Directory(self._store, self._pool.broadcast)
+        self._monitor = IsolationMonitor(config, name, time.monotonic, self._pool.broadcast)
         self._controller_links: set[Link[None]] = set()
         self._all_counters = Counters()
         self._recent_counters = Counters()
@@ -94,6 +97,8 @@ class Supervisor:
             background = [tasks.create_task(self._directory.follow_store())]
             background.append(tasks.create_task(self._follow_peers()))
             background.append(tasks.create_task(self._report_demand()))
+            background.append(tasks.create_task(self._monitor.run()))
+            background.append(tasks.create_task(self._track_dependencies()))
             background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
             for controller in self._config.controllers.values():
                 link = maintain_link(
@@ -120,6 +125,16 @@ class Supervisor:
         addresses += [router.admin_address for router in self._config.routers.values()]
         await self._directory.follow_peers(addresses, self._config.security)
 
+    async def _track_dependencies(self) -> None:
+        while True:
+            summary = self._summarize()
+            served = set() if self._draining.is_set() else summary.list_served_dependencies()
+            self._monitor.update_dependencies(served, summary.list_lacking_dependencies())
+            await asyncio.sleep(DEPENDENCY_INTERVAL_S)
+
+    async def _get_uptimes(self, _: web.Request) -> web.Response:
+        return web.json_response(self._monitor.get_uptimes_s())
+
     async def _list_replicas(self, _: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(list(self._directory.entries.values())))
 
@@ -135,6 +150,7 @@ class Supervisor:
                     routes=[
                         web.get("/status", self._get_status),
                         web.get(REPLICAS_PATH, self._list_replicas),
+                        web.get(UPTIMES_PATH, self._get_uptimes),
                     ],
                     reuse_port=True,
                     client_port_tls=self._router.tls,
@@ -213,6 +229,7 @@ class Supervisor:
     def _get_initial_messages(self) -> Iterator[SupervisorMessage]:
         """A worker listens only after the directory has arrived, and so has all keys by then."""
         yield from self._key_grants.build_snapshot()
+        yield self._monitor.isolation
         if self._directory.is_loaded:
             yield self._directory.build_snapshot()
 
@@ -296,6 +313,10 @@ class Supervisor:
             "ledger_available": (
                 "1 while requests with an ID can complete.",
                 not self._summarize().ledger_error,
+            ),
+            "isolated": (
+                "1 while this router alone lacks replicas or the ledger, and sends clients elsewhere.",
+                bool(self._monitor.isolation.dependencies),
             ),
             "store_connected": ("1 while the slot records are current.", self._directory.is_current),
         }

@@ -26,7 +26,7 @@ from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.replicas import health
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S, PollPacer
 from spotmesh.router.streams.cursor import CursorCodec
-from spotmesh.router.telemetry.messages import ApiKeys, SupervisorMessage, WorkerReport
+from spotmesh.router.telemetry.messages import ApiKeys, Isolation, SupervisorMessage, WorkerReport
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
@@ -54,10 +54,13 @@ class _SupervisorLink(Link[SupervisorMessage]):
         self._api = api
         self._subset = subset
         self.has_directory = False
+        self.isolation = Isolation()
 
     def handle_message(self, message: SupervisorMessage) -> None:
         if isinstance(message, ApiKeys):
             self._api.set_keys(message)
+        elif isinstance(message, Isolation):
+            self.isolation = message
         else:
             self.has_directory = True
             self._subset.apply_update(message)
@@ -158,6 +161,7 @@ class Worker:
             loop_lag_s = await self._wait_for_tick()
             now = time.monotonic()
             self.dispatcher.run_tick(TICK_INTERVAL_S, loop_lag_s=loop_lag_s)
+            self._apply_isolation()
             self._adapt_to_load()
             self._backups.run_tick()
             if tick_count % TICKS_PER_REPORT == 0:
@@ -174,6 +178,18 @@ class Worker:
     def _handle_pause(self, listener: Listener) -> None:
         """The links are about to be closed, so siblings should take the requests until new ones are open."""
         listener.run_tick(math.inf, 0.0)
+
+    def _apply_isolation(self) -> None:
+        """This worker's own links are more recent than the supervisor's decision, so they overrule it."""
+        dispatcher, dependencies = self.dispatcher, self._supervisor.isolation.dependencies
+        dispatcher.is_isolated_from_ledger = "ledger" in dependencies
+        is_withdrawn = "replicas" in dependencies and not dispatcher.balancer.links
+        if self._listener is not None:
+            self._listener.set_suspended(is_withdrawn)
+        if is_withdrawn:
+            dispatcher.end_streams_without_replica()
+            for connection in [each for each in self._api.connections if each.get_idle_s()]:
+                connection.close()
 
     def _adapt_to_load(self) -> None:
         admission, listener = self._admission, self._listener
@@ -216,6 +232,7 @@ class Worker:
                 flush_interval_s=dispatcher.flush_interval_s,
                 cpu_s=time.process_time(),
                 is_listening=self._listener is not None,
+                is_ledger_responsive=dispatcher.ledger.is_responsive(),
             )
         )
         dispatcher.counters.clear()

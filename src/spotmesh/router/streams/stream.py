@@ -124,6 +124,10 @@ class Stream(Assignment):
         connection.on_stalled = self._handle_stalled_reader
 
     @property
+    def key(self) -> RequestKey | None:
+        return self._attempt.key if self._attempt else None
+
+    @property
     def has_first_token(self) -> bool:
         return self._ttft_s is not None
 

@@ -1,9 +1,13 @@
 """Messages between a router's supervisor and its workers."""
 
+from typing import Literal
+
 import msgspec
 
 from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.telemetry.counters import Counters
+
+Dependency = Literal["replicas", "ledger"]
 
 
 class ApiKeys(msgspec.Struct, tag=True):
@@ -14,6 +18,11 @@ class ApiKeys(msgspec.Struct, tag=True):
     removed_keys: frozenset[bytes] = frozenset()
     group_ids: dict[bytes, int] = {}
     """Of the keys that are in a cache group."""
+
+
+class Isolation(msgspec.Struct, tag=True):
+    dependencies: frozenset[Dependency] = frozenset()
+    """Those that every worker lacks through a fault of this router, rather than of the whole service."""
 
 
 class WorkerReport(msgspec.Struct):
@@ -37,6 +46,8 @@ class WorkerReport(msgspec.Struct):
     flush_interval_s: float
     cpu_s: float
     is_listening: bool
+    """True from the worker's start to its drain, also while isolation suspends its listener."""
+    is_ledger_responsive: bool
 
 
-SupervisorMessage = ApiKeys | DirectoryUpdate
+SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation

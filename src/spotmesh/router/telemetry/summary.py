@@ -3,7 +3,12 @@
 from collections.abc import Collection
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.control import ID_SAMPLE_PERIOD, MAX_UNSAMPLED_BODY_EVENTS, DemandReport
+from spotmesh.protocol.control import (
+    ID_SAMPLE_PERIOD,
+    MAX_UNSAMPLED_BODY_EVENTS,
+    NO_REPLICA_REASON,
+    DemandReport,
+)
 from spotmesh.protocol.status import TrafficStatus
 from spotmesh.protocol.traffic import (
     MAX_HEALTHY_ERROR_SHARE,
@@ -13,7 +18,7 @@ from spotmesh.protocol.traffic import (
 )
 from spotmesh.router.errors import CLIENT_CAUSES
 from spotmesh.router.telemetry.counters import Counters
-from spotmesh.router.telemetry.messages import WorkerReport
+from spotmesh.router.telemetry.messages import Dependency, WorkerReport
 
 STARTING_REASON = "workers are starting"
 DRAINING_REASON = "the router is draining"
@@ -40,6 +45,23 @@ class RouterSummary:
         """Return None if any worker can serve."""
         reasons = [report.unready_reason for report in self._reports] or [STARTING_REASON]
         return reasons[0] if all(reasons) else None
+
+    def list_served_dependencies(self) -> set[Dependency]:
+        """Return those with which some worker serves clients."""
+        reports = [report for report in self._reports if not report.unready_reason]
+        if any(report.is_ledger_responsive for report in reports):
+            return {"replicas", "ledger"}
+        return {"replicas"} if reports else set()
+
+    def list_lacking_dependencies(self) -> set[Dependency]:
+        """Return those that every listening worker lacks."""
+        reports = [report for report in self._reports if report.is_listening]
+        lacking: set[Dependency] = set()
+        if reports and all(report.unready_reason == NO_REPLICA_REASON for report in reports):
+            lacking.add("replicas")
+        if reports and not any(report.is_ledger_responsive for report in reports):
+            lacking.add("ledger")
+        return lacking
 
     def get_degraded_reasons(self, traffic: TrafficStatus) -> list[str]:
         config, name, reasons = self._config, self._name, []
