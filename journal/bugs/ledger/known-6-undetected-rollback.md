@@ -1,4 +1,4 @@
-# known-6: a rollback without a witness goes undetected (partly open)
+# known-6: a rollback without a witness went undetected
 
 **Found by.** The project's own journal and documents. An independent model tester added the lead below.
 
@@ -48,3 +48,6 @@ The tests are in `tests/ledger/test_restore.py`.
 
 A later tester's lead: a writer that had been paused could replace its successor's record by an older one. The write now
 compares the record first, which costs one read per second and shard.
+
+**After 0.3.0.** "No check can tell them apart" was true, but led to the wrong conclusion: the ledger need not tell them apart to protect UUIDv7 IDs.
+[Cold starts](../../decisions/cold-start.md) has the fix, and the remainder. Both expected failures are gone.

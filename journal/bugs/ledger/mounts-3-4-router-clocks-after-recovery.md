@@ -1,4 +1,4 @@
-# mounts-3, mounts-4: routers' clocks after a recovery (partly open)
+# mounts-3, mounts-4: routers' clocks after a recovery
 
 **Found by.** An independent model tester.
 
@@ -37,3 +37,6 @@ unavailable, the command warns and continues, because it is also the remedy for 
 **What no fix can cover.** If the record is lost too and every clock stays slow, the stores and clocks are exactly those of a correct recovery at
 the earlier time, after which the same ID would be new and must be served. `test_lost_id_stays_refused_while_every_clock_stays_slow`
 is expected to fail.
+
+**After 0.3.0.** That argument holds only for the clocks inside the service. A recovery now waits for [the time by a cloud's API](../../decisions/cold-start.md).
+Both expected failures pass once their logs are given that time, and `test_cloud_dates_the_watermark_of_a_service_whose_clocks_are_all_slow` covers the whole path.
