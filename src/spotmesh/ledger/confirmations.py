@@ -9,6 +9,8 @@ consecutive records of a batch, and has a bit set for each of them that is still
 row has named counts as confirmed. Release 0.3.0 writes no bitmap rows, and reads them as unrelated IDs.
 """
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -35,6 +37,18 @@ def _get_bits(offsets: NDArray[np.int64]) -> NDArray[np.uint64]:
     return np.uint64(1) << (offsets % CHUNK_RECORDS).astype(np.uint64)
 
 
+def _find_members(values: NDArray[Any], sorted_values: NDArray[Any]) -> NDArray[np.bool_]:
+    """Like np.isin(), which costs a sixth of the server's CPU time because it deduplicates both arrays."""
+    if not len(sorted_values):
+        return np.zeros(len(values), np.bool_)
+    return np.asarray(sorted_values.take(sorted_values.searchsorted(values), mode="clip") == values)
+
+
+def _list_chunks(sorted_offsets: NDArray[np.int64]) -> NDArray[np.int64]:
+    chunks = sorted_offsets // CHUNK_RECORDS
+    return chunks[np.diff(chunks, prepend=-1) > 0]
+
+
 class UnconfirmedCommits:
     """A record's *offset* is its batch's position times MAX_BATCH_RECORDS, plus its row."""
 
@@ -42,25 +56,30 @@ class UnconfirmedCommits:
         self._offsets: NDArray[np.int64] = np.empty(0, np.int64)
         """In ascending order."""
         self._tokens = NO_TOKENS
+        self._sorted_tokens: Tokens | None = None
 
     def __len__(self) -> int:
         return len(self._tokens)
 
     def contains(self, tokens: Tokens, first_position: int = 0) -> NDArray[np.bool_]:
         """Return for each token whether it has an unconfirmed record at first_position or later."""
-        return np.isin(tokens, self._tokens[self._offsets.searchsorted(first_position * MAX_BATCH_RECORDS) :])
+        if start := self._offsets.searchsorted(first_position * MAX_BATCH_RECORDS):
+            return _find_members(tokens, np.sort(self._tokens[start:]))
+        if self._sorted_tokens is None:
+            self._sorted_tokens = np.sort(self._tokens)
+        return _find_members(tokens, self._sorted_tokens)
 
     def build_bitmap_rows(
         self, position: int, new_rows: NDArray[np.int64], settled_tokens: Tokens
     ) -> Records:
-        """Return the rows that add new_rows of the batch at position, and remove settled_tokens."""
-        is_settled = np.isin(self._tokens, settled_tokens)
+        """Return rows that add the ascending new_rows of the batch at position, and remove settled_tokens."""
+        is_settled = _find_members(self._tokens, np.sort(settled_tokens))
         new_offsets = position * MAX_BATCH_RECORDS + new_rows
         # The limit bounds the transaction's size. Tokens beyond it stay unconfirmed until the next batch.
-        settled_chunks = np.unique(self._offsets[is_settled] // CHUNK_RECORDS)[:MAX_BATCH_RECORDS]
-        chunks = np.concatenate([settled_chunks, np.unique(new_offsets // CHUNK_RECORDS)])
+        settled_chunks = _list_chunks(self._offsets[is_settled])[:MAX_BATCH_RECORDS]
+        chunks = np.concatenate([settled_chunks, _list_chunks(new_offsets)])
         offsets = np.concatenate([self._offsets[~is_settled], new_offsets])
-        offsets = offsets[np.isin(offsets // CHUNK_RECORDS, chunks)]
+        offsets = offsets[_find_members(offsets // CHUNK_RECORDS, chunks)]
         bitmaps = np.zeros(len(chunks), np.uint64)
         np.bitwise_or.at(bitmaps, chunks.searchsorted(offsets // CHUNK_RECORDS), _get_bits(offsets))
         rows = np.empty((len(chunks), TOKEN + 1), np.uint64)
@@ -82,7 +101,9 @@ class UnconfirmedCommits:
         )
         self._offsets = np.concatenate([self._offsets[:start], offsets[is_unconfirmed]])
         self._tokens = np.concatenate([self._tokens[:start], tokens[is_unconfirmed]])
+        self._sorted_tokens = None
 
     def drop_before(self, position: int) -> None:
-        start = self._offsets.searchsorted(position * MAX_BATCH_RECORDS)
-        self._offsets, self._tokens = self._offsets[start:], self._tokens[start:]
+        if start := self._offsets.searchsorted(position * MAX_BATCH_RECORDS):
+            self._offsets, self._tokens = self._offsets[start:], self._tokens[start:]
+            self._sorted_tokens = None

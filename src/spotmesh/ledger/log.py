@@ -249,11 +249,13 @@ class RequestLog:
 
     def _judge_duplicates(self, tokens: Tokens, confirmations: PendingConfirmations) -> NDArray[np.uint8]:
         """Return the verdict for a duplicate of each committed attempt in tokens."""
-        verdicts = np.full(len(tokens), Verdict.UNCONFIRMED, np.uint8)
-        recent_position = self.batches.find_position_after(self.get_log_time_ms() - CONFIRMATION_TIMEOUT_MS)
-        verdicts[self.unconfirmed.contains(tokens, recent_position)] = Verdict.PENDING
-        is_confirmed = ~self.unconfirmed.contains(tokens) | np.isin(tokens, join_tokens(confirmations))
-        verdicts[is_confirmed] = Verdict.COMPLETED
+        verdicts = np.full(len(tokens), Verdict.COMPLETED, np.uint8)
+        if len(rows := np.flatnonzero(self.unconfirmed.contains(tokens))):
+            open_tokens = set(tokens[rows].tolist()).difference(*confirmations)
+            rows = rows[[token in open_tokens for token in tokens[rows].tolist()]]
+            position = self.batches.find_position_after(self.get_log_time_ms() - CONFIRMATION_TIMEOUT_MS)
+            is_recent = self.unconfirmed.contains(tokens[rows], position)
+            verdicts[rows] = np.where(is_recent, Verdict.PENDING, Verdict.UNCONFIRMED)
         return verdicts
 
     def _find_revoked(
