@@ -28,8 +28,6 @@ A duplicate of a commit under 2 s old waits at the server. Otherwise the loser o
 The tester's script, unchanged, one run: 0 IDs were refused as completed. 261 retries completed, and 5 got `request_unconfirmed` while the partition lasted.
 With real processes, a ledger went from 0.3.0 to this version, back and forward again, under routers of both. All 50 IDs completed once, and their replays got `request_completed`.
 
-BENCHMARK
-
 ## What it costs
 
 - If a router or all ledgers and routers die within about 100 ms of a marker, that ID stays `request_unconfirmed` although it completed. That is the truth as far as anything knows.

@@ -31,7 +31,7 @@ The tester's script, with 18 hosts, round trips of 90 to 200 ms, 45 requests/s a
 | 0.3.0, by the tester | 1,195 of 7,561 | 916 |
 | Forwarding, stores on the shared disk | 246 of 7,608 | 0 |
 | Forwarding, stores on tmpfs | 0 of 7,602 | 0 |
-LINKROW
+
 In the first run of forwarding, nothing failed until 16 s after the cut. Then the ledger's store answered no server for 10 s, and requests failed in all three geographies.
 The supervisors changed nothing, and other work was loading the disk, so I inferred a disk stall. That was not proven.
 
