@@ -33,7 +33,8 @@ SLOW_REPLICA = {
     "first_token_s": 60,
     "prefill_tokens_per_s": 200,
 }
-"""Low enough that the router never moves a stream of a 3B model on a few busy cores by itself."""
+LONG_TIMEOUTS = {"stall_timeout_s": 600, "opaque_timeout_s": 1800}
+"""With both, the router never moves a stream of a 3B model on a few busy cores by itself."""
 
 
 class CuttingProxy:
@@ -207,7 +208,13 @@ async def run_sweep(options):
     with contextlib.ExitStack() as stack:
         engine = {"url": f"http://127.0.0.1:{runner.addresses[0][1]}"}
         service = Service(
-            directory, stack, engine=engine, replica=SLOW_REPLICA, ttft_target_s=600, max_replicas=2
+            directory,
+            stack,
+            engine=engine,
+            replica=SLOW_REPLICA,
+            limits=LONG_TIMEOUTS,
+            ttft_target_s=600,
+            max_replicas=2,
         )
         await asyncio.to_thread(service.wait_until_healthy)
         base_url = f"http://127.0.0.1:{PORT}/v1"
