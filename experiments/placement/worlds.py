@@ -36,13 +36,23 @@ def generate_scenario(base_file, split, seed, work_directory):
     variation = 0.0 if split == "tuning" and seed % 2 else 0.2
     regions = {}
     for name, region in scenario.regions.items():
-        offset_s = generator.uniform(0, 1e8)
+        shift_s = generator.uniform(0, 1e8)
+
+        def vary_pool(pool, base_offset_s, shift_s=shift_s):
+            """Types keep their offset from the default type, and so their correlation with it."""
+            return replace(
+                pool,
+                spot_capacity=round(pool.spot_capacity * (1 + variation * generator.uniform(-1, 1))),
+                trace=write_trace_part(pool.trace, split, work_directory),
+                trace_offset_s=shift_s + abs(pool.trace_offset_s - base_offset_s),
+            )
+
         zones = {
             zone_name: replace(
-                zone,
-                spot_capacity=round(zone.spot_capacity * (1 + variation * generator.uniform(-1, 1))),
-                trace=write_trace_part(zone.trace, split, work_directory),
-                trace_offset_s=offset_s,
+                vary_pool(zone, zone.trace_offset_s),
+                machine_types={
+                    key: vary_pool(pool, zone.trace_offset_s) for key, pool in zone.machine_types.items()
+                },
             )
             for zone_name, zone in region.zones.items()
         }
