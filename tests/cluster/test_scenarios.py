@@ -48,6 +48,12 @@ def test_mixed_machine_types_serve_through_a_wave_and_a_scheduled_step(tmp_path)
     assert sum(bool(event["reservation_id"]) for event in launches) == 2
 
 
+def test_overflow_serves_what_the_fleet_lacks_after_a_cloud_is_lost(tmp_path):
+    report = run_short_scenario("overflow", tmp_path, "sqlite")
+    assert report["capacity_shortfall_per_million"] > 0
+    assert 0 < report["overflow_bill"] < report["bill"]
+
+
 def test_controller_faults_leak_no_machine(tmp_path):
     run_short_scenario("controller-faults", tmp_path)
     assert len(read_json_lines(tmp_path / "faults.jsonl")) == 6

@@ -64,7 +64,7 @@ def test_rotated_key_takes_effect_in_a_running_router(deployment):
     assert get_status(deployment.api_key) == 200
 
 
-@pytest.mark.parametrize("role", ["router", "controller", "ledger", "store", "host"])
+@pytest.mark.parametrize("role", ["router", "controller", "ledger", "store", "host", "overflow"])
 def test_systemd_accepts_the_unit(role, tmp_path):
     unit = (REPOSITORY_DIRECTORY / f"deploy/systemd/spotmesh-{role}@.service").read_text()
     path = tmp_path / f"spotmesh-{role}@.service"

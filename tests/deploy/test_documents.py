@@ -21,6 +21,8 @@ HEADING_BY_SECTION = {
     "RegionalTypeConfig": "regions.NAME.machine_types.NAME",
     "ReservationConfig": "regions.NAME.reservations[]",
     "ScheduleConfig": "schedules.NAME",
+    "OverflowConfig": "overflow",
+    "OverflowAgentConfig": "overflow.agents.NAME",
     "PolicyConfig": "policy",
     "RouterConfig": "routers.NAME",
     "CertificateConfig": "routers.NAME.tls",

@@ -17,7 +17,7 @@ from rich.table import Column, Table
 from spotmesh.cli.supply_table import build_supply_table
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import FleetConfig, ServiceConfig
-from spotmesh.policy.base import Plan, Snapshot
+from spotmesh.policy.base import Overflow, Plan, Snapshot
 from spotmesh.policy.billing import compute_on_demand_cost, summarize_supplies
 from spotmesh.policy.factory import create_policy
 from spotmesh.policy.topology import get_configured_price, list_offerings
@@ -98,11 +98,12 @@ def find_warnings(config: FleetConfig, plan: Plan, capacity: float, hourly_cost:
     return warnings
 
 
-def print_priced_plan(config: FleetConfig, stream_count: int | None) -> None:
+def print_priced_plan(config: ServiceConfig, stream_count: int | None) -> None:
     """Print what the policy would launch into an empty fleet if every market had capacity."""
     if stream_count is not None:
         config = msgspec.structs.replace(config, initial_replicas=stream_count / config.replica.rated_streams)
-    snapshot = Snapshot(time.time(), [], None, [], frozenset(), config.max_replicas)
+    overflow = Overflow(config.overflow.max_streams, config.overflow.price_ratio) if config.overflow else None
+    snapshot = Snapshot(time.time(), [], None, [], frozenset(), config.max_replicas, overflow=overflow)
     plan = create_policy(config, seed=0).plan(snapshot)
     offerings = [launch.offering for launch in plan.launches for _ in range(launch.count)]
     get_price = partial(get_configured_price, config)
@@ -136,6 +137,8 @@ def print_priced_plan(config: FleetConfig, stream_count: int | None) -> None:
     console.print(
         f"Upper bound: {config.max_replicas:,} on-demand replicas (max_replicas), {max_cost:,.2f} per hour."
     )
+    if overflow:
+        console.print(f"Overflow: up to {overflow.stream_count:,} streams, billed by use, replace headroom.")
     for name, schedule in config.schedules.items():
         start = schedule.find_start_after(snapshot.now)
         start_text = (

@@ -96,9 +96,20 @@ def run_agent(config_file: ConfigOption, region: RegionOption = None) -> None:
     run_process(partial(serve_replica, config, select_name(region, config.regions, "region", "--region")))
 
 
+def run_overflow_agent(config_file: ConfigOption, name: NameOption = None) -> None:
+    """Run an overflow agent, which passes the requests that the fleet lacks room for to a hosted endpoint."""
+    from spotmesh.agent.overflow.service import serve_overflow_agent
+    from spotmesh.runtime.process import run_process
+
+    config = read_config(config_file)
+    names = config.overflow.agents if config.overflow else {}
+    run_process(partial(serve_overflow_agent, config, select_name(name, names, "overflow agent")))
+
+
 def register_commands(app: typer.Typer) -> None:
     app.command("controller")(run_controller)
     app.command("router")(run_router)
     app.command("ledger")(run_ledger)
     app.command("store")(run_store)
     app.command("agent")(run_agent)
+    app.command("overflow")(run_overflow_agent)

@@ -12,5 +12,6 @@ def build_supply_table(supplies: Sequence[SupplyStatus]) -> Table:
     table = Table("source", "machine type", *numeric_columns, box=None, pad_edge=False)
     for item in supplies:
         numbers = f"{item.machine_count:,}", f"{item.ready_capacity:,.1f}", f"{item.hourly_cost:,.2f}"
-        table.add_row(item.source, item.machine_type or "(default)", *numbers)
+        machine_type = "" if item.source == "overflow" else item.machine_type or "(default)"
+        table.add_row(item.source, machine_type, *numbers)
     return table

@@ -17,6 +17,7 @@ from spotmesh.config.controller import ControllerConfig
 from spotmesh.config.engine import EngineConfig
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.machines import MachineTypeConfig, RegionConfig, ReplicaConfig
+from spotmesh.config.overflow import OverflowConfig
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.router import LimitsConfig, RouterConfig
 from spotmesh.config.schedule import ScheduleConfig
@@ -93,6 +94,7 @@ class ServiceConfig(FleetConfig, frozen=True, kw_only=True):
     routers: dict[Name, RouterConfig]
     limits: LimitsConfig = LimitsConfig()
     engine: EngineConfig = EngineConfig()
+    overflow: OverflowConfig | None = None
     agent_admin_port: PositiveInt | None = None
     """If set, every agent serves metrics and probes on this port of its machine."""
 

@@ -87,6 +87,11 @@ def validate_service(config: ServiceConfig) -> None:
     for path, section in required_sections.items():
         if not section:
             raise ConfigError(f"{path} is empty")
+    for name, agent in config.overflow.agents.items() if config.overflow else ():
+        if agent.region not in config.regions:
+            raise ConfigError(
+                f"overflow.agents.{name}.region is {agent.region!r}; expected one of {sorted(config.regions)}"
+            )
     for name, machine_type in config.machine_types.items():
         if machine_type.engine_arguments and not config.engine.command:
             raise ConfigError(f"machine_types.{name}.engine_arguments requires engine.command")

@@ -115,6 +115,10 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """In order: a hash of the key and body per anonymous attempt, and its complement per refusal of one."""
     body_sample_period: int = 1
     """body_events has only the hashes that are multiples of this."""
+    overflow_stream_count: int = 0
+    """The part of open_stream_count that the overflow endpoint serves."""
+    overflow_stream_limit: int = 0
+    """What the overflow agents that this router reaches would take from all routers together."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

@@ -7,6 +7,10 @@ from spotmesh.protocol.slots import SlotRecord
 
 REPLICAS_PATH = "/replicas"
 """Here the admin endpoints of controllers and routers list the entries that they know."""
+OVERFLOW_SLOT_PREFIX = "overflow/"
+"""With an overflow agent's name, its slot ID. No slot of a machine has a slash."""
+OVERFLOW_REVISION = "/overflow"
+"""Of an overflow agent. Replicas of any revision may continue its answers."""
 
 
 class ReplicaEntry(msgspec.Struct, frozen=True, array_like=True):

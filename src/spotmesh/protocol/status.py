@@ -119,7 +119,7 @@ class RouterStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 class SupplyStatus(msgspec.Struct, frozen=True):
     source: str
-    """`spot`, `on-demand` or `reserved`."""
+    """`spot`, `on-demand`, `reserved` or `overflow`."""
     machine_type: str
     machine_count: int
     """Billed machines, in any state."""

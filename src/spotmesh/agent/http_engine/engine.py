@@ -62,6 +62,8 @@ def _find_free_port() -> int:
 
 
 class HttpEngine:
+    client_type = ServerClient
+
     def __init__(
         self, config: EngineConfig, model: str, revision: str, max_tokens: int | None = None
     ) -> None:
@@ -85,7 +87,7 @@ class HttpEngine:
         self._has_failed_generation = self._has_finished_generation = False
         self._tasks: dict[Generation, asyncio.Task[None]] = {}
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
-        self._client = ServerClient(self._url, model, api_key)
+        self._client = self.client_type(self._url, model, api_key)
         self._unsalted_cache = UnsaltedCache()
         self._kv_monitor = KvMonitor(self._client)
         self._monitor = WorkMonitor(self._client, config.health_path)
@@ -291,4 +293,7 @@ class HttpEngine:
                 extra={"request_id": generation.request.request_id},
                 exc_info=None if is_expected else error,
             )
+        self._end_with_error(generation, error)
+
+    def _end_with_error(self, generation: Generation, error: Exception) -> None:
         end_with_error(generation, error)

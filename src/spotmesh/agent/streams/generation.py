@@ -88,6 +88,10 @@ class ForwardedGeneration:
     def flush_interval_s(self) -> float:
         return self._outbox.flush_interval_s
 
+    @property
+    def has_token(self) -> bool:
+        return self._has_token
+
     def move_to(self, table: StreamTable, stream_id: int) -> None:
         table.generations[stream_id] = self._table.generations.pop(self._stream_id)
         self._table, self._outbox = table, table.outbox

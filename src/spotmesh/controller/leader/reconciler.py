@@ -224,6 +224,7 @@ class Reconciler:
             launch_limit=launch_limit if settings.mode == "running" else 0,
             is_paused=settings.mode != "running",
             cordoned_regions=settings.cordoned_regions,
+            overflow=self._observer.overflow.get_overflow(),
             prices={
                 key: price
                 for feed in self._observer.price_feeds.values()

@@ -11,6 +11,7 @@ from spotmesh.controller.demand.estimator import WINDOW_S, DemandEstimator, comp
 from spotmesh.controller.observation.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.observation.authentication import ReportAuthenticator
 from spotmesh.controller.observation.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
+from spotmesh.controller.observation.overflow import OverflowMonitor
 from spotmesh.controller.observation.prices import PriceFeed
 from spotmesh.controller.observation.routers import RouterRegistry
 from spotmesh.controller.observation.unreachable_replicas import UnreachableReplicas
@@ -62,6 +63,7 @@ class Observer:
         self.routers = RouterRegistry(config)
         self.unreachable_zones = UnreachableZones(config.routers)
         self.unreachable_replicas = UnreachableReplicas(config.routers)
+        self.overflow = OverflowMonitor(config)
         self.price_feeds = {region: PriceFeed(config, region, get_time) for region in providers}
         self._price_sources = {
             name: item for name, item in providers.items() if isinstance(item, PriceSource)
@@ -241,6 +243,7 @@ class Observer:
                     self.get_time(), self._compute_stream_slowdown(), *self._count_open_requests()
                 )
                 self._update_reachability()
+                self.overflow.update_limit(self.routers.list_latest_reports(self.get_time()), self.get_time())
                 self.registry.remove_expired(self.mirror.records)
                 self.record_times.remove_expired(self.mirror.records)
                 self.changed.set()

@@ -10,6 +10,7 @@ from spotmesh.controller.state.keys import LeaderSummary
 from spotmesh.controller.status.cost import (
     build_cost_status,
     get_price_age_s,
+    list_overflow_warnings,
     list_price_warnings,
     list_supplies,
 )
@@ -88,6 +89,7 @@ def build_status(
         *list_traffic_warnings(status),
         *_list_warnings(observer, status),
         *list_price_warnings(observer),
+        *list_overflow_warnings(observer),
         *summary.warnings,
     ]
     if summary.is_store_unverified and not mirror.records and mirror.settings.mode == "running":

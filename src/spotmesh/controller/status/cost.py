@@ -3,6 +3,8 @@
 from collections.abc import Collection, Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.policy.billing import compute_on_demand_cost, summarize_supplies
 from spotmesh.protocol.slots import Offering, SlotRecord
@@ -34,6 +36,13 @@ def get_price_age_s(observer: Observer, regions: Iterable[str]) -> float | None:
 def build_cost_status(observer: Observer, needed_replicas: float) -> CostStatus:
     config = observer.config
     supplies = list_supplies(observer, config.regions, observer.mirror.records.values())
+    if config.overflow:
+        usage, rated_streams = observer.overflow, config.replica.rated_streams
+        unit_price = compute_on_demand_cost(
+            replace(config, min_ready_replicas=0), 1, partial(_get_price, observer)
+        )
+        cost = usage.open_stream_count / rated_streams * config.overflow.price_ratio * unit_price
+        supplies.append(SupplyStatus("overflow", "", 0, usage.stream_limit / rated_streams, cost))
     hourly_cost = sum(supply.hourly_cost for supply in supplies)
     on_demand_cost = compute_on_demand_cost(config, needed_replicas, partial(_get_price, observer))
     return CostStatus(
@@ -53,6 +62,13 @@ def list_price_warnings(observer: Observer) -> list[str]:
         for name, feed in observer.price_feeds.items()
         if feed.error and observer.markets[name].is_reachable
     ]
+
+
+def list_overflow_warnings(observer: Observer) -> list[str]:
+    overflow, limit = observer.config.overflow, observer.overflow.stream_limit
+    if overflow is None or limit >= overflow.max_streams:
+        return []
+    return [f"some router can send only {limit} of {overflow.max_streams} streams to the overflow endpoint"]
 
 
 def _get_price(observer: Observer, offering: Offering) -> float:

@@ -20,6 +20,7 @@ from spotmesh.router.admission.refusal_history import RefusalHistory
 from spotmesh.router.admission.token_bucket import AdmissionCredit
 from spotmesh.router.admission.worker_capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
 from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S
 from spotmesh.router.scheduling.client_poller import ClientPoller
@@ -31,7 +32,12 @@ MAX_BACKLOG_TTFT_SHARE = 0.5
 
 class Admission:
     def __init__(
-        self, config: ServiceConfig, bounds: ReplicaBounds, balancer: Balancer, send_queue: SendQueue
+        self,
+        config: ServiceConfig,
+        bounds: ReplicaBounds,
+        balancer: Balancer,
+        overflow: OverflowLinks,
+        send_queue: SendQueue,
     ) -> None:
         self.shedder = LoadShedder(balancer.list_client_shares)
         self.capacity = CapacityModel(1 / config.replica.tokens_per_s)
@@ -49,6 +55,7 @@ class Admission:
         self._admitted_count = 0
         self._refusals = RefusalHistory()
         self._balancer = balancer
+        self._overflow = overflow
         self._send_queue = send_queue
         self._meter = CostMeter()
         self._max_backlog_s = MAX_BACKLOG_TTFT_SHARE * config.ttft_target_s
@@ -155,7 +162,7 @@ class Admission:
                     return link
                 if not shedder.has_free_stream():
                     shedder.record_capacity_refusal(tenant)
-                return errors.OVER_FAIR_SHARE
+                return self._overflow.choose_link(request) or errors.OVER_FAIR_SHARE
         if link := balancer.choose_for_request(request):
             return link
         if not request.is_flex:
@@ -164,7 +171,8 @@ class Admission:
                 link := balancer.choose_link_above_target(request)
             ):
                 return link
-        return errors.OVER_CAPACITY if balancer.links else errors.NO_REPLICAS
+        refusal = errors.OVER_CAPACITY if balancer.links else errors.NO_REPLICAS
+        return self._overflow.choose_link(request) or refusal
 
     def _update_mean_load(self, loop_lag_s: float) -> None:
         """Average over several of a balancer's polls, or the weight oscillates with the traffic.

@@ -13,6 +13,7 @@ from spotmesh.protocol.ledger import RequestKey
 from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.dispatch.reconnection import Reconnector
 from spotmesh.router.dispatch.resumption import Resumer
 from spotmesh.router.replicas import health
@@ -44,10 +45,11 @@ class Dispatcher:
         self.send_queue = SendQueue(1 / config.replica.tokens_per_s)
         self.balancer = Balancer(config, self.bounds)
         self.placements = self.balancer.placements
-        self.admission = Admission(config, self.bounds, self.balancer, self.send_queue)
+        self.overflow = OverflowLinks()
+        self.admission = Admission(config, self.bounds, self.balancer, self.overflow, self.send_queue)
         self.links: set[ReplicaLink] = set()
         self._batches = BatchQueue(self.admission.poller)
-        self.resumer = Resumer(config, self.balancer, self.counters, self.links, self._batches)
+        self.resumer = Resumer(config, self.balancer, self.overflow, self.counters, self.links, self._batches)
         self.reconnector = Reconnector(ledger, self.resumer, self.links)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
@@ -205,4 +207,6 @@ class Dispatcher:
 
     def _update_balancer(self) -> None:
         links = [link for link in self.links if link.is_ready and not link.health.is_ejected]
+        self.overflow.links = [link for link in links if link.is_overflow]
+        links = [link for link in links if not link.is_overflow]
         self.balancer.set_links([link for link in links if not link.is_retiring] or links)

@@ -5,8 +5,10 @@ from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.frames import Cut
+from spotmesh.protocol.replicas import OVERFLOW_REVISION
 from spotmesh.router import errors
 from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.dispatch.attribution import FailureAttribution
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
@@ -31,12 +33,14 @@ class Resumer:
         self,
         config: ServiceConfig,
         balancer: Balancer,
+        overflow: OverflowLinks,
         counters: Counters,
         links: set[ReplicaLink],
         batches: BatchQueue,
     ) -> None:
         self._config = config
         self._balancer = balancer
+        self._overflow = overflow
         self._counters = counters
         self._links = links
         self._batches = batches
@@ -125,7 +129,7 @@ class Resumer:
             stream.fail(errors.STREAM_STALLED)
 
     def _is_isolated(self) -> bool:
-        return all(link.health.silent_s > SILENCE_TIMEOUT_S for link in self._links)
+        return all(link.is_overflow or link.health.silent_s > SILENCE_TIMEOUT_S for link in self._links)
 
     def _move_streams(self, elapsed_s: float) -> Iterator[None]:
         yield from self._retry_queued_resumes(elapsed_s)
@@ -187,6 +191,7 @@ class Resumer:
         failures = stream.record_cut(link, was_accepted=True)
         if link.health.stalled_s and self._attribution.is_cause_of_outage(stream, link):
             return False
+        self._assign_fleet_revision(stream)
         target = self._attribution.choose_working_link(stream, failures) or self._balancer.choose_for_resume(
             stream
         )
@@ -227,7 +232,9 @@ class Resumer:
             self._queue[stream] = False
             return
         self._counters.totals["rejections"] += 1
-        if may_retry and (link := self._balancer.choose_after_rejection(stream)):
+        if (may_retry and (link := self._balancer.choose_after_rejection(stream))) or (
+            may_retry and (link := self._overflow.choose_link(stream.request, stream.failed_link))
+        ):
             self._start_stream(stream, link)
         elif is_refusal_late:
             self._queue[stream] = False
@@ -256,6 +263,7 @@ class Resumer:
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
         if is_charged and self._budget < 1:
             return False
+        self._assign_fleet_revision(stream)
         link = self._attribution.choose_resume_link(stream)
         if link is None and not self._has_revision(stream.revision) and stream.discard_unseen_output():
             link = self._attribution.choose_resume_link(stream)
@@ -273,11 +281,17 @@ class Resumer:
             link
             for link in self._links
             if link.is_draining
+            and not link.is_overflow
             and link.revision == stream.revision
             and not link.is_ejected
             and link.load.has_stream_room(stream.request.choice_count, link.load.bounds.max_streams)
         ]
         return min(links, key=lambda link: (stream.has_left(link), link.load.cost), default=None)
+
+    def _assign_fleet_revision(self, stream: Stream) -> None:
+        """Any revision may continue an answer of the overflow endpoint."""
+        if stream.revision == OVERFLOW_REVISION and self._balancer.links:
+            stream.revision = min(self._balancer.links, key=lambda link: link.load.cost).revision
 
     def _has_revision(self, revision: str) -> bool:
         return any(link.revision == revision for link in self._balancer.links)

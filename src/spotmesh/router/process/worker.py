@@ -19,6 +19,7 @@ from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.dispatch.api import Api
 from spotmesh.router.dispatch.checkpoint_backups import CheckpointBackups
 from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.dispatch.overflow_links import maintain_overflow_links
 from spotmesh.router.dispatch.subset import LinkSubset
 from spotmesh.router.http.tls_handshake import ClientTls
 from spotmesh.router.process.listener import Listener
@@ -86,6 +87,9 @@ class Worker:
         self._api = Api(config, self.dispatcher, CursorCodec(admin_token))
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(self._api, self._subset)
+        self._maintain_overflow_links = partial(
+            maintain_overflow_links, config, name, self._credentials, self.dispatcher
+        )
         self._index = index
         self._group = group or SiblingGroup(router.address, router.worker_count)
         self._listener: Listener | None = None
@@ -96,6 +100,7 @@ class Worker:
         background = [
             asyncio.create_task(self.dispatcher.ledger.run()),
             asyncio.create_task(self._run_ticks()),
+            asyncio.create_task(self._maintain_overflow_links()),
         ]
         supervisor_closed = asyncio.create_task(self._supervisor.closed.wait())
         try:
@@ -209,6 +214,7 @@ class Worker:
             link
             for link in dispatcher.links
             if link.is_ready
+            and not link.is_overflow
             and link.health.silent_s < health.SILENCE_EVACUATION_S
             and link.load.speed >= HUNG_SPEED
         ]
@@ -233,6 +239,8 @@ class Worker:
                 cpu_s=time.process_time(),
                 is_listening=self._listener is not None,
                 is_ledger_responsive=dispatcher.ledger.is_responsive(),
+                overflow_stream_count=sum(len(link.streams) for link in dispatcher.links if link.is_overflow),
+                overflow_stream_limit=dispatcher.overflow.stream_limit,
             )
         )
         dispatcher.counters.clear()

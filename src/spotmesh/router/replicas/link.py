@@ -29,6 +29,7 @@ from spotmesh.protocol.frames import (
 )
 from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Status
+from spotmesh.protocol.replicas import OVERFLOW_SLOT_PREFIX
 from spotmesh.protocol.slot_credentials import is_slot_credential
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.http.tls_handshake import clear_tls_error
@@ -69,6 +70,9 @@ class ReplicaLink(Link[AgentFrame]):
     def __init__(self, owner: LinkOwner, entry: ReplicaEntry, round_trip_s: float) -> None:
         super().__init__()
         self.entry = entry
+        self.is_overflow = entry.slot_id.startswith(OVERFLOW_SLOT_PREFIX)
+        self.stream_limit = 0
+        """Of an overflow agent."""
         self.round_trip_s = round_trip_s
         self.load = ReplicaLoad(owner.bounds, round_trip_s)
         self.health = LinkHealth(self.load)
@@ -282,7 +286,9 @@ class ReplicaLink(Link[AgentFrame]):
         if status.checkpoint_backups is not None:
             self.checkpoint_backups = status.checkpoint_backups
         self.load.apply_status(status)
-        if status.conversation_changes:
+        if self.is_overflow:
+            self.stream_limit = status.rated_streams
+        elif status.conversation_changes:
             self._owner.placements.apply_changes(self, status.conversation_changes)
         was_usable = self.is_ready or self.is_draining
         self.is_ready, self.is_draining = status.state == "ready", status.state == "draining"

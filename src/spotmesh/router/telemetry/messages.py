@@ -48,6 +48,8 @@ class WorkerReport(msgspec.Struct):
     is_listening: bool
     """True from the worker's start to its drain, also while isolation suspends its listener."""
     is_ledger_responsive: bool
+    overflow_stream_count: int = 0
+    overflow_stream_limit: int = 0
 
 
 SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation

@@ -130,4 +130,6 @@ class RouterSummary:
             anonymous_refusal_count=anonymous_refusal_count,
             body_events=[event for event in events if max(event, ~event) % period == 0],
             body_sample_period=period,
+            overflow_stream_count=sum(report.overflow_stream_count for report in self._reports),
+            overflow_stream_limit=min((report.overflow_stream_limit for report in self._reports), default=0),
         )

@@ -15,6 +15,7 @@ from spotmesh.sim.check.fleet import EngineLog, Machine, build_machines, read_en
 from spotmesh.sim.check.fleet_scores import score_cost, score_launches, score_shortage
 from spotmesh.sim.check.floor_promise import check_replica_floor
 from spotmesh.sim.check.histories import read_histories
+from spotmesh.sim.check.overflow import measure_overflow
 from spotmesh.sim.check.report import PROMISES, Report, ReportFields, Violations, compute_ratio
 from spotmesh.sim.check.requests import RequestScores
 from spotmesh.sim.check.resources import score_resources
@@ -72,7 +73,9 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
     fields |= score_time_use(run, machines, stalls, delays.counts_by_host)
     fields |= check_replica_floor(run, machines, violations) | check_no_untracked(run, machines, violations)
     check_no_double_launch(machines, violations)
-    fields |= score_cost(run, machines, load, scores.served_stream_s)
+    overflow = measure_overflow(run)
+    fields["generated_tokens"] += overflow.token_count
+    fields |= score_cost(run, machines, load, scores.served_stream_s, overflow.stream_s)
     fields |= score_launches(run, machines) | score_resources(run)
     fields |= score_shortage(run, machines, load, scores.good_streams, scores.hang_up_streams)
     broken_promises = {violation.promise for violation in violations.to_list()}

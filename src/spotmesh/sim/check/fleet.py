@@ -135,7 +135,7 @@ def read_engine_logs(run: Run, machines: list[Machine]) -> Iterator[EngineLog]:
         machine_paths = paths.pop(machine.machine_id, [])
         if not machine_paths and min(machine.end_s, run.end_s) - machine.launch_s > MAX_BOOT_S:
             run.problems.append(f"machine {machine.machine_id} has no engine log")
-        logs = [_read_engine_log(run, machine, path) for path in machine_paths]
+        logs = [read_engine_log(run, machine, path) for path in machine_paths]
         machine.ready_intervals = _find_ready_intervals(machine, logs)
         yield from logs
     run.problems += [f"{extra_paths[0]}: no audit log has this machine" for extra_paths in paths.values()]
@@ -177,7 +177,7 @@ def _assign_unanswered_requests(run: Run, machines: dict[str, Machine]) -> None:
             machine.unanswered_requests.append(record)
 
 
-def _read_engine_log(run: Run, machine: Machine, path: Path) -> EngineLog:
+def read_engine_log(run: Run, machine: Machine, path: Path) -> EngineLog:
     data = read_bytes(path)
     # An empty file is a process that was killed before it could write the header.
     if 0 < len(data) < HEADER.size:

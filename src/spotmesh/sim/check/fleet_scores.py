@@ -20,12 +20,17 @@ MAX_NOTICE_GAP_S = 30.0
 """Notices at most this far apart belong to one wave."""
 
 
-def score_cost(run: Run, machines: list[Machine], load: OfferedLoad, served_stream_s: float) -> ReportFields:
+def score_cost(
+    run: Run, machines: list[Machine], load: OfferedLoad, served_stream_s: float, overflow_stream_s: float
+) -> ReportFields:
     scenario, start_s = run.scenario, run.scenario.score_from_s
     reserved_bill = sum(
         compute_reservation_charge(item, start_s, run.end_s) for item in scenario.regions.values()
     )
-    bills = {"spot": 0.0, "on-demand": 0.0, "reserved": reserved_bill}
+    bills = {"spot": 0.0, "on-demand": 0.0, "reserved": reserved_bill, "overflow": 0.0}
+    if scenario.overflow:
+        replica_hours = overflow_stream_s / scenario.replica.rated_streams / 3600
+        bills["overflow"] = replica_hours * scenario.overflow.price_ratio * scenario.mean_on_demand_price
     for machine in machines:
         if not machine.is_reserved:
             steps = get_price_steps(scenario, machine.region, machine.machine_type, machine.capacity_type)
@@ -39,6 +44,7 @@ def score_cost(run: Run, machines: list[Machine], load: OfferedLoad, served_stre
     return {
         "bill": sum(bills.values()),
         "on_demand_bill": bills["on-demand"],
+        "overflow_bill": bills["overflow"],
         "relative_cost": compute_ratio(sum(bills.values()), reference_bill),
         "served_cost": compute_ratio(
             sum(bills.values()), served_replica_hours * run.scenario.mean_on_demand_price

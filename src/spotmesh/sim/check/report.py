@@ -230,6 +230,7 @@ class Report(msgspec.Struct, kw_only=True):
 
     bill: float
     on_demand_bill: float
+    overflow_bill: float = 0.0
     relative_cost: float | None
     served_cost: float | None
     launches: int

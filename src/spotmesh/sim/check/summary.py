@@ -84,7 +84,8 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
             "relative cost",
             f"{_format(report.relative_cost)} "
             f"(served cost {_format(report.served_cost)}, "
-            f"bill {report.bill:,.2f}, on-demand {report.on_demand_bill:,.2f})",
+            f"bill {report.bill:,.2f}, on-demand {report.on_demand_bill:,.2f}"
+            + (f", overflow {report.overflow_bill:,.2f})" if report.overflow_bill else ")"),
         ),
         ("work amplification", _format(report.work_amplification)),
         (

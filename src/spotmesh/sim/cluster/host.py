@@ -20,7 +20,7 @@ EXIT_POLL_INTERVAL_S = 0.2
 STOP_ORDER: tuple[tuple[Role, ...], ...] = (
     ("generator",),
     ("router", "controller", "ledger"),
-    ("market", "store", "ledger_store", "proxy"),
+    ("market", "overflow", "store", "ledger_store", "proxy"),
 )
 
 logger = logging.getLogger(__name__)

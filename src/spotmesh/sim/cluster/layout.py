@@ -18,6 +18,7 @@ from spotmesh.sim.scenario.scaling import scale_count
 
 STREAMS_PER_WORKER = 3000
 REQUESTS_PER_S_PER_WORKER = 400
+STREAMS_PER_OVERFLOW_AGENT = 2000
 SPARE_REPLICA_PORTS = 16
 """For machines that outlive their zone's capacity while under notice."""
 
@@ -94,6 +95,9 @@ def create_layout(
             "ledger": host.ledgers,
             "controller": host.controllers,
             "router": host.routers,
+            "overflow": tuple(
+                region for region in _list_overflow_regions(scenario) if region in host.markets
+            ),
         }
         for role, regions in regions_by_role.items():
             shard_indexes = host.list_shards(shard_count) if role in SHARDED_ROLES else [0]
@@ -134,6 +138,16 @@ def create_layout(
     return Layout(hosts, instances, replica_listeners, routes, topology)
 
 
+def _list_overflow_regions(scenario: Scenario) -> list[str]:
+    """Return the region of each overflow agent: the first of the endpoint's geography."""
+    if (overflow := scenario.overflow) is None:
+        return []
+    region = next(
+        name for name, item in scenario.regions.items() if overflow.geography in (None, item.geography)
+    )
+    return [region] * math.ceil(overflow.max_streams / STREAMS_PER_OVERFLOW_AGENT)
+
+
 def _silences_replicas(event: Event) -> bool:
     """Return whether replicas may stop answering without a warning to routers."""
     if isinstance(event, ReclaimEvent):
@@ -143,7 +157,8 @@ def _silences_replicas(event: Event) -> bool:
 
 def _count_replica_ports(scenario: Scenario, region: str) -> int:
     spec = scenario.regions[region]
-    capacity = spec.on_demand_capacity + sum(zone.spot_capacity for zone in spec.zones.values())
+    pools = [pool for zone in spec.zones.values() for pool in zone.get_pools().values()]
+    capacity = spec.on_demand_capacity + spec.reserved_capacity + sum(pool.spot_capacity for pool in pools)
     return min(capacity, scenario.service.max_replicas) + SPARE_REPLICA_PORTS
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import asdict, replace
 from spotmesh.config.base import is_loopback
 from spotmesh.config.controller import ControllerConfig
 from spotmesh.config.ledger import LedgerConfig, LedgerServerConfig, LedgerShardConfig
+from spotmesh.config.overflow import OverflowAgentConfig, OverflowConfig
 from spotmesh.config.policy import PolicyConfig, PolicyName
 from spotmesh.config.router import RouterConfig
 from spotmesh.config.service import ServiceConfig
@@ -48,6 +49,7 @@ def derive_service_config(
         model=MODEL_NAME,
         security=secrets.security,
         control_store=_derive_store_config(layout, "store", data_directory),
+        overflow=_derive_overflow_config(scenario, layout),
         ledger=LedgerConfig(shards),
         controllers={
             controller.name: ControllerConfig(controller.get_address(), controller.get_address("admin"))
@@ -64,6 +66,22 @@ def derive_service_config(
                 allow_plaintext=not has_client_tls and not is_loopback(router.get_address()),
             )
             for router in layout.list_instances("router")
+        },
+    )
+
+
+def _derive_overflow_config(scenario: Scenario, layout: Layout) -> OverflowConfig | None:
+    if scenario.overflow is None:
+        return None
+    return OverflowConfig(
+        url="http://127.0.0.1:9",  # Unused: the simulated endpoint runs inside its agents.
+        max_streams=scenario.overflow.max_streams,
+        price_ratio=scenario.overflow.price_ratio,
+        agents={
+            item.name: OverflowAgentConfig(
+                item.endpoint.region, item.get_address(), item.get_address("admin")
+            )
+            for item in layout.list_instances("overflow")
         },
     )
 

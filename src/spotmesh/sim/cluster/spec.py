@@ -20,6 +20,7 @@ ENTRY_POINTS: dict[Role, str] = {
     "store": "spotmesh.sim.cluster.roles:serve_store_role",
     "ledger_store": "spotmesh.sim.cluster.roles:serve_store_role",
     "market": "spotmesh.sim.cluster.launcher:serve_market_role",
+    "overflow": "spotmesh.sim.cluster.overflow:serve_overflow_role",
     "proxy": "spotmesh.sim.cluster.store_proxy:serve_proxy_role",
     "replica": "spotmesh.sim.cluster.replica:serve_replica_role",
 }

@@ -5,7 +5,16 @@ from typing import Literal
 import msgspec
 
 Role = Literal[
-    "controller", "router", "replica", "store", "ledger", "ledger_store", "market", "generator", "proxy"
+    "controller",
+    "router",
+    "replica",
+    "store",
+    "ledger",
+    "ledger_store",
+    "market",
+    "generator",
+    "proxy",
+    "overflow",
 ]
 
 

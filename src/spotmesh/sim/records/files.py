@@ -66,6 +66,10 @@ class RunDirectory:
         return self.path / "timeline.png"
 
     @property
+    def overflow_directory(self) -> Path:
+        return self.engines_directory / "overflow"
+
+    @property
     def engines_directory(self) -> Path:
         return self.path / "engines"
 

@@ -74,7 +74,7 @@ function createRegionCells([name, region]) {
 
 function createSupplyCells(supply) {
   return [
-    [supply.source, createElement("small", "", supply.machine_type || "default type")],
+    [supply.source, createElement("small", "", supply.source === "overflow" ? "" : supply.machine_type || "default type")],
     formatNumber(supply.machine_count),
     formatNumber(supply.ready_capacity, 1),
     formatNumber(supply.hourly_cost, 2),

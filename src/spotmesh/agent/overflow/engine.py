@@ -1,0 +1,115 @@
+"""The HTTP engine's adapter, for an endpoint that bills every request and that others operate."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Callable
+from dataclasses import replace
+
+import aiohttp
+
+from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.errors import (
+    EngineError,
+    EngineUnavailableError,
+    NotResumableError,
+    RequestRejectedError,
+)
+from spotmesh.agent.answer.traits import EngineTraits
+from spotmesh.agent.engine import Generation
+from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.engine import HttpEngine
+from spotmesh.agent.http_engine.probe import SHORT_ANSWER_FIELDS, generate_plain_answer
+from spotmesh.agent.http_engine.probe_requests import try_probe
+from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
+from spotmesh.agent.streams.generation import ForwardedGeneration
+from spotmesh.config.engine import EngineConfig
+from spotmesh.config.overflow import OverflowConfig
+from spotmesh.config.service import ServiceConfig
+
+PROBE_TIMEOUT_S = 30.0
+PROBE_INTERVAL_S = 2.0
+TRAITS = EngineTraits(
+    continues_messages=True, keeps_trailing_whitespace=True, continues_reasoning=True, keeps_reasoning=True
+)
+"""The endpoint is never asked to continue an answer. These only leave its answers unsealed for the fleet,
+whose agents decide by their own traits."""
+
+logger = logging.getLogger(__name__)
+
+
+class _HostedClient(ServerClient):
+    accepts_extensions = True
+    """Whether the endpoint takes the fields that agents add for vLLM."""
+
+    @contextlib.asynccontextmanager
+    async def _open_reply(
+        self, path: str, fields: JsonObject | None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        if fields is not None:
+            fields = fields | {"model": self.model}
+            if not self.accepts_extensions:
+                fields.pop("cache_salt", None)
+                if "stream_options" in fields:
+                    fields["stream_options"] = {"include_usage": True}
+        async with super()._open_reply(path, fields) as reply:
+            yield reply
+
+
+class HostedEngine(HttpEngine):
+    client_type = _HostedClient
+
+    def __init__(
+        self, config: ServiceConfig, overflow: OverflowConfig, on_refusal: Callable[[int], None]
+    ) -> None:
+        """on_refusal gets the number of other open requests when the endpoint does not take one."""
+        engine = EngineConfig(
+            overflow.url, api_key_file=overflow.api_key_file, withhold=config.engine.withhold
+        )
+        super().__init__(engine, overflow.model or config.model, "", config.limits.max_tokens)
+        self._on_refusal = on_refusal
+
+    async def wait_until_ready(self) -> None:
+        """Two requests for a few tokens each replace the probes of an engine of the fleet."""
+        client = self._client
+        assert isinstance(client, _HostedClient)
+        while True:
+            try:
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    client.accepts_extensions = True
+                    fields, _ = await generate_plain_answer(client)
+                    extensions = {"stream_options": COUNTING_OPTIONS, "cache_salt": "probe"}
+                    limit = {"max_tokens": SHORT_ANSWER_FIELDS["max_tokens"]}
+                    counted = await try_probe(client, fields | limit | extensions)
+            except (EngineError, RequestRejectedError, TimeoutError) as error:
+                if (cause := str(error) or type(error).__name__) != self.last_error:
+                    logger.warning("the overflow endpoint is not usable: %s", cause)
+                self.last_error = cause
+                await asyncio.sleep(PROBE_INTERVAL_S)
+            else:
+                client.accepts_extensions, self.last_error = bool(counted.choices), None
+                lacks_counts = counted.has_uncounted_output or not client.accepts_extensions
+                self.traits = replace(TRAITS, lacks_running_counts=lacks_counts)
+                return
+
+    async def _watch_health(self) -> str:
+        """Polls would use up the endpoint's rate limit, and one failed connection must not cut the others.
+
+        Failed generations, the agent's idle probes included, show an outage instead.
+        """
+        return await asyncio.Future[str]()
+
+    async def _run_generation(self, generation: Generation) -> None:
+        if generation.request.transcript:
+            raise NotResumableError("the overflow endpoint does not continue answers")
+        await super()._run_generation(generation)
+
+    def _end_with_error(self, generation: Generation, error: Exception) -> None:
+        """Until the endpoint has generated, any error is a rejection: the fleet may serve the request."""
+        if isinstance(error, EngineUnavailableError):
+            self._on_refusal(len(self._tasks))
+        is_unstarted = isinstance(generation, ForwardedGeneration) and not generation.has_token
+        if is_unstarted and isinstance(error, EngineError | RequestRejectedError):
+            generation.cut("rejected")
+        else:
+            super()._end_with_error(generation, error)

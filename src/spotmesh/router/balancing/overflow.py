@@ -1,0 +1,30 @@
+"""Chooses an overflow agent for a request that no replica has room for."""
+
+from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import FAR_DELAY_S
+
+
+class OverflowLinks:
+    def __init__(self) -> None:
+        self.links: list[ReplicaLink] = []
+        """Those that take new streams."""
+
+    @property
+    def stream_limit(self) -> int:
+        return sum([link.stream_limit for link in self.links])
+
+    def choose_link(self, request: CompletionRequest, failed_link: object = None) -> ReplicaLink | None:
+        """Flex never overflows. A far agent needs credit, because its rejection could come too late."""
+        if request.is_flex or not self.links:
+            return None
+        links = [
+            link
+            for link in self.links
+            if link is not failed_link
+            and link.is_ready
+            and link.load.stream_count + request.choice_count <= link.stream_limit
+            and link.load.prefill_wait_s < link.load.bounds.target_prefill_wait_s
+            and (link.load.stream_credit >= request.choice_count or link.round_trip_s <= FAR_DELAY_S)
+        ]
+        return min(links, key=lambda link: link.load.cost, default=None)
