@@ -67,6 +67,8 @@ class Service:
 
     def __init__(self, directory, release, control_member_count=3, ledger_member_count=3):
         self.directory, self.image = directory, release
+        self.market_overrides = {}
+        """Top-level keys with which the markets start, such as machine types that the service adds later."""
         self.processes, self.machines = {}, {}
         self.release_by_machine, self.stop_time_by_machine = {}, {}
         (directory / "logs").mkdir(parents=True)
@@ -213,7 +215,7 @@ class Service:
             process.wait()
 
     async def _serve_market(self, region):
-        roomy_release = Release("market", overrides={"max_replicas": 100})
+        roomy_release = Release("market", overrides={"max_replicas": 100} | self.market_overrides)
         config = load_config(self.write_config(roomy_release))
         await serve_market(
             create_default_scenario(config),

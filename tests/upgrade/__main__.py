@@ -1,4 +1,4 @@
-"""Performs the upgrade steps of CHANGELOG.md on a service with etcd, TLS and traffic.
+"""Performs the upgrade steps of CHANGELOG.md on a service with etcd, TLS and traffic, then adds a type.
 
     python -m tests.upgrade OLD_CHECKOUT D
 
@@ -125,13 +125,39 @@ async def upgrade_by_second_fleet(service, clients):
     return failures
 
 
+def build_machine_type_keys(config):
+    """Return the top-level keys that add a type with twice the capacity at a much lower price."""
+    doubled = {key: 2 * config["replica"][key] for key in ("rated_streams", "prefill_tokens_per_s")}
+    prices = {"machine_types": {"large": {"spot_price": 0.5, "on_demand_price": 4}}}
+    return {
+        "machine_types": {"large": {"replica": config["replica"] | doubled}},
+        "regions": {name: region | prices for name, region in config["regions"].items()},
+    }
+
+
+async def add_machine_type(service, clients):
+    print_step("adding a machine type to the image, the routers and the controllers")
+    release = service.image = Release("typed", overrides=service.market_overrides)
+    await restart_routers(service, release, clients)
+    await restart_in_turn(service, release, "controller")
+
+    def has_mostly_large_machines(status):
+        capacities = {item["machine_type"]: item["ready_capacity"] for item in status["cost"]["supplies"]}
+        return capacities.get("large", 0) > capacities.get("", 0)
+
+    await service.wait_for_status(has_mostly_large_machines)
+    print_step("done: the new type supplies most of the capacity")
+
+
 async def run_upgrade(old_checkout, directory):
     old = Release("old", old_checkout)
     session = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(sock_read=10))
-    async with session, Service(directory, old) as service, asyncio.TaskGroup() as tasks:
+    service = Service(directory, old)
+    service.config |= {"min_ready_replicas": 2, "initial_replicas": 9, "max_replicas": 20}
+    service.config["replica"]["rated_streams"] = 5
+    service.market_overrides = build_machine_type_keys(service.config)
+    async with session, service, asyncio.TaskGroup() as tasks:
         print_step(f"0. starting {old_checkout}")
-        service.config |= {"min_ready_replicas": 2, "initial_replicas": 9, "max_replicas": 20}
-        service.config["replica"]["rated_streams"] = 5
         await service.start_all_processes(old)
         await service.wait_for_status(is_fleet_complete)
         clients = Clients(session, service.list_router_urls())
@@ -139,6 +165,7 @@ async def run_upgrade(old_checkout, directory):
         await service.wait_for_status(lambda status: status["traffic"]["offered_streams"])
         is_compatible = await asyncio.to_thread(has_current_link_protocol, old)
         failures = await (upgrade_by_rollout if is_compatible else upgrade_by_second_fleet)(service, clients)
+        await add_machine_type(service, clients)
         clients.is_stopping = True
     print(f"{len(clients.request_ids)} IDs; attempts by result: {dict(clients.result_counts)}")
     shortage_count = sum(clients.result_counts[code] for code in SHORTAGE_CODES)
