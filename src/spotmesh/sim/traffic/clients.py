@@ -17,6 +17,7 @@ from spotmesh.sim.records.history import (
     Outcome,
 )
 from spotmesh.sim.scenario import Scenario
+from spotmesh.sim.traffic.arrival_watcher import ArrivalWatcher
 from spotmesh.sim.traffic.arrivals import Arrival
 from spotmesh.sim.traffic.attempts import Attempt, Request, create_attempt_record
 from spotmesh.sim.traffic.deadlines import check_deadlines
@@ -31,6 +32,8 @@ from spotmesh.sim.traffic.routing import RouterSelector
 
 MAX_SCAN_INTERVAL_S = 0.1
 """Any longer time between two calls of expire_timeouts() is a stall of the generator."""
+EXACT_END_S = 0.3
+"""For this long before its last token, hang-up or pause is due, each piece of an answer is read at once."""
 FIRST_SOURCE_ADDRESS = IPv4Address("127.255.0.1")
 _ROUTER_FAILURES = (Outcome.BROKEN, Outcome.TIMEOUT, Outcome.CONNECT_FAILED)
 
@@ -71,8 +74,11 @@ class Clients:
             for router in metadata.routers
         ]
         self._routers = routers
+        self._watcher = ArrivalWatcher()
         self._exchanges: set[Exchange] = set()
         self._unverified_answers = DeferredQueue()
+        speeds = [item.tokens_per_s or 0.0 for item in scenario.machine_types.values()]
+        self._max_tokens_per_s = max([scenario.replica.tokens_per_s, *speeds])
         self._is_closed = False
         self._scan_time = monotonic()
         self.request_count = 0
@@ -100,6 +106,7 @@ class Clients:
         Time in which this process read no socket is no silence of a router. Otherwise a stall would make all
         resuming clients reconnect at once, and that work would prolong the stall.
         """
+        self._watcher.read_silent_sockets()
         now = monotonic()
         stalled_s, self._scan_time = now - self._scan_time - MAX_SCAN_INTERVAL_S, now
         if stalled_s > 0:
@@ -120,6 +127,7 @@ class Clients:
         self._unverified_answers.run_all()
         for pool in self._pools:
             pool.close_idle(0)
+        self._watcher.close()
 
     def _start_request(self, arrival: Arrival) -> None:
         has_duplicate = arrival.duplicate_delay_s >= 0
@@ -179,10 +187,14 @@ class Clients:
         # A router may withhold a tool call, so a position inside one is reached by time.
         visible_count = max(1, request.answer.visible_token_count)
         withheld_count = max(0, arrival.hang_up_tokens + arrival.pause_tokens - visible_count)
+        unread_count = min(visible_count, arrival.hang_up_tokens + arrival.pause_tokens or visible_count)
+        unread_duration_s = unread_count / self._max_tokens_per_s - EXACT_END_S
         return Exchange(
             self._encoder.encode_request(pool.authority, request, body, resume_header),
             release_exchange,
             self.pacer,
+            self._watcher,
+            unread_duration_s=0.0 if pool.has_tls else unread_duration_s,
             hang_up_tokens=min(arrival.hang_up_tokens, visible_count),
             pause_tokens=min(arrival.pause_tokens, visible_count),
             trigger_delay_s=withheld_count / self._scenario.replica.tokens_per_s,

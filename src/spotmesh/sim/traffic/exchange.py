@@ -1,10 +1,12 @@
 """One HTTP request and its response, as the protocol of a connection while it lasts.
 
 A read only notes the time and appends the bytes. spotmesh.sim.traffic.judge parses them at the end.
+In the middle of an answer, an ArrivalWatcher notes the times, and the reads are few.
 """
 
 import asyncio
 import math
+import operator
 import re
 from collections.abc import Callable
 from time import monotonic
@@ -15,6 +17,7 @@ import httptools
 from spotmesh.protocol.envelope import RESUME_HEADER
 from spotmesh.sim.records.history import Outcome
 from spotmesh.sim.tokens import TOKEN_BYTES
+from spotmesh.sim.traffic.arrival_watcher import MAX_SILENCE_S, ArrivalWatcher
 from spotmesh.sim.traffic.pacer import Pacer
 
 TOKEN_START = b't":" '
@@ -34,14 +37,20 @@ class Exchange(asyncio.Protocol):
     """Calls on_end exactly once. `ending` is then CLEAN_END if the HTTP message was whole."""
 
     __slots__ = (
+        "_has_new_token",
         "_is_message_complete",
         "_on_end",
         "_pacer",
         "_parser",
         "_request",
+        "_tokenless_chunk_count",
         "_trigger_count",
         "_trigger_delay_s",
         "_trigger_pauses",
+        "_unread_duration_s",
+        "_watch_time",
+        "_watched_descriptor",
+        "_watcher",
         "body",
         "end_time",
         "ending",
@@ -63,12 +72,23 @@ class Exchange(asyncio.Protocol):
         request: bytes,
         on_end: Callable[["Exchange"], None],
         pacer: Pacer,
+        watcher: ArrivalWatcher,
         *,
+        unread_duration_s: float = 0.0,
         hang_up_tokens: int = 0,
         pause_tokens: int = 0,
         trigger_delay_s: float = 0.0,
     ) -> None:
-        """The client hangs up or pauses trigger_delay_s after that many tokens of content or reasoning."""
+        """The client hangs up or pauses trigger_delay_s after that many tokens of content or reasoning.
+
+        For unread_duration_s after the first token, only further tokens are expected, and watcher times them.
+        """
+        self._watcher = watcher
+        self._unread_duration_s = unread_duration_s
+        self._watched_descriptor: int | None = None
+        self._watch_time = 0.0
+        self._has_new_token = False
+        self._tokenless_chunk_count = 0
         self._request = request
         self._on_end = on_end
         self._pacer = pacer
@@ -84,7 +104,7 @@ class Exchange(asyncio.Protocol):
         self.headers: dict[bytes, bytes] = {}
         self.body = bytearray()
         self.last_read_time = monotonic()
-        """In the future while a slow reader pauses."""
+        """In the future while a slow reader pauses, or while the watcher times the arrivals."""
         self.timeout_s = READ_TIMEOUT_S
         self.first_token_time = math.nan
         self.last_token_time = -math.inf
@@ -100,11 +120,13 @@ class Exchange(asyncio.Protocol):
         self.max_gap_s, self.max_gap_end_time = previous.max_gap_s, previous.max_gap_end_time
         self._trigger_count = previous._trigger_count
 
-    def end(self, ending: Outcome) -> None:
+    def end(self, ending: Outcome, end_time: float | None = None) -> None:
         if self.ending is not None:
             return
         self.ending = ending
-        self.end_time = monotonic()
+        self.end_time = end_time or monotonic()
+        if self._watched_descriptor is not None:
+            self._watcher.forget(self._watched_descriptor)
         self._parser = None
         if self.transport is not None and not self.is_reusable:
             self.transport.abort()
@@ -123,24 +145,40 @@ class Exchange(asyncio.Protocol):
         self.end(Outcome.CLEAN_END if is_clean else Outcome.BROKEN)
 
     def data_received(self, data: bytes) -> None:
+        self.handle_data(data, [monotonic()])
+
+    def handle_data(self, data: bytes, arrival_times: list[float]) -> None:
+        """data arrived in one piece for each of arrival_times."""
+        if self._watched_descriptor is not None:
+            self._watched_descriptor, self.last_read_time = None, self._watch_time
         parser = self._parser
-        if parser is None:
+        if parser is None or not data:
             return
-        self.last_read_time = now = monotonic()
+        self.last_read_time = last_time = arrival_times[-1]
+        self._has_new_token, self._tokenless_chunk_count = False, 0
         try:
             parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             self.is_reusable = False
             self.end(Outcome.MALFORMED)
+        if self._has_new_token:
+            self._record_token_times(arrival_times)
         if self._is_message_complete:
-            self.end(Outcome.CLEAN_END)
+            self.end(Outcome.CLEAN_END, last_time)
         elif self._trigger_count < 0:
             self._trigger_count = 0
             if self._trigger_delay_s:
                 asyncio.get_running_loop().call_later(self._trigger_delay_s, self._run_trigger)
             else:
                 self._run_trigger()
-        if now >= self._pacer.due_time:
+        elif self._has_new_token and self.ending is None and self.transport:
+            until_time = self.first_token_time + self._unread_duration_s
+            if last_time < until_time and monotonic() - last_time < MAX_SILENCE_S:
+                self._watched_descriptor = self._watcher.watch(
+                    self.transport, self.handle_data, last_time, until_time
+                )
+                self._watch_time, self.last_read_time = last_time, math.inf
+        if last_time >= self._pacer.due_time:
             self._pacer.start_due_requests()
 
     def on_header(self, name: bytes, value: bytes) -> None:
@@ -156,14 +194,9 @@ class Exchange(asyncio.Protocol):
         self.body += data
         # bytes.find() is faster than the `in` operator, which first tries an integer.
         if data.find(TOKEN_START) < 0:
+            self._tokenless_chunk_count += 1
             return
-        gap_s = self.last_read_time - self.last_token_time
-        self.last_token_time = self.last_read_time
-        if gap_s > self.max_gap_s:
-            if gap_s == math.inf:
-                self.first_token_time = self.last_read_time
-            else:
-                self.max_gap_s, self.max_gap_end_time = gap_s, self.last_read_time
+        self._has_new_token = True
         if self._trigger_count:
             self._trigger_count = (self._trigger_count - count_tokens(data)) or -1
 
@@ -171,6 +204,17 @@ class Exchange(asyncio.Protocol):
         assert self._parser is not None
         self._is_message_complete = True
         self.is_reusable = self._parser.should_keep_alive()
+
+    def _record_token_times(self, arrival_times: list[float]) -> None:
+        """Each chunk without a token may have been one of the arrivals, so no gap is ever underestimated."""
+        skipped_count = min(self._tokenless_chunk_count, len(arrival_times) - 1)
+        if self.last_token_time == -math.inf:
+            self.first_token_time = self.last_token_time = arrival_times[0]
+        end_times = arrival_times[skipped_count:]
+        gaps_s = list(map(operator.sub, end_times, [self.last_token_time, *arrival_times]))
+        if (gap_s := max(gaps_s)) > self.max_gap_s:
+            self.max_gap_s, self.max_gap_end_time = gap_s, end_times[gaps_s.index(gap_s)]
+        self.last_token_time = arrival_times[-1 - skipped_count]
 
     def _run_trigger(self) -> None:
         assert self.transport is not None

@@ -42,6 +42,7 @@ class ConnectionPool:
         self._port = parts.port
         self._source_address = source_address
         self._tls_context = ssl.create_default_context(cafile=ca_file) if parts.scheme == "https" else None
+        self.has_tls = self._tls_context is not None
         self._reuses_connections = reuses_connections
         self._idle: dict[asyncio.Transport, float] = {}
         """The time of release, oldest first."""
