@@ -52,11 +52,18 @@ def test_chain_without_the_marker_must_end_with_an_error(run):
     assert_violated(run.check(), "explicit_error", "ended cleanly")
 
 
-def test_transport_may_give_up_only_after_a_fault_of_one_of_its_routers(run):
+def test_transport_may_give_up_only_after_a_fault(run):
     run.add_chain({"router_index": 1}, {"router_index": 2, "status": 0}, **FAILURE)
     report = run.check()
     assert_violated(report, "explicit_error", "gave up")
     assert report.reconnected_without_fault == 1
+
+
+def test_running_routers_may_cut_a_chain_while_the_ledger_has_a_fault(run):
+    run.add_fault("pause", 95, 130, role="ledger", names=["ledger-1"])
+    run.add_chain({"router_index": 1}, {"router_index": 2}, **FAILURE)
+    report = run.check()
+    assert (report.passed, report.failed_streams) == (True, {"reconnect_failed": 1})
 
 
 @pytest.mark.parametrize(

@@ -32,9 +32,11 @@ class ChainPromises:
 
     def add_history(self, history: History, exposure: Exposure) -> None:
         is_chain = history.has_exchange(np.ones(len(history.exchanges), bool))
+        has_backend_fault = self._find_backend_faults(history, exposure)
+        has_fault = exposure.is_router_affected | has_backend_fault
         self._counts.update(
             reconnected_attempts=int(np.count_nonzero(is_chain)),
-            reconnected_without_fault=int(np.count_nonzero(is_chain & ~exposure.is_router_affected)),
+            reconnected_without_fault=int(np.count_nonzero(is_chain & ~has_fault)),
         )
         is_measured = is_chain & history.has_outcome(Outcome.COMPLETE) & ~history.has_flag(Flag.SLOW_READER)
         self._gaps_s.append(history.attempts.max_gap_s[is_measured])
@@ -43,12 +45,12 @@ class ChainPromises:
             (
                 "one_completion",
                 "a chain reconnected in time to a running replica and ledger, but did not complete",
-                self._find_avoidable_failures(history, exposure),
+                _find_failed_reconnects(history, exposure) & ~has_backend_fault,
             ),
             (
                 "explicit_error",
-                "a transport gave up on a stream, though none of its routers had a fault",
-                history.has_outcome(Outcome.RECONNECT_FAILED) & ~exposure.is_router_affected,
+                "a transport gave up on a stream, though no fault affected it",
+                history.has_outcome(Outcome.RECONNECT_FAILED) & ~has_fault,
             ),
         ):
             examples = describe_attempts(self._run, history, mask)
@@ -57,21 +59,28 @@ class ChainPromises:
     def finish(self) -> ReportFields:
         return {**self._counts, "reconnect_gap_s": summarize_values(np.concatenate(self._gaps_s))}
 
-    def _find_avoidable_failures(self, history: History, exposure: Exposure) -> Mask:
-        attempts, exchanges = history.attempts, history.exchanges
-        is_first = np.diff(exchanges.attempt_index.astype(np.int64), prepend=-1) != 0
-        cut_times_s = exchanges.end_s[is_first][np.cumsum(is_first) - 1]
-        is_timely = ~is_first & (exchanges.status != 0) & (exchanges.send_s - cut_times_s < RETENTION_S)
-        has_reconnected = history.has_exchange(is_timely & ~exposure.is_exchange_affected)
-        is_last = np.roll(is_first, -1)
-        is_excused = history.has_exchange(is_last & exposure.is_exchange_affected & (exchanges.status == 200))
-        is_excused |= history.has_outcome(Outcome.COMPLETE, Outcome.HANG_UP) | history.has_flag(Flag.FLEX)
-        is_excused |= np.any([*exposure.by_replica_fault.values()], axis=0) | _may_have_lost_commit(history)
+    def _find_backend_faults(self, history: History, exposure: Exposure) -> Mask:
+        """Return whether each attempt overlapped a fault of its replica, the ledger or the network."""
+        attempts = history.attempts
+        has_fault: Mask = np.any([*exposure.by_replica_fault.values()], axis=0)
         start_s, end_s = attempts.due_s + attempts.send_s, attempts.due_s + attempts.end_s
         for fault in self._run.faults:
             if fault.role in ("ledger", "ledger_store") or fault.type in ("partition", "region_outage"):
-                is_excused |= (fault.time <= end_s) & (start_s <= fault.end_time + LEDGER_RECOVERY_S)
-        return has_reconnected & ~is_excused
+                has_fault |= (fault.time <= end_s) & (start_s <= fault.end_time + LEDGER_RECOVERY_S)
+        return has_fault
+
+
+def _find_failed_reconnects(history: History, exposure: Exposure) -> Mask:
+    """Return the chains that reached a healthy router in time, and failed although no other had the ID."""
+    exchanges = history.exchanges
+    is_first = np.diff(exchanges.attempt_index.astype(np.int64), prepend=-1) != 0
+    cut_times_s = exchanges.end_s[is_first][np.cumsum(is_first) - 1]
+    is_timely = ~is_first & (exchanges.status != 0) & (exchanges.send_s - cut_times_s < RETENTION_S)
+    is_last = np.roll(is_first, -1)
+    is_excused = history.has_exchange(is_last & exposure.is_exchange_affected & (exchanges.status == 200))
+    is_excused |= history.has_outcome(Outcome.COMPLETE, Outcome.HANG_UP) | history.has_flag(Flag.FLEX)
+    is_excused |= _may_have_lost_commit(history)
+    return history.has_exchange(is_timely & ~exposure.is_exchange_affected) & ~is_excused
 
 
 def _has_two_cursors(history: History) -> Mask:
