@@ -107,8 +107,7 @@ async def test_usage_may_count_as_prompt_exactly_the_text_that_the_client_held(
     directory, given_count, is_right
 ):
     def finish(call, records, marker):
-        usage = create_usage(call.prompt, 6)
-        usage |= {"prompt_tokens": usage["prompt_tokens"] + given_count, "completion_tokens": 6 - given_count}
+        usage = create_usage(call.prompt + " abcd" * given_count, 6 - given_count)
         send_rest(call, records, [marker[0], encode_event({"choices": [], "usage": usage}), marker[2]])
 
     attempts, _, _ = await play_with_routers(directory, cut_after_two_tokens(finish))

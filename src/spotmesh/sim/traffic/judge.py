@@ -211,11 +211,17 @@ def _get_cached_tokens(
     """Return None if the usage is wrong."""
     prompt_tokens = count_prompt_tokens(len(expected.prompt))
     counts = [(usage.prompt_tokens, usage.completion_tokens, usage.total_tokens) for usage in usages]
-    total_tokens = prompt_tokens + expected.token_count
-    if counts not in (
-        [(prompt_tokens + given_count, expected.token_count - given_count, total_tokens)]
+    valid_counts = [
+        (
+            count_prompt_tokens(len(expected.prompt) + given_count * TOKEN_BYTES),
+            expected.token_count - given_count,
+        )
         for given_count in (0, *resume_token_counts)
-    ):
+    ]
+    if expected.token_count in resume_token_counts:
+        # The client held the whole answer, so no engine need have read it as a prompt.
+        valid_counts.append((prompt_tokens + expected.token_count, 0))
+    if counts not in ([(*pair, sum(pair))] for pair in valid_counts):
         return None
     details = usages[0].prompt_tokens_details
     cached_tokens = (details.cached_tokens if details else None) or 0

@@ -1,0 +1,48 @@
+# The CPU cost of a simulated request
+
+## Problem
+
+A request cost 1.7 ms in its generator and 1.8 ms in its replica, against 1.4 ms in its router. The harness was therefore most of a large run, and its
+saturation spoiled the measurements. The goal was half of each, with every byte still checked. **It was missed:** the generator now takes 0.65 to 0.70 of its
+former time, and the replica is unchanged.
+
+## Generator
+
+An [earlier profile](traffic-and-checker.md) had found that only fewer reads would gain much, and that reading later would blur the token gaps.
+But an edge-triggered epoll reports each arrival without a read. So the generator now takes the time from the event, and reads the middle of an answer once per
+32 arrivals. It reads at once near the first token, the end, a hang-up or a pause, and after 0.2 s of silence. If a late read has chunks without tokens, it
+assumes the worst order, so a gap is never underestimated. Connections with TLS are still read at each arrival.
+
+The figures are shares of a core, as user + system, from `benchmarks.simulation.generator`. Both versions ran at the same time, three times each, on a machine with
+a load average of about 60 on 32 cores. That load inflates both, and some of these runs had a p99 lag over 20 ms.
+
+| Streams, tokens per arrival | Before | After | Ratio of the sums |
+| --- | --- | --- | --- |
+| 2,300, 3 | 37 + 21%, 37 + 20%, 39 + 21% | 32 + 8%, 32 + 8%, 33 + 9% | 0.69, 0.70, 0.70 |
+| 1,200, 1 | 34 + 27%, 37 + 26%, 39 + 29% | 30 + 12%, 30 + 11%, 34 + 10% | 0.69, 0.65, 0.65 |
+
+Each step by itself, in single runs at 2,300 streams and 3 tokens:
+
+| Change | Result |
+| --- | --- |
+| Arrival times in a Python list per stream | 35 + 9%. The scan for silent sockets was a tenth of the profile. |
+| Arrival times in numpy arrays, indexed by descriptor | 32 + 8% |
+| A garbage collection threshold of 10,000 | No gain: 32 + 9% with and without. Removed. |
+| Polling every 4 ms instead of every 2 ms | No gain: 32 + 9% against 32 + 10%. |
+
+We had expected the user time to fall with the reads. It hardly did, because each HTTP chunk and each event is still parsed. At one token per arrival,
+the profile is now flat: a fifth for judging, a quarter for parsing HTTP, a sixth for epoll and `read`, and a twelfth for sending.
+Merging equal events before the judge decodes them could save a tenth at most, and would complicate the code on which every verdict rests. It was not built.
+
+## Replica
+
+py-spy sampled one replica at about 270 streams for 20 s. 39% of the samples were inside the event loop, where py-spy cannot tell work from waiting for a CPU.
+The engine's steps were 24%, and over half of that was the agent's answer path, which they call. The rest was the agent's outbox, links, admission and
+ticks. So the simulator's own code is about a quarter of the replica's Python time, and removing all of it would not halve the cost.
+Only a fake agent would, and a run must test the real one. Nothing was changed.
+
+## A stall that fed itself
+
+In a run on an overloaded machine, a generator stalled for over 1.75 s. Its timeout scan then ran before its reads, and took every stream for silent. All its resuming
+clients reconnected, which prolonged the stall: 1.2 million attempts for 155,000 requests, and almost no good request for the remaining 400 s. A generator now leaves its own
+stalls out of a router's silence.
