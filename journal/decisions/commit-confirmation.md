@@ -28,6 +28,18 @@ A duplicate of a commit under 2 s old waits at the server. Otherwise the loser o
 The tester's script, unchanged, one run: 0 IDs were refused as completed. 261 retries completed, and 5 got `request_unconfirmed` while the partition lasted.
 With real processes, a ledger went from 0.3.0 to this version, back and forward again, under routers of both. All 50 IDs completed once, and their replays got `request_completed`.
 
+`python -m benchmarks.ledger --ids-per-s 25000`, alternating with 0.3.0, with stores on tmpfs, at a load average of about 60 on 32 cores. The new version also has TLS
+to its store, cold-start checks and forwarding, whose shares were not separated.
+
+| Version | Cores of the active server | Median commit, ms |
+| --- | --- | --- |
+| 0.3.0, first series | 0.36, 0.38, 0.40 | 79, 77, 61 |
+| First version, with `np.isin` | 0.59, 0.60, 0.58 | 96, 91, not noted |
+| 0.3.0, second series | 0.39, 0.39, 0.38 | 72, 78, 72 |
+| With searches in sorted arrays | 0.47, 0.50, 0.49 | 84, 83, 97 |
+
+I had expected NumPy's set operations to cost about 1%. `np.isin` deduplicates both arrays, and took a sixth of the profile. The remaining quarter more CPU time is a real cost.
+
 ## What it costs
 
 - If a router or all ledgers and routers die within about 100 ms of a marker, that ID stays `request_unconfirmed` although it completed. That is the truth as far as anything knows.
