@@ -1,7 +1,7 @@
 """Cost and unserved demand with machine types, current prices, reservations and overflow.
 
 Each CASE is a comma-separated list of options: `overflow`, `reserved`, `one-type`, `stale-prices`,
-`fixed-correlation`, `all-canaries`, `spothedge=EXTRA_REPLICAS`, or `default`.
+`fixed-correlation`, `all-canaries`, `target=AVAILABILITY`, `spothedge=EXTRA_REPLICAS`, or `default`.
 """
 
 import argparse
@@ -45,6 +45,8 @@ def simulate_case(scenario, case):
         )
     if "all-canaries" in options:
         risk.MAX_CANARY_PRICE_FACTOR = 1e9
+    if "target" in options:
+        policy = PolicyConfig(availability_target=float(options["target"]))
     if "spothedge" in options:
         policy = PolicyConfig("spothedge", extra_replicas=int(options["spothedge"]))
     scenario = replace(scenario, regions=regions)

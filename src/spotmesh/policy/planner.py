@@ -27,6 +27,7 @@ from spotmesh.policy.floor import (
     meet_requirements,
 )
 from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
+from spotmesh.policy.full_fleet import SlotKeeper
 from spotmesh.policy.hazard import HazardState, Ratio
 from spotmesh.policy.prices import AcceptedPrice, PriceTracker
 from spotmesh.policy.schedule import ScheduledDemand
@@ -43,8 +44,6 @@ MAX_CANCEL_DELAY_S = 10.0
 """A loading replica that is needed may be exchanged for one that started at most this much later."""
 MAX_RETIREMENTS_PER_STEP = 50
 """Bounds the duration of a pass. The next pass continues."""
-FULL_FLEET_DELAY_S = 5.0
-"""A fleet frees slots for the floor once it has been full for this long. A refusal may free one sooner."""
 
 
 class PolicyState(msgspec.Struct):
@@ -98,11 +97,7 @@ class Planner(abc.ABC):
         self._demand = 0.0
         """The larger of the forecast and the schedules."""
         self._has_inherited_fleet: bool | None = None
-        self._region_floor = self._floor[0]._replace(replica_count=0)
-        self._bare_floor = self._floor[0]._replace(replica_count=config.min_ready_replicas)
-        self._reserves_region_slots = False
-        """Slots were freed for the regions that the floor lacks, and stay free until those have replicas."""
-        self._full_since: float | None = None
+        self._slots = SlotKeeper(config, self._topology, self._floor)
 
     def plan(self, snapshot: Snapshot) -> Plan:
         if self._has_inherited_fleet is None:
@@ -129,7 +124,7 @@ class Planner(abc.ABC):
         self._size_preference.update_demand(forecast.replicas)
 
         self._observe_snapshot(snapshot, draft, forecast)
-        self._use_reserved_slots(draft)
+        self._slots.use_reserved_slots(draft, self._meet_in_any_pool)
         self._fill_reservations(draft)
         self._meet_floor(draft, forecast)
         draft.keep_slots_for(forecast.replicas + 3 * forecast.deviation)
@@ -147,8 +142,8 @@ class Planner(abc.ABC):
                 free_slots_for_reserve(self._config, draft, self._floor, size.target, surge_count)
                 if draft.ready.total >= self._config.max_replicas and size == full_size:
                     free_slots_for_larger_machines(draft, self._floor, self._demand, surge_count)
-            self._free_slot_for_successor(draft)
-            self._free_slots_for_regions(draft)
+            self._slots.free_slot_for_successor(draft, self._requirements)
+            self._slots.free_slots_for_regions(draft)
         target_count = max(math.ceil(size.target / draft.held.mean_units), self._floor_size)
         return Plan(
             draft.get_launches(),
@@ -174,7 +169,7 @@ class Planner(abc.ABC):
         return PolicyState(
             self._forecaster.state,
             refusing_offerings,
-            reserves_region_slots=self._reserves_region_slots,
+            reserves_region_slots=self._slots.reserves_region_slots,
             prices=self._price_tracker.export_prices(),
         )
 
@@ -184,7 +179,7 @@ class Planner(abc.ABC):
         pools = self._topology.pool_by_offering
         self._refusing_pools = {pools[item] for item in state.refusing_offerings if item in pools}
         self._has_inherited_fleet = False
-        self._reserves_region_slots = state.reserves_region_slots
+        self._slots.reserves_region_slots = state.reserves_region_slots
         self._price_tracker.restore_prices(state.prices)
 
     def _classify_pools(self, snapshot: Snapshot) -> None:  # noqa: B027
@@ -273,86 +268,6 @@ class Planner(abc.ABC):
         if units < size.target and is_budget_binding(draft, self._base_pools):
             return FleetSize(units, size.minimum)
         return size
-
-    def _use_reserved_slots(self, draft: FleetDraft) -> None:
-        if self._reserves_region_slots:
-            self._meet_in_any_pool(draft, self._region_floor)
-            draft.reserve_slots(self._region_floor.get_deficit(draft.held.by_region))
-            if not draft.starting_replicas and not draft.has_unanswered_launches:
-                regions = self._list_blocked_regions(draft)
-                count = sum(draft.held.by_region[region] for region in regions) + bool(regions)
-                reason = "floor: an outdated replica needs a successor in its region"
-                self._meet_in_any_pool(draft, Requirement(regions, count, 0, reason))
-            lacks_region = self._region_floor.get_deficit(draft.ready.by_region) > 0
-            self._reserves_region_slots = lacks_region or bool(draft.outdated_replicas)
-
-    def _list_blocked_regions(self, draft: FleetDraft) -> frozenset[int]:
-        """If the floor is met only with every outdated replica, return those of their regions that sell."""
-        counts, regions = draft.ready.by_region, self._topology.region_by_pool
-        outdated_regions = {regions[pool] for pool, _ in draft.outdated_replicas}
-        if any(item.get_deficit(counts) for item in self._floor) or any(
-            can_remove_replica(self._floor, counts, region) for region in outdated_regions
-        ):
-            return frozenset()
-        return frozenset(
-            region
-            for pool, region in enumerate(regions)
-            if region in outdated_regions and draft.is_selling(pool)
-        )
-
-    def _free_slots_for_regions(self, draft: FleetDraft) -> None:
-        """At max_replicas, give up replicas of the fullest regions for the regions that the floor lacks.
-
-        Only a launch call shows whether a region sells, and each call needs a slot.
-        """
-        counts, regions = draft.held.by_region, self._topology.region_by_pool
-        deficit = self._region_floor.get_deficit(counts)
-        slot_count = min(deficit, draft.held.total + deficit - self._config.max_replicas)
-        if slot_count <= 0:
-            self._full_since = None
-            return
-        if self._full_since is None:
-            self._full_since = draft.now
-        if draft.now - self._full_since < FULL_FLEET_DELAY_S or not any(
-            draft.is_available(pool) and not counts[region] for pool, region in enumerate(regions)
-        ):
-            return
-        self._reserves_region_slots = True
-        reason = f"frees a slot at max_replicas for the {self._region_floor.reason}"
-        for _ in range(slot_count):
-            loading_replicas = [
-                (pool, replica)
-                for pool, replica in draft.starting_replicas
-                if replica.state == "loading" and counts[regions[pool]] > 1
-            ]
-            pools = [
-                pool for pool, items in enumerate(draft.ready_replicas) if items and counts[regions[pool]] > 1
-            ]
-            if loading_replicas:
-                pool, replica = max(loading_replicas, key=lambda item: item[1].created_at)
-                draft.cancel_starting(pool, replica, reason, frees_slot=True)
-            elif pools:
-                pool = max(pools, key=lambda pool: (counts[regions[pool]], self._topology.prices[pool]))
-                draft.retire_ready(pool, reason, frees_slot=True)
-
-    def _free_slot_for_successor(self, draft: FleetDraft) -> None:
-        """Continue a replacement at max_replicas when a requirement needs each of the outdated replicas."""
-        if not draft.outdated_replicas or draft.retirements or draft.ready.total < self._config.max_replicas:
-            return
-        reason, regions = "frees a slot at max_replicas for a successor", self._topology.region_by_pool
-        current = [(pool, items[-1]) for pool, items in enumerate(draft.ready_replicas) if items]
-        for requirements, candidates in (
-            (self._requirements, draft.outdated_replicas),
-            # A current replica's slot helps only if the successor can start beside an outdated replica.
-            (self._floor, draft.outdated_replicas + (current if self._list_blocked_regions(draft) else [])),
-            # max_replicas may leave no slot beyond the floor's slack and its reserve for the loss of a cloud.
-            ([self._bare_floor], draft.outdated_replicas + current),
-        ):
-            for pool, replica in candidates:
-                if can_remove_replica(requirements, draft.ready.by_region, regions[pool]):
-                    draft.retirements.append(Retire(replica.slot_id, reason))
-                    self._reserves_region_slots = True
-                    return
 
     def _retire_outdated(self, draft: FleetDraft, size: FleetSize, cordoned_regions: Sequence[str]) -> None:
         """Retire replicas that need replacement, as far as their successors are ready."""

@@ -144,7 +144,7 @@ class RiskPolicy(Planner):
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         held, rank, needed = draft.held, self._get_rank(draft), forecast.replicas
         self._launch_canaries(draft, needed)
-        source = "scheduled" if self._demand > self._forecaster.state.replicas else "forecast"
+        source = "scheduled" if 0 < self._demand == self._schedule.get_replicas(draft.now) else "forecast"
         # Headroom depends on the placement, and the placement on the headroom.
         for _ in range(MAX_SIZING_ROUNDS):
             headroom = self._sizer.headroom

@@ -11,8 +11,7 @@ import itertools
 import math
 import random
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Literal
 
@@ -28,10 +27,10 @@ from spotmesh.sim.market.types import (
     TokenMismatchError,
     Transition,
 )
+from spotmesh.sim.market.zones import Pool, Zone, ZoneFault
 from spotmesh.sim.scenario import Scenario, resolve_targets
 from spotmesh.sim.scenario.events import (
     ApiOutageEvent,
-    BootFailureEvent,
     ReclaimEvent,
     RegionOutageEvent,
     StockoutEvent,
@@ -49,37 +48,6 @@ OTHER_CALLS_PER_S = 20
 TERMINATED_LISTING_S = 600.0
 """How long listings still show a terminated machine."""
 
-_ZoneFault = StockoutEvent | ApiOutageEvent | BootFailureEvent
-
-
-@dataclass(slots=True)
-class _Pool:
-    """The spot capacity of one machine type in one zone."""
-
-    trace_capacity: int
-    capacity_changes: Iterator[tuple[float, int]]
-    spot_machines: dict[str, MarketMachine] = field(default_factory=dict)
-    capacity_limits: list[int] = field(default_factory=list)
-    """One entry per reclaim event in force."""
-
-    @property
-    def capacity(self) -> int:
-        return min([self.trace_capacity, *self.capacity_limits])
-
-    def list_unselected_machines(self) -> list[MarketMachine]:
-        return [machine for machine in self.spot_machines.values() if machine.reclaim_at == math.inf]
-
-
-@dataclass(slots=True)
-class _Zone:
-    pools: dict[str, _Pool]
-    """By machine type."""
-    faults: list[_ZoneFault] = field(default_factory=list)
-
-    @property
-    def has_boot_failure(self) -> bool:
-        return any(isinstance(fault, BootFailureEvent) for fault in self.faults)
-
 
 class RegionMarket:
     def __init__(self, scenario: Scenario, region: str, machine_id_prefix: str | None = None) -> None:
@@ -91,10 +59,10 @@ class RegionMarket:
         self._scenario = scenario
         self._machine_id_prefix = machine_id_prefix or region
         self._time_zero = math.inf
-        self._zones: dict[str, _Zone] = {}
+        self._zones: dict[str, Zone] = {}
         for name, zone in self.spec.zones.items():
             changes = {key: iterate_capacity_changes(pool) for key, pool in zone.get_pools().items()}
-            self._zones[name] = _Zone({key: _Pool(next(item)[1], item) for key, item in changes.items()})
+            self._zones[name] = Zone({key: Pool(next(item)[1], item) for key, item in changes.items()})
         self._price_steps = {
             (machine_type, capacity_type): get_price_steps(scenario, region, machine_type, capacity_type)
             for machine_type in self.spec.list_machine_types()
@@ -121,7 +89,7 @@ class RegionMarket:
             for pool in zone.pools.values():
                 self._schedule_capacity_change(pool)
         for event in self._scenario.events:
-            if not isinstance(event, ReclaimEvent | RegionOutageEvent | _ZoneFault):
+            if not isinstance(event, ReclaimEvent | RegionOutageEvent | ZoneFault):
                 continue
             targets = resolve_targets(self._scenario, event.targets)
             zones = [zone for name, zone in self._zones.items() if (self.region, name) in targets]
@@ -305,18 +273,18 @@ class RegionMarket:
             time, _, action = heapq.heappop(self._schedule)
             action(time)
 
-    def _schedule_capacity_change(self, pool: _Pool) -> None:
+    def _schedule_capacity_change(self, pool: Pool) -> None:
         if change := next(pool.capacity_changes, None):
             self._call_at(self._time_zero + change[0], partial(self._change_capacity, pool, change[1]))
 
-    def _change_capacity(self, pool: _Pool, capacity: int, now: float) -> None:
+    def _change_capacity(self, pool: Pool, capacity: int, now: float) -> None:
         pool.trace_capacity = capacity
         machines = pool.list_unselected_machines()
         excess_machines = self._reclaim_random.sample(machines, max(0, len(machines) - pool.capacity))
         self._reclaim_machines(excess_machines, now, self.spec.reclaim_spread_s, self.spec.notice_s)
         self._schedule_capacity_change(pool)
 
-    def _apply_reclaim(self, event: ReclaimEvent, zones: list[_Zone], now: float) -> None:
+    def _apply_reclaim(self, event: ReclaimEvent, zones: list[Zone], now: float) -> None:
         pools = [pool for zone in zones for pool in zone.pools.values()]
         machines = [machine for pool in pools for machine in pool.spot_machines.values()]
         selected = self._reclaim_random.sample(machines, scale_count(len(machines), event.fraction))
@@ -332,13 +300,13 @@ class RegionMarket:
 
         self._call_at(now + event.for_s, remove_limits)
 
-    def _apply_region_outage(self, event: RegionOutageEvent, zones: list[_Zone], now: float) -> None:
+    def _apply_region_outage(self, event: RegionOutageEvent, zones: list[Zone], now: float) -> None:
         api_outage = ApiOutageEvent(at_s=event.at_s, for_s=event.for_s, targets=event.targets, mode="error")
         self._apply_fault(api_outage, zones, now)
         for machine in list(self.running_machines.values()) if zones else ():
             self._terminate(machine, "reclaim", now)
 
-    def _apply_fault(self, event: _ZoneFault, zones: list[_Zone], now: float) -> None:
+    def _apply_fault(self, event: ZoneFault, zones: list[Zone], now: float) -> None:
         for zone in zones:
             zone.faults.append(event)
 
