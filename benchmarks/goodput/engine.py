@@ -95,7 +95,7 @@ class TokenFreeEngine:
             self._queue.remove(sequence)
 
     def count_output_tokens(self, generation):
-        position = self._sequences[generation].start_position
+        position = self._sequences[generation].start_position if generation in self._sequences else None
         return 0 if position is None else 1 + max(0, int(self.position - position))
 
     async def fetch_kv_share(self):
@@ -130,10 +130,12 @@ class TokenFreeEngine:
         self.cache.add_prompt(attempt.call.segments)
         token_count = max(0, sequence.prompt_count - sequence.cached_count)
         prefill_s = token_count / self._spec.prefill_tokens_per_s / self.speed
-        totals["prefill_s"] += prefill_s
         if request.workload.kind == "warm":
-            totals["warmed"] += 1
-        elif not request.is_resume:
+            totals["warming_s"] += prefill_s
+        elif request.is_resume:
+            totals["resume_prefill_s"] += prefill_s
+        else:
+            totals["prefill_s"] += prefill_s
             totals["prompt_tokens"] += sequence.prompt_count
             totals["cached_tokens"] += sequence.cached_count
             attempt.record_wait(self._loop.now)

@@ -156,13 +156,17 @@ class Machine:
 
 
 class Fleet:
-    """Replicas are spread evenly over the scenario's regions."""
+    """Replicas are spread evenly over the scenario's regions that have spot capacity."""
 
     def __init__(self, scenario, loop, replica_count, worker_count):
         self.scenario, self.loop = scenario, loop
         self.config = create_service_config(scenario, worker_count)
         self.totals = Counter()
-        regions = list(scenario.regions)
+        regions = [
+            name
+            for name, region in scenario.regions.items()
+            if any(zone.spot_capacity for zone in region.zones.values())
+        ]
         self.machines = [
             Machine(self, index, regions[index % len(regions)]) for index in range(replica_count)
         ]

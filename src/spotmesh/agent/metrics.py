@@ -9,7 +9,7 @@ from spotmesh.agent.replica import Replica
 
 
 def collect_agent_metrics(replica: Replica) -> Iterator[Metric]:
-    wait_s = replica.capacity.prefill.get_wait_s(time.monotonic())
+    wait_s = replica.capacity.get_wait_s(time.monotonic())
     memory_ratio = replica.capacity.memory.used_tokens / replica.capacity.memory.capacity_tokens
     for name, description, value in (
         ("streams", "Open streams.", replica.stream_count),

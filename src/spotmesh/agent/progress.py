@@ -177,7 +177,7 @@ class ProgressMeter:
         return key in self._progresses and self._progresses[key].is_silent
 
     def get_token_count(self, key: Hashable) -> int:
-        return self._progresses[key].token_count
+        return self._progresses[key].token_count if key in self._progresses else 0
 
     def may_be_silent(self, key: Hashable) -> bool:
         return self._progresses[key].may_be_silent

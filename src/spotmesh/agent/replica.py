@@ -70,6 +70,7 @@ class Replica:
         self.streams_lost_at = -math.inf
         """When a link that had streams last closed."""
         self.tokens_per_s = config.replica.tokens_per_s
+        self._start_timer: asyncio.TimerHandle | None = None
 
     @property
     def state(self) -> AgentState:
@@ -150,10 +151,11 @@ class Replica:
             if used_share or engine.kv_capacity_tokens:
                 memory.update_outputs(self.meter.get_token_count)
                 memory.update_capacity(engine.kv_capacity_tokens, used_share)
-                self.start_waiting_streams()
+                self.capacity.queue_waiting_streams(time.monotonic())
+                self.start_queued_streams()
             await asyncio.sleep(MEMORY_POLL_INTERVAL_S)
 
-    def start_generation(self, generation: ForwardedGeneration) -> None:
+    def _start_generation(self, generation: ForwardedGeneration) -> None:
         """Give an admitted stream to the engine."""
         request, monitored = generation.request, self.monitored_engine
         max_prompt_tokens = monitored.estimate_max_prompt_tokens(request) if monitored else 0
@@ -166,9 +168,20 @@ class Replica:
             self.engine.cancel(generation)
             end_with_error(generation, error)
 
-    def start_waiting_streams(self) -> None:
-        while generation := self.capacity.take_waiting_stream(time.monotonic()):
-            self.start_generation(cast(ForwardedGeneration, generation))
+    def start_queued_streams(self) -> None:
+        now = time.monotonic()
+        while generation := self.capacity.take_next_stream(now):
+            self._start_generation(cast(ForwardedGeneration, generation))
+        self.schedule_starts(now)
+
+    def schedule_starts(self, now: float) -> None:
+        """Call when the engine's queue has changed. The engine may be in the middle of a call."""
+        if self._start_timer is not None:
+            self._start_timer.cancel()
+            self._start_timer = None
+        if (start_at := self.capacity.get_next_start_time(now)) is not None:
+            delay_s = max(0.0, start_at - now)
+            self._start_timer = asyncio.get_running_loop().call_later(delay_s, self.start_queued_streams)
 
     def evict_flex_streams(self) -> None:
         while generation := cast(ForwardedGeneration | None, self.capacity.choose_eviction()):
@@ -289,6 +302,7 @@ class WorkerSession:
 
     def handle_first_token(self, generation: ForwardedGeneration, now: float) -> None:
         self._replica.capacity.record_first_token(generation, now)
+        self._replica.schedule_starts(now)
         if generation.request.workload.kind == "warm":
             # The engine is in the middle of a call, which a cancel must not interrupt.
             asyncio.get_running_loop().call_soon(self._end_warming, generation)
@@ -299,7 +313,7 @@ class WorkerSession:
     def handle_end(self, generation: ForwardedGeneration) -> None:
         replica, now = self._replica, time.monotonic()
         generation.unregister()
-        previous_wait_s = replica.capacity.prefill.get_wait_s(now)
+        previous_wait_s = replica.capacity.get_wait_s(now)
         if (counts := generation.counts) is not None:
             replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
             replica.capacity.memory.record_answer(
@@ -307,7 +321,8 @@ class WorkerSession:
             )
         replica.capacity.release_stream(generation, now)
         replica.meter.record_end(generation, now)
-        if replica.capacity.prefill.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
+        replica.schedule_starts(now)
+        if replica.capacity.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
             replica.schedule_statuses()
 
     def _start_generation(
@@ -319,7 +334,7 @@ class WorkerSession:
         if not replica.has_time_for(request):
             capacity.charge_account(self._account, request.workload)
             return False
-        previous_wait_s = capacity.prefill.get_wait_s(now)
+        previous_wait_s = capacity.get_wait_s(now)
         if not capacity.admit_stream(
             generation, request.workload, prompt, self._account, now, was_reserved=was_reserved
         ):
@@ -327,13 +342,12 @@ class WorkerSession:
         self.generations[request.stream_id] = generation
         if request.handle:
             replica.answers.add_answer(generation, outbox)
-        if capacity.is_waiting(generation):
+        replica.start_queued_streams()
+        if capacity.has_stream(generation) and not capacity.is_started(generation):
             # It can be cut, but is not measured until the engine has it.
             generation.record_start(now)
             replica.meter.record_end(generation, now)
-        else:
-            replica.start_generation(generation)
-        if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.prefill.get_wait_s(now):
+        if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.get_wait_s(now):
             # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
             replica.schedule_statuses()
         return True

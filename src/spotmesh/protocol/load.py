@@ -124,6 +124,8 @@ class Load(msgspec.Struct, array_like=True, gc=False):
     """None leaves the previous report in force."""
     memory: MemoryLoad | None = None
     """None while the agent knows of no limit."""
+    deferred_prefill_s: float = 0.0
+    """The queued resumes and warming that a new request would go ahead of."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False):

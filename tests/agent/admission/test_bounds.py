@@ -51,8 +51,8 @@ async def test_flood_of_prompts_cannot_queue_past_the_ttft_target(tmp_path, kind
     replica = create_replica(tmp_path, rated_streams=400, prefill_tokens_per_s=1000)
     session = WorkerSession(replica, lambda frame: None)
     for stream_id in range(200):
-        session.start_stream(create_start(stream_id, prompt_token_count=100, kind=kind))
-    assert 10 <= len(replica.engine.generations) <= 16
+        session.start_stream(create_start(stream_id, prompt_token_count=100, kind=kind, max_delay_s=1.41, max_wait_s=1.43))
+    assert 10 <= replica.stream_count <= 16
 
 
 async def test_prompt_beyond_every_bound_is_announced_to_all_workers_at_once(tmp_path):

@@ -23,10 +23,17 @@ class Driver:
 
     def start(self, token_count, kind="balanced", prompt=b"", **options):
         key, workload = object(), Workload(token_count, kind, **options)
-        return key if self.capacity.admit_stream(key, workload, prompt, self.account, self.now) else None
+        is_admitted = self.capacity.admit_stream(key, workload, prompt, self.account, self.now)
+        self.start_queued_streams()
+        return key if is_admitted else None
+
+    def start_queued_streams(self):
+        while self.capacity.take_next_stream(self.now):
+            pass
 
     def emit_first_token(self, key, prefill_s=0.0):
         self.now += prefill_s + FIRST_TOKEN_S
+        self.start_queued_streams()
         self.capacity.record_first_token(key, self.now)
 
     def serve(self, prompt, cached_token_count):
@@ -43,7 +50,7 @@ class Driver:
         return wait_s
 
     def get_wait_s(self):
-        return self.capacity.prefill.get_wait_s(self.now)
+        return self.capacity.get_wait_s(self.now)
 
 
 @pytest.fixture
@@ -90,6 +97,7 @@ def test_overdue_prompt_keeps_others_out_until_its_first_token(driver, token_cou
 def test_output_that_the_engine_holds_back_blocks_nothing_and_gives_no_rate(driver, is_announced):
     keys = [driver.start(50) for _ in range(4)]
     driver.now += 0.1
+    driver.start_queued_streams()
     if is_announced:
         for key in keys:
             driver.capacity.prefill.expect_silence(key)

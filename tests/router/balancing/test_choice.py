@@ -223,7 +223,7 @@ def test_resumes_of_many_workers_do_not_all_go_to_the_replica_with_the_best_repo
 
 @pytest.mark.parametrize(
     ("survivor_stream_count", "remaining_s", "is_served"),
-    [(106, 40, True), (106, 20, False), (125, 40, False)],
+    [(106, 40, True), (106, 3, True), (106, 0.5, False), (125, 40, False)],
 )
 def test_replica_under_notice_takes_answers_of_unknown_length_while_the_survivor_could_continue_them(
     fleet, survivor_stream_count, remaining_s, is_served

@@ -215,7 +215,7 @@ def test_turn_stays_on_a_slow_replica_if_a_miss_would_cost_more(fleet, token_cou
 
 
 @pytest.mark.parametrize("load", [{"speed": 0.5}, {"remaining_s": 40}])
-@pytest.mark.parametrize(("other_wait_s", "stays"), [(0.0, False), (0.6, True)])
+@pytest.mark.parametrize(("other_wait_s", "stays"), [(0.0, False), (0.3, True)])
 def test_long_answer_leaves_an_impaired_replica_only_for_spare_prefill(fleet, load, other_wait_s, stays):
     replicas = start_fleet(fleet, {}, {})
     holder = serve_cached_turn(fleet)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from spotmesh.agent.admission.client_shares import ShareAccount, ShareMeter
 from spotmesh.agent.admission.credit import CreditAccount, CreditPool
+from spotmesh.agent.admission.deadline_queue import DeadlineQueue, Placement
 from spotmesh.agent.admission.memory import KvMemory
 from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.cache.conversations import HeldConversations
@@ -15,6 +16,12 @@ from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.load import Load, MemoryLoad, Workload
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
+
+
+BATCH_S = 0.1
+"""The engine is given prompts while it has less prefill work than this, so that its batches stay full."""
+RESUME_DELAY_S = 2.0
+"""A stream that pauses for this long still ends in time."""
 
 
 @dataclass(slots=True, eq=False)
@@ -31,6 +38,8 @@ class _Admission:
     match: PrefixMatch
     uncached_token_count: int
     account: WorkerAccount
+    admitted_at: float
+    is_started: bool = False
 
 
 class _Reservation(NamedTuple):
@@ -43,6 +52,7 @@ class Capacity:
     def __init__(self, config: FleetConfig) -> None:
         self.bounds = derive_replica_bounds(config)
         self.prefill = PrefillQueue(config.replica)
+        self.queue = DeadlineQueue()
         self.memory = KvMemory()
         self.index = PrefixIndex()
         self.conversations = HeldConversations(config.replica.rated_streams)
@@ -90,7 +100,7 @@ class Capacity:
         max_wait_s = min(bounds.max_prefill_wait_s, workload.max_wait_s - bounds.max_round_trip_s)
         if (
             token_count > max_token_count
-            and self.prefill.get_wait_s(now) <= max_wait_s
+            and self._place_prompt(workload, token_count, now).starts_at - now <= max_wait_s
             and self._has_stream_room(workload, account)
             and self._has_memory_room(workload)
             and self._has_prefill_room(workload, token_count, account, now)
@@ -121,33 +131,59 @@ class Capacity:
         )
         self.charge_account(account, workload)
         if has_room:
-            admission = self._admissions[key] = _Admission(workload, match, token_count, account)
+            admission = self._admissions[key] = _Admission(workload, match, token_count, account, now)
             self._shares.add_stream(account.shares, workload, token_count / self.prefill.tokens_per_s)
             self.stream_count += workload.stream_count
             self.flex_stream_count += workload.stream_count * workload.is_flex
             if has_memory:
-                self._start_stream(key, admission, now)
+                self._queue_stream(key, admission, now)
             else:
                 self._waiting[key] = admission
             if workload.conversation_key and workload.kind != "warm":
                 self.conversations.record_use(workload.conversation_key, is_known=workload.is_cached)
         return has_room
 
-    def is_waiting(self, key: Hashable) -> bool:
-        """Return whether the engine may not be given the stream until take_waiting_stream() returns it."""
-        return key in self._waiting
+    def get_wait_s(self, now: float) -> float:
+        """Return how long a new request of one batch could have to wait. Most go ahead of longer prompts."""
+        wait_s = self.prefill.get_wait_s(now)
+        if not self.queue:
+            return wait_s
+        return self.queue.place_prompt(BATCH_S, now + self.bounds.max_delay_s, now + wait_s).starts_at - now
 
-    def take_waiting_stream(self, now: float) -> Hashable | None:
-        """Return the oldest waiting stream, if the engine now has the memory for it."""
-        for key, admission in self._waiting.items():
-            memory = self.memory
+    def is_started(self, key: Hashable) -> bool:
+        """Return whether take_next_stream() has returned the stream."""
+        return self._admissions[key].is_started
+
+    def get_next_start_time(self, now: float) -> float | None:
+        """Return when take_next_stream() will have a stream, or None if none is queued."""
+        return self.prefill.get_free_time(now) - BATCH_S / 2 if self.queue else None
+
+    def take_next_stream(self, now: float) -> Hashable | None:
+        """Return a stream that the caller must give to the engine now."""
+        free_at = self.prefill.get_free_time(now)
+        if not self.queue or free_at - now > BATCH_S:
+            return None
+        key = self.queue.take_prompt(free_at)
+        admission = self._admissions[key]
+        admission.is_started = True
+        self.prefill.add_prompt(
+            key,
+            admission.uncached_token_count,
+            now,
+            cached_token_count=admission.workload.prompt_token_count - admission.uncached_token_count,
+            is_sampled=not self.index.is_uncertain(admission.match),
+        )
+        return key
+
+    def queue_waiting_streams(self, now: float) -> None:
+        """Queue the oldest resumes for which the engine now has the memory."""
+        memory = self.memory
+        for key, admission in list(self._waiting.items()):
             held_count = memory.used_tokens - memory.evictable_tokens
             required_count = held_count + memory.growth_tokens + admission.workload.prompt_token_count
             if held_count and required_count > memory.capacity_tokens:
-                return None
-            self._start_stream(key, self._waiting.pop(key), now)
-            return key
-        return None
+                return
+            self._queue_stream(key, self._waiting.pop(key), now)
 
     def has_stream(self, key: Hashable) -> bool:
         return key in self._admissions
@@ -186,6 +222,8 @@ class Capacity:
         self.memory.remove_stream(key)
         self._waiting.pop(key, None)
         admission = self._admissions.pop(key)
+        if not admission.is_started:
+            self.queue.remove_prompt(key)
         workload = admission.workload
         self._shares.remove_stream(admission.account.shares, workload)
         self.stream_count -= workload.stream_count
@@ -203,12 +241,17 @@ class Capacity:
 
     def list_blocked_streams(self, now: float) -> list[Hashable]:
         """Return the streams that would wait past the TTFT target behind a wrongly predicted hit."""
-        waits = self.prefill.list_waits_behind_miss(self.bounds.spare_prefill_wait_s, now)
-        return [key for key, wait_s in waits if wait_s > self._admissions[key].workload.max_wait_s]
+        starts = self.prefill.list_starts_behind_miss(self.bounds.spare_prefill_wait_s, now)
+        return [
+            key
+            for key, starts_at in starts
+            if starts_at - self._admissions[key].admitted_at > self._admissions[key].workload.max_wait_s
+        ]
 
     def report_load(self, account: WorkerAccount, now: float) -> Load:
         """Grant the account new credit."""
-        wait_s, tokens_per_s = self.prefill.get_wait_s(now), self.prefill.tokens_per_s
+        wait_s, tokens_per_s = self.get_wait_s(now), self.prefill.tokens_per_s
+        deferred_s = self.prefill.get_wait_s(now) + self.queue.sum_prefill_s() - wait_s if self.queue else 0.0
         if self._reservation:
             wait_s += self._reservation.token_count / tokens_per_s
         free_stream_count = self.bounds.credit_streams - self.stream_count + self._evictable_count
@@ -223,10 +266,11 @@ class Capacity:
             received_token_count=account.prompt_tokens.used,
             stream_limit=self._stream_credit.grant_credit(account.streams, free_stream_count),
             token_limit=self._prompt_credit.grant_credit(account.prompt_tokens, free_token_count),
-            queued_stream_count=self.prefill.count_queued_prompts(now),
+            queued_stream_count=self.prefill.count_queued_prompts(now) + len(self.queue),
             unevictable_stream_count=self.flex_stream_count - self._evictable_count,
             client_shares=self._shares.take_report(account.shares, now),
             memory=self._report_memory(account),
+            deferred_prefill_s=deferred_s,
         )
 
     def _report_memory(self, account: WorkerAccount) -> MemoryLoad | None:
@@ -258,16 +302,22 @@ class Capacity:
             used_count -= memory.growth_tokens
         return not used_count or used_count + workload.prompt_token_count <= memory.capacity_tokens
 
-    def _start_stream(self, key: Hashable, admission: _Admission, now: float) -> None:
-        prompt_token_count = admission.workload.prompt_token_count
-        self.memory.add_stream(key, prompt_token_count)
-        self.prefill.add_prompt(
-            key,
-            admission.uncached_token_count,
-            now,
-            cached_token_count=prompt_token_count - admission.uncached_token_count,
-            is_sampled=not self.index.is_uncertain(admission.match),
-        )
+    def _place_prompt(self, workload: Workload, token_count: int, now: float) -> Placement:
+        deadline = math.inf if workload.kind == "warm" else now + workload.max_delay_s
+        free_at = now + self.prefill.get_wait_s(now)
+        return self.queue.place_prompt(token_count / self.prefill.tokens_per_s, deadline, free_at)
+
+    def _queue_stream(self, key: Hashable, admission: _Admission, now: float) -> None:
+        workload, prefill_s = admission.workload, admission.uncached_token_count / self.prefill.tokens_per_s
+        self.memory.add_stream(key, workload.prompt_token_count)
+        deadline = self._place_prompt(workload, admission.uncached_token_count, now).deadline
+        if workload.is_resume and deadline > now + workload.max_delay_s:
+            # It has begun, or can no longer meet the TTFT target.
+            deadline = self.queue.allocate_resume_deadline(prefill_s, now + RESUME_DELAY_S, now)
+            deadline = self.queue.place_prompt(
+                prefill_s, deadline, now + self.prefill.get_wait_s(now)
+            ).deadline
+        self.queue.add_prompt(key, prefill_s, deadline)
 
     def _match_prompt(self, workload: Workload, prompt: bytes) -> tuple[PrefixMatch, int]:
         """Also return the number of tokens that are probably not cached."""
@@ -292,7 +342,9 @@ class Capacity:
     def _has_prefill_room(
         self, workload: Workload, token_count: int, account: WorkerAccount, now: float
     ) -> bool:
-        bounds, wait_s = self.bounds, self.prefill.get_wait_s(now)
+        if workload.is_resume:
+            return True
+        bounds, wait_s = self.bounds, self._place_prompt(workload, token_count, now).starts_at - now
         own_s, max_wait_s = token_count / self.prefill.tokens_per_s, bounds.max_prefill_wait_s
         if self._reservation:
             is_rejection_late = workload.is_far or workload.kind == "committed"

@@ -59,8 +59,12 @@ class PrefillQueue:
             return max(0.0, self._ends_at - now + 2 * self._get_overdue_s(oldest, now))
         return 0.0
 
-    def list_waits_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:
-        """Return the total waits that result if the oldest prompt has missed the cache.
+    def get_free_time(self, now: float) -> float:
+        """Return when the prompts would end if none were overdue. Only a later prompt can show that one is not."""
+        return max(now, self._ends_at) if self._prompts else now
+
+    def list_starts_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:
+        """Return the start times that result if the oldest prompt has missed the cache.
 
         Only those later prompts count that are overdue by min_overdue_s, and that would lose less time by
         giving up their own cache.
@@ -72,7 +76,7 @@ class PrefillQueue:
         rate = self.tokens_per_s
         miss_s = oldest.cached_token_count / rate
         return [
-            (key, prompt.ends_at - prompt.token_count / rate + miss_s - prompt.arrived_at)
+            (key, prompt.ends_at - prompt.token_count / rate + miss_s)
             for key, prompt in prompts
             if self._get_overdue_s(prompt, now) >= min_overdue_s
             and now + prompt.cached_token_count / rate < oldest.ends_at + miss_s
@@ -93,7 +97,7 @@ class PrefillQueue:
         """token_count is the uncached part. is_sampled is False if it is too uncertain to give a rate."""
         # The time of a mostly cached prompt is mostly not prefill.
         is_sampled &= token_count >= cached_token_count
-        self._ends_at = max(now, self._ends_at) + token_count / self.tokens_per_s
+        self._ends_at = self.get_free_time(now) + token_count / self.tokens_per_s
         self._prompts[key] = _Prompt(token_count, cached_token_count, now, self._ends_at, is_sampled)
 
     def record_first_token(self, key: Hashable, now: float) -> None:

@@ -13,7 +13,13 @@ from spotmesh.router.balancing.affinity import ConversationKeys
 from spotmesh.router.balancing.cache_warming import CacheWarmer
 from spotmesh.router.balancing.cell_links import OVERFLOW_COST_S, CellLinks
 from spotmesh.router.balancing.cells import CellPlan
-from spotmesh.router.balancing.sampling import SAMPLE_SIZE, get_cost, sample_distinct_links, sample_links
+from spotmesh.router.balancing.sampling import (
+    SAMPLE_SIZE,
+    get_cost,
+    get_deferred_cost,
+    sample_distinct_links,
+    sample_links,
+)
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.fleet_load import (
     can_absorb_handovers,
@@ -40,10 +46,6 @@ STALE_REPORT_WEIGHT = 4
 """While a load report and a Start are in flight, a queue that all workers prefer grows this fast."""
 ASSUMED_MAX_TOKENS = 512
 FINISH_MARGIN_S = 1.0
-TYPICAL_OUTPUT_TOKENS = 256
-"""A replica with less time left takes no answer of unknown length: most would need a resume at its end."""
-MAX_MOVE_DELAY_S = 0.6
-"""A cached turn leaves a replica that is slow or under notice if another can prefill it this soon."""
 MAX_SLOWDOWN_S = 2.0
 """A slow replica gets the answers that it delays by at most this much, beyond the prefill that its cache
 saves. It gets others only as a last resort."""
@@ -182,7 +184,7 @@ class Balancer:
                 for link in links
                 if link.load.has_spare_streams(1)
                 and link.load.has_spare_memory(stream.request.prompt_token_count)
-                and link.load.prefill_wait_s <= self._bounds.spare_prefill_wait_s
+                and link.load.backlog_s <= self._bounds.spare_prefill_wait_s
             ]
         return self._choose_from_reserve(stream, links)
 
@@ -227,7 +229,9 @@ class Balancer:
             or not self._can_keep_affinity(holder, request, output_count, elapsed_s)
         ):
             link = self._choose_by_load(request, output_count, elapsed_s, failed_link)
-            if link and link.load.has_prefill_room(request.prompt_token_count, MAX_MOVE_DELAY_S):
+            if link and link.load.has_prefill_room(
+                request.prompt_token_count, self._bounds.spare_prefill_wait_s
+            ):
                 return link
             holder = None if holder is failed_link else holder
             return self._choose_impaired_link(request, elapsed_s, failed_link, holder, link)
@@ -364,15 +368,13 @@ class Balancer:
         return [link for link in self.links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
 
     def _choose_from_reserve(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
-        request, bounds = stream.request, self._bounds
+        request = stream.request
         output_count = self._estimate_output_tokens(request, stream.token_count)
-        max_wait_s = bounds.max_prefill_wait_s if stream.is_resume else math.inf
         token_count = request.prompt_token_count + stream.token_count
 
         def is_candidate(link: ReplicaLink) -> bool:
             return (
                 link.load.has_stream_room(request.choice_count, link.load.bounds.max_streams)
-                and link.load.prefill_wait_s <= max_wait_s
                 and (stream.is_resume or link.load.has_memory_room(token_count))
                 and self._can_finish(link, request, output_count)
                 and (link.revision == stream.revision or not stream.token_count)
@@ -398,7 +400,7 @@ class Balancer:
             would_move_again = link.load.relative_speed < 1 or (
                 request.affinity_key != 0 and link.load.remaining_s != NO_NOTICE
             )
-            cost = link.load.cost + lost_region_cost_s * (link.entry.region == stream.lost_region)
+            cost = get_deferred_cost(link) + lost_region_cost_s * (link.entry.region == stream.lost_region)
             # Without memory, a resume waits at the agent, ahead of new requests.
             would_wait = not link.load.has_memory_room(token_count)
             return would_wait, stream.has_left(link), would_move_again, cost if stream.is_resume else delay_s
@@ -493,6 +495,5 @@ class Balancer:
 
     def _estimate_least_output_tokens(self, request: CompletionRequest) -> int:
         """Return the same for a request that has no better replica."""
-        token_count = self._estimate_output_tokens(request, 0)
         can_hand_over = request.can_resume and self._can_absorb_handovers
-        return min(token_count, TYPICAL_OUTPUT_TOKENS) if can_hand_over else token_count
+        return 0 if can_hand_over else self._estimate_output_tokens(request, 0)

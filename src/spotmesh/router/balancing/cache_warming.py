@@ -9,7 +9,7 @@ from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.balancing.cell_links import CellLinks
-from spotmesh.router.balancing.sampling import get_cost
+from spotmesh.router.balancing.sampling import get_deferred_cost
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import NO_NOTICE
@@ -74,7 +74,7 @@ class CacheWarmer:
             request, age_s = stream.request, now - stream.admitted_at
             longest_s = (request.max_tokens or self._max_tokens) / link.load.bounds.tokens_per_s - age_s
             # max_tokens is only a bound, so the stream must also have shown that it is long.
-            if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, 2 * age_s):
+            if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, age_s):
                 successor = self._find_free_successor(request, self._bounds.warm_prefill_wait_s)
                 if successor and successor.revision == link.revision and not request.is_flex:
                     yield stream
@@ -90,8 +90,8 @@ class CacheWarmer:
         return {slot_id: all_keys[slot_id] for slot_id in slot_ids}
 
     def _find_free_successor(self, request: CompletionRequest, max_wait_s: float) -> ReplicaLink | None:
-        link = min(self._cell.sample_lasting_links(), key=get_cost, default=None)
-        if link is None or link.load.prefill_wait_s >= max_wait_s:
+        link = min(self._cell.sample_lasting_links(), key=get_deferred_cost, default=None)
+        if link is None or link.load.backlog_s >= max_wait_s:
             return None
         load = link.load
         has_streams = load.has_stream_room(request.choice_count, load.bounds.target_streams)

@@ -14,6 +14,11 @@ SEARCH_SIZE = 16
 get_cost = attrgetter("load.cost")
 
 
+def get_deferred_cost(link: ReplicaLink) -> float:
+    """Return the cost for a resume or for warming."""
+    return link.load.cost + link.load.deferred_prefill_s
+
+
 def sample_links(links: list[ReplicaLink], size: int = SAMPLE_SIZE) -> list[ReplicaLink]:
     return links if len(links) <= size else random.choices(links, k=size)
 

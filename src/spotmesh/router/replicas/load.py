@@ -32,6 +32,8 @@ class ReplicaLoad:
         self.stream_count = 0
         self.flex_stream_count = 0
         self.prefill_wait_s = 0.0
+        self.deferred_prefill_s = 0.0
+        """Queued resumes and warming, which delay only each other."""
         self.queued_stream_count = 0
         """Streams that wait for prefill. They are gone from the count as soon as the queue is."""
         self.stream_credit = 0
@@ -63,6 +65,11 @@ class ReplicaLoad:
     def loss_s(self) -> float:
         """`cost` without the distance."""
         return self.prefill_wait_s + self.congestion_s
+
+    @property
+    def backlog_s(self) -> float:
+        """All queued prefill."""
+        return self.prefill_wait_s + self.deferred_prefill_s
 
     @property
     def memory_utilization(self) -> float:
@@ -138,7 +145,7 @@ class ReplicaLoad:
         self.stream_count = load.stream_count + self._unreported_count
         self.flex_stream_count = load.flex_stream_count
         self._unevictable_count = load.unevictable_stream_count
-        self.queued_stream_count = load.queued_stream_count
+        self.queued_stream_count, self.deferred_prefill_s = load.queued_stream_count, load.deferred_prefill_s
         unreported_token_count = self._sent_token_count - load.received_token_count
         self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s
         self.stream_credit = load.stream_limit - self._sent_stream_count
@@ -189,7 +196,7 @@ class ReplicaLoad:
 
     def has_idle_queue(self) -> bool:
         # Half of the agent's limit, so that the queue may grow while the Start is in flight.
-        return self.prefill_wait_s <= self.bounds.idle_prefill_wait_s / 2
+        return self.backlog_s <= self.bounds.idle_prefill_wait_s / 2
 
     def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
         return (
