@@ -10,6 +10,7 @@ the run ends, and continues those of its last TAIL_S until replacements would be
 import argparse
 import asyncio
 import json
+import logging
 import os
 import random
 import time
@@ -21,7 +22,7 @@ from benchmarks.goodput.events import EVENTS
 from benchmarks.goodput.run import INTERVAL_S, start_run
 from spotmesh.sim.scenario import load_scenario
 
-WARM_UP_S = 15
+WARM_UP_S = 10
 SCORED_S = 840
 SHORTAGE_S = 420
 TAIL_S = 15
@@ -55,11 +56,13 @@ def parse_options():
     parser.add_argument("--recovery-s", type=int, default=40, help="played after an event is over")
     parser.add_argument("--known-lengths", action="store_true", help="max_tokens is each answer's length")
     parser.add_argument("--text", action="store_true", help="parse and index real prompts, which is slower")
+    parser.add_argument("--verbose", action="store_true", help="log the totals of each interval")
     return parser.parse_intermixed_args()
 
 
 def main():
     options = parse_options()
+    logging.basicConfig(level=logging.INFO if options.verbose else logging.WARNING)
     scenario = load_scenario(options.scenario, fleet_scale=options.scale, seed=options.seed)
     answer_limit = None if options.known_lengths else scenario.traffic.answer_limit or 32_000
     max_output_tokens = scenario.traffic.max_output_tokens or 3000

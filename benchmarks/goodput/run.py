@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import logging
 import random
 
 from msgspec.structs import replace
@@ -15,6 +16,8 @@ from spotmesh.sim.scenario.schema import interpolate_curve
 
 LINK_SETUP_S = 12.0
 INTERVAL_S = 5
+
+logger = logging.getLogger(__name__)
 
 
 def hold_final_rate(scenario):
@@ -38,6 +41,7 @@ class Run:
             self.clients.play_until(fleet.loop.now + INTERVAL_S)
             self.clients.check_open_streams()
             intervals.append(self._collect_totals())
+            logger.info("%.0f s: %s", fleet.loop.now, dict(intervals[-1]))
             gc.collect(0)
         return intervals
 

@@ -6,8 +6,18 @@ from spotmesh.config.service import FleetConfig
 
 TARGET_UTILIZATION = 1.06
 """Streams share the engine, so 6% more of them make a 30 s answer 2 s late."""
+MAX_SPARE_S = 0.2
 DELIVERY_MARGIN_S = 0.07
 """Scheduling and transmission delays of a first token, beyond the configured round trip."""
+
+
+def meets_deadline(wait_s: float, prefill_s: float, max_delay_s: float, *, is_far: bool) -> bool:
+    """Return whether a turn that queues for wait_s is prefilled within max_delay_s.
+
+    It needs its own time to spare, which leaves the end of a queue to the shortest prompts: the cached ones.
+    is_far waives that, since a rejection could come too late for a refusal.
+    """
+    return wait_s + prefill_s + (0.0 if is_far else min(prefill_s, MAX_SPARE_S)) <= max_delay_s
 
 
 class ReplicaBounds(msgspec.Struct, frozen=True):

@@ -51,7 +51,9 @@ async def test_flood_of_prompts_cannot_queue_past_the_ttft_target(tmp_path, kind
     replica = create_replica(tmp_path, rated_streams=400, prefill_tokens_per_s=1000)
     session = WorkerSession(replica, lambda frame: None)
     for stream_id in range(200):
-        session.start_stream(create_start(stream_id, prompt_token_count=100, kind=kind, max_delay_s=1.41, max_wait_s=1.43))
+        session.start_stream(
+            create_start(stream_id, prompt_token_count=100, kind=kind, max_delay_s=1.41, max_wait_s=1.43)
+        )
     assert 10 <= replica.stream_count <= 16
 
 

@@ -126,7 +126,7 @@ def test_flex_prompts_below_the_queue_target_cause_no_standard_refusal(tmp_path,
 
 @pytest.mark.parametrize(
     "replica_count",
-    [8, pytest.param(9, marks=pytest.mark.xfail(reason="prefills-4", raises=AssertionError, strict=True))],
+    [8, 9],
 )
 def test_idle_fleet_takes_a_medium_flex_prompt_beyond_a_workers_credit(tmp_path, replica_count):
     with simulate_data_plane(tmp_path, replica_count, prefill_tokens_per_s=1000) as plane:

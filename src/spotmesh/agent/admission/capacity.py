@@ -13,10 +13,9 @@ from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.cache.conversations import HeldConversations
 from spotmesh.agent.cache.prefix_index import PrefixIndex, PrefixMatch
 from spotmesh.config.service import FleetConfig
-from spotmesh.protocol.bounds import derive_replica_bounds
+from spotmesh.protocol.bounds import derive_replica_bounds, meets_deadline
 from spotmesh.protocol.load import Load, MemoryLoad, Workload
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
-
 
 BATCH_S = 0.1
 """The engine is given prompts while it has less prefill work than this, so that its batches stay full."""
@@ -355,11 +354,8 @@ class Capacity:
         if workload.kind == "warm":
             return wait_s + own_s <= bounds.warm_prefill_wait_s
         if workload.kind == "conversation":
-            if workload.is_far or token_count < workload.prompt_token_count / 2:
-                # Rejecting these costs a round trip or a cache hit, so the others leave room for them.
-                max_wait_s = max(max_wait_s, workload.max_delay_s)
             # A prompt that is late anywhere stays where its next turn will look for the cache.
-            return wait_s + own_s <= max_wait_s or (
+            return meets_deadline(wait_s, own_s, workload.max_delay_s, is_far=workload.is_far) or (
                 own_s > max_wait_s and wait_s <= bounds.target_prefill_wait_s
             )
         if workload.kind == "committed":

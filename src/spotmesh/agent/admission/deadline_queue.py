@@ -11,8 +11,9 @@ from collections.abc import Hashable
 from operator import attrgetter
 from typing import NamedTuple
 
-RESUME_SHARE = 0.5
-"""Of the prefill time, for a backlog of resumes. The rest keeps cached turns flowing."""
+RESUME_SHARE = 1 / 8
+"""Of the prefill time, for a backlog of resumes, besides all idle time. A late resume is bad once, whereas a
+displaced turn returns and displaces another (journal/decisions/deadline-admission.md)."""
 
 
 class Placement(NamedTuple):

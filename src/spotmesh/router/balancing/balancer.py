@@ -276,12 +276,10 @@ class Balancer:
         self, link: ReplicaLink, request: CompletionRequest, output_count: int, elapsed_s: float
     ) -> bool:
         """The target for streams applies to the fleet's mean, since chance alone takes a replica above it."""
-        load, bounds = link.load, self._bounds
         uses_slack = self._stream_utilization < TARGET_UTILIZATION
-        saved_s = load.estimate_prefill_s(request.prompt_token_count)
-        return (
-            load.prefill_wait_s <= bounds.max_delay_s - elapsed_s - link.round_trip_s
-            and self._has_capacity(link, request, output_count, saved_s, uses_slack)
+        saved_s = link.load.estimate_prefill_s(request.prompt_token_count)
+        return link.load.meets_deadline(0, elapsed_s) and self._has_capacity(
+            link, request, output_count, saved_s, uses_slack
         )
 
     def _should_rebalance(self, link: ReplicaLink) -> bool:
@@ -309,10 +307,7 @@ class Balancer:
             ):
                 return link
         if request.is_flex and len(self.links) > SAMPLE_SIZE:
-            # Flex is refused most of the time, and a search of all links for each refusal would be costly.
-            if links is self.links:
-                return None
-            # No worker's credit may cover a long prompt.
+            # Flex is refused most of the time, so it gets no second sample.
             links = sample
         links = [link for link in links if link is not failed_link] if failed_link else links
         return self._search_links(links, request, output_count, elapsed_s)
@@ -340,7 +335,7 @@ class Balancer:
         uses_slack: bool = False,
     ) -> ReplicaLink | None:
         bounds = self._bounds
-        max_wait_s = bounds.placement_prefill_wait_s if request.affinity_key else bounds.target_prefill_wait_s
+        max_wait_s = bounds.max_delay_s if request.affinity_key else bounds.target_prefill_wait_s
         links = sample_distinct_links(links)
         open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
         links = [
@@ -355,11 +350,8 @@ class Balancer:
 
     def _list_links_within_deadline(self, request: CompletionRequest, elapsed_s: float) -> list[ReplicaLink]:
         """Return the links that are idle or could prefill the whole prompt within the TTFT target."""
-        delay_s = self._bounds.max_delay_s - elapsed_s
         return [
-            link
-            for link in self.links
-            if link.load.has_prefill_room(request.prompt_token_count, delay_s - link.round_trip_s)
+            link for link in self.links if link.load.meets_deadline(request.prompt_token_count, elapsed_s)
         ]
 
     def _list_short_queues(self, stream: Stream) -> list[ReplicaLink]:
@@ -469,15 +461,11 @@ class Balancer:
         """Return whether the link has a short queue, and credit for the request or no need of it."""
         load, token_count = link.load, request.prompt_token_count
         if request.affinity_key:
-            if load.prefill_wait_s >= self._bounds.placement_prefill_wait_s:
-                return False
+            if load.meets_deadline(token_count, elapsed_s):
+                return load.stream_credit > 0 or elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S
             # Only the agent knows how much is cached, so it is asked if there is time for a rejection.
-            if not elapsed_s and link.round_trip_s <= REJECTION_DEADLINE_S:
-                return True
-            delay_s = self._bounds.max_delay_s - elapsed_s - link.round_trip_s
-            return load.stream_credit > 0 and load.has_prefill_room(
-                token_count, min(self._bounds.max_prefill_wait_s, delay_s)
-            )
+            is_near = not elapsed_s and link.round_trip_s <= REJECTION_DEADLINE_S
+            return is_near and load.prefill_wait_s < self._bounds.placement_prefill_wait_s
         return (
             load.prefill_wait_s < self._bounds.target_prefill_wait_s
             and load.stream_credit >= request.choice_count

@@ -5,7 +5,7 @@ import random
 import time
 from typing import TYPE_CHECKING
 
-from spotmesh.protocol.bounds import ReplicaBounds, resize_replica_bounds
+from spotmesh.protocol.bounds import ReplicaBounds, meets_deadline, resize_replica_bounds
 from spotmesh.protocol.load import ClientShares, Status, Workload, WorkloadKind, compute_tenant_id
 from spotmesh.protocol.openai import CompletionRequest
 
@@ -201,6 +201,16 @@ class ReplicaLoad:
     def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
         return (
             self.has_idle_queue() or self.prefill_wait_s + self.estimate_prefill_s(token_count) <= max_wait_s
+        )
+
+    def meets_deadline(self, token_count: int, elapsed_s: float) -> bool:
+        """Return whether the agent would admit token_count uncached tokens, by the last report."""
+        max_delay_s = self.bounds.max_delay_s - elapsed_s - self._round_trip_s
+        prefill_s = self.estimate_prefill_s(token_count)
+        # On a first attempt, the time to spare also covers the age of a far replica's report.
+        is_far = elapsed_s > FAR_DELAY_S
+        return self.has_idle_queue() or meets_deadline(
+            self.prefill_wait_s, prefill_s, max_delay_s, is_far=is_far
         )
 
     def can_send_start(self) -> bool:
