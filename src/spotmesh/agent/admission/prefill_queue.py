@@ -60,7 +60,7 @@ class PrefillQueue:
         return 0.0
 
     def get_free_time(self, now: float) -> float:
-        """Return when the prompts end by their estimates. An overdue one may only be withholding its output."""
+        """Return when the prompts end by their estimates. An overdue one may be withholding its output."""
         return max(now, self._ends_at) if self._prompts else now
 
     def list_starts_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:
