@@ -169,3 +169,12 @@ def test_streams_that_wait_for_the_ledger_are_no_surge(worker):
     assert not admission.capacity.is_surge and worker.send_request() == "open"
     admission.run_tick(20_400, 0.0)
     assert admission.capacity.is_surge
+
+
+def test_sole_tenant_is_told_of_the_shortage_and_not_of_its_share(tmp_path):
+    with simulate_data_plane(tmp_path, 4, rated_streams=25, tokens_per_s=0.1) as plane:
+        dispatcher, outcomes = plane.add_worker(), set()
+        for _ in range(200):
+            outcomes.add(plane.send_request(dispatcher, user="sole", max_tokens=1000).outcome)
+            plane.loop.run_for(0.02)
+        assert outcomes == {"open", "over_capacity"}

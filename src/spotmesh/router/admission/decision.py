@@ -154,7 +154,7 @@ class Admission:
             return errors.OVER_CAPACITY
         if (has_pressure or is_overdue) and self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
             if shedder.is_over_worker_share(tenant, worker_pressure, is_overdue):
-                return errors.OVER_FAIR_SHARE
+                return self._get_shedding_error(tenant)
             lacks_streams = shedder.is_over_fair_share(tenant, stream_pressure, is_overdue)
             lacks_prefill = shedder.is_over_prefill_share(tenant, prefill_pressure, is_overdue)
             if lacks_streams or lacks_prefill:
@@ -162,7 +162,7 @@ class Admission:
                     return link
                 if not shedder.has_free_stream():
                     shedder.record_capacity_refusal(tenant)
-                return self._overflow.choose_link(request) or errors.OVER_FAIR_SHARE
+                return self._overflow.choose_link(request) or self._get_shedding_error(tenant)
         if link := balancer.choose_for_request(request):
             return link
         if not request.is_flex:
@@ -173,6 +173,9 @@ class Admission:
                 return link
         refusal = errors.OVER_CAPACITY if balancer.links else errors.NO_REPLICAS
         return self._overflow.choose_link(request) or refusal
+
+    def _get_shedding_error(self, tenant: Tenant) -> ApiError:
+        return errors.OVER_FAIR_SHARE if self.shedder.has_competitor(tenant) else errors.OVER_CAPACITY
 
     def _update_mean_load(self, loop_lag_s: float) -> None:
         """Average over several of a balancer's polls, or the weight oscillates with the traffic.

@@ -101,6 +101,11 @@ class LoadShedder:
             reserved_count = max(self._reserved_count, 2.0, 3 * light_count - 1)
             self._reserved_count = min(reserved_count, 2 * self._total_count**0.5)
 
+    def has_competitor(self, tenant: Tenant) -> bool:
+        """Return whether another tenant has streams, or another key has lately had some."""
+        amounts = self._get_fleet_shares().streams.by_tenant
+        return self._competition_s > 0 or len(amounts) > (compute_tenant_id(*tenant) in amounts)
+
     def has_dominant_competitor(self, tenant: Tenant) -> bool:
         """Return whether another key, or another tenant of the same key, holds most of all streams."""
         shares, min_count = self._get_fleet_shares().streams, self._total_count / 2
