@@ -130,7 +130,7 @@ class ScriptedRouter:
     def __init__(self, respond=Call.stream_answer):
         self.calls = []
         self.connection_count = 0
-        self.is_ready = True
+        self.is_ready = self.has_ledger = True
         self._respond = respond
 
     async def __aenter__(self):
@@ -146,8 +146,9 @@ class ScriptedRouter:
         with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
             while True:
                 lines = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
-                if lines[0].startswith("GET /readyz "):
-                    writer.write(b"HTTP/1.1 %d X\r\n\r\n" % (200 if self.is_ready else 503))
+                if lines[0].startswith("GET /readyz"):
+                    is_ready = self.is_ready and (self.has_ledger or "?ledger" not in lines[0])
+                    writer.write(b"HTTP/1.1 %d X\r\n\r\n" % (200 if is_ready else 503))
                     return
                 headers = dict(line.split(": ") for line in lines[1:-2])
                 content = await reader.readexactly(int(headers["Content-Length"]))

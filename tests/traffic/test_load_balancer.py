@@ -75,6 +75,13 @@ async def test_clients_leave_their_geography_only_while_it_has_no_ready_router(f
     await wait_until(lambda: fleet.count_choices() == {WEST: 10})
 
 
+async def test_clients_leave_routers_without_the_ledger_unless_no_router_has_it(fleet):
+    fleet.routers[EAST].has_ledger = fleet.routers[WEST].has_ledger = False
+    await wait_until(lambda: fleet.count_choices() == {NORTH: 10})
+    fleet.routers[NORTH].has_ledger = False
+    await wait_until(lambda: fleet.count_choices() == {EAST: 5, WEST: 5})
+
+
 @pytest.mark.parametrize(
     ("setting", "value"),
     [

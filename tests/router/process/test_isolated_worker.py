@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 import openai
 import pytest
@@ -52,11 +53,13 @@ async def test_worker_without_replicas_fails_every_connection_until_one_returns(
         assert await read_text(await plane.open_stream()) == get_expected_text("hello", 20)
 
 
-async def test_worker_without_the_ledger_refuses_only_ids_and_tells_the_load_balancer(tmp_path):
+async def test_worker_without_the_ledger_refuses_only_ids_and_tells_the_load_balancer(tmp_path, monkeypatch):
+    monkeypatch.setattr("spotmesh.ledger.client.UNAVAILABLE_AFTER_TICKS", math.inf)
     async with start_data_plane(tmp_path) as plane:
         await wait_until(plane.worker.dispatcher.ledger.is_responsive)
         assert await fetch_status(plane, b"/readyz?ledger") == 200
         await silence_ledger(plane.worker)
+        assert await fetch_status(plane, b"/readyz?ledger") == 200
         plane.supervisor.send(Isolation(frozenset(["ledger"])))
         await wait_until(lambda: plane.worker.dispatcher.is_isolated_from_ledger)
         request = format_request({"prompt": "a", "max_tokens": 1}, headers="Idempotency-Key: id\r\n")

@@ -261,7 +261,11 @@ class Api:
     def _get_resource(self, request: HttpRequest) -> bytes:
         if (path := request.path) in routes.PROBE_PATHS:
             reason = self.get_unready_reason()
-            if request.target.endswith(b"?ledger") and not self._dispatcher.ledger.is_responsive():
+            # A failover does not count: a balancer would prefer routers that vanished with the old server.
+            lacks_ledger = (
+                self._dispatcher.is_isolated_from_ledger or not self._dispatcher.ledger.is_available
+            )
+            if lacks_ledger and request.target.endswith(b"?ledger"):
                 reason = reason or "no ledger server serves this router"
             if path == b"/readyz" and reason:
                 raise ApiError(503, "not_ready", f"Not ready: {reason}.")

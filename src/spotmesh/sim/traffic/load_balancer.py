@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import random
 import ssl
+from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 from spotmesh.sim.records import RouterEndpoint
@@ -16,21 +17,22 @@ WEIGHT_INTERVAL_S = 0.5
 CONNECT_TIMEOUT_S = 1.0
 REPLY_TIMEOUT_S = 1.0
 FAILED_CHECK_LIMIT = 2
+LEDGER_TARGET, READY_TARGET = b"/readyz?ledger", b"/readyz"
 _UNAVAILABLE_WORDS = frozenset({b"drain", b"maint", b"down", b"fail", b"stopped"})
 
 
 @dataclass(slots=True)
 class _Backend:
     router: RouterEndpoint
-    failed_check_count: int = 0
+    failed_check_counts: Counter[bytes] = field(default_factory=Counter)
+    """By target, in a row."""
     weight_share: float = 1.0
     """As the router last reported it. 0 while it drains."""
     credit: float = 0.0
     """Of the smooth weighted round robin."""
 
-    @property
-    def weight(self) -> float:
-        is_up = self.failed_check_count < FAILED_CHECK_LIMIT
+    def get_weight(self, target: bytes) -> float:
+        is_up = self.failed_check_counts[target] < FAILED_CHECK_LIMIT
         return self.router.worker_count * self.weight_share * is_up
 
 
@@ -42,11 +44,16 @@ class LoadBalancer:
         self._tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
 
     def choose_router(self, indexes: Sequence[int]) -> int | None:
-        """Return the next of indexes in weighted round robin, or None if none of them is ready."""
+        """Return the next of indexes in weighted round robin, or None if none of them is ready.
+
+        Every request has an ID, so a router without the ledger is ready only if no router has it.
+        """
+        has_ledger = any(backend.get_weight(LEDGER_TARGET) for backend in self._backends)
+        target = LEDGER_TARGET if has_ledger else READY_TARGET
         chosen_index, max_credit, total_weight = None, 0.0, 0.0
         for index in indexes:
             backend = self._backends[index]
-            if weight := backend.weight:
+            if weight := backend.get_weight(target):
                 backend.credit += weight
                 total_weight += weight
                 if chosen_index is None or backend.credit > max_credit:
@@ -59,19 +66,22 @@ class LoadBalancer:
         """Run until cancelled. rng spreads the checks of all generators over their intervals."""
         async with asyncio.TaskGroup() as tasks:
             for backend in self._backends:
-                tasks.create_task(self._poll_readiness(backend, rng.random() * CHECK_INTERVAL_S))
+                delay_s = rng.random() * CHECK_INTERVAL_S
+                for target in (LEDGER_TARGET, READY_TARGET):
+                    tasks.create_task(self._poll_readiness(backend, target, delay_s))
                 if port := backend.router.weight_port:
                     tasks.create_task(_poll_weight(backend, port, rng.random() * WEIGHT_INTERVAL_S))
 
-    async def _poll_readiness(self, backend: _Backend, delay_s: float) -> None:
+    async def _poll_readiness(self, backend: _Backend, target: bytes, delay_s: float) -> None:
         url = urlsplit(backend.router.url)
-        request = b"GET /readyz HTTP/1.1\r\nHost: %b\r\nConnection: close\r\n\r\n" % url.netloc.encode()
+        request = b"GET %b HTTP/1.1\r\nHost: %b\r\nConnection: close\r\n\r\n" % (target, url.netloc.encode())
         while True:
             await asyncio.sleep(delay_s)
             status_line = await _fetch_line(url.hostname, url.port, request, self._tls_context)
             is_ready = status_line.partition(b" ")[2].startswith(b"2")
-            backend.failed_check_count = 0 if is_ready else backend.failed_check_count + 1
-            is_down = backend.failed_check_count >= FAILED_CHECK_LIMIT
+            counts = backend.failed_check_counts
+            counts[target] = 0 if is_ready else counts[target] + 1
+            is_down = counts[target] >= FAILED_CHECK_LIMIT
             delay_s = DOWN_CHECK_INTERVAL_S if is_down else CHECK_INTERVAL_S
 
 
