@@ -119,6 +119,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """The part of open_stream_count that the overflow endpoint serves."""
     overflow_stream_limit: int = 0
     """What the overflow agents that this router reaches would take from all routers together."""
+    controller_silences_s: dict[str, float] = {}
+    """By name, for how long the router has received nothing from each controller that it has ever heard."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

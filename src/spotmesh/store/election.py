@@ -10,6 +10,7 @@ import enum
 import logging
 import secrets
 import time
+from collections.abc import Callable
 
 from spotmesh.store.base import Compare, Put, Store, StoreUnavailableError, read_value
 
@@ -72,7 +73,18 @@ class Leadership:
 class Election:
     """A standby takes over about ttl_s after the leader stops; etcd adds up to 0.5 s and needs ttl_s >= 1."""
 
-    def __init__(self, store: Store, key: str, candidate_name: str, ttl_s: float = DEFAULT_TTL_S) -> None:
+    def __init__(
+        self,
+        store: Store,
+        key: str,
+        candidate_name: str,
+        ttl_s: float = DEFAULT_TTL_S,
+        is_leader_lost: Callable[[str, float], bool] = lambda name, term_age_s: False,
+    ) -> None:
+        """If is_leader_lost, this candidate does not wait for the lease, which a failover of etcd renews."""
+        self._is_leader_lost = is_leader_lost
+        self._seen_value: bytes | None = None
+        self._seen_since = 0.0
         self._store = store
         self._key = key
         self._ttl_s = ttl_s
@@ -98,7 +110,12 @@ class Election:
         # This object's own value remains after an ambiguous commit or an outage. A new value replaces it,
         # which fences the writes of the earlier term that are still in transit.
         if current_value is not None and not current_value.startswith(self._value_prefix):
-            return None
+            if current_value != self._seen_value:
+                self._seen_value, self._seen_since = current_value, time.monotonic()
+            if not self._is_leader_lost(
+                parse_leader_name(current_value), time.monotonic() - self._seen_since
+            ):
+                return None
         value = self._value_prefix + secrets.token_hex(8).encode()
         lease_id = await self._store.grant_lease(self._ttl_s)
         compares = [Compare(self._key, current_value)]

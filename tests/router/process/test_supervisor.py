@@ -3,6 +3,7 @@ import contextlib
 import datetime
 import json
 import logging
+import math
 import os
 import re
 import select
@@ -10,7 +11,7 @@ import signal
 import socket
 import time
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import aiohttp
 import msgspec
@@ -406,3 +407,25 @@ async def test_sibling_serves_the_accept_queue_of_a_worker_that_died(tmp_path):
             for client in clients:
                 client.sendall(b"GET /healthz HTTP/1.0\r\n\r\n")
                 assert b" 200 " in await asyncio.to_thread(client.recv, 4096)
+
+
+async def test_demand_reports_say_for_how_long_a_controller_has_been_silent(tmp_path):
+    address, reports, links = reserve_address(), [], []
+    controllers = {"controller": {"address": address, "admin_address": reserve_address()}}
+    config = create_config(tmp_path, controllers=controllers)
+
+    def create_link():
+        links.append(ControllerEnd(reports))
+        return links[-1]
+
+    def get_silence_s():
+        return reports[-1].controller_silences_s.get("controller", math.nan) if reports else math.nan
+
+    async with (
+        await accept_links(address, load_credentials(config.security), create_link),
+        run_router(config),
+    ):
+        await wait_until(lambda: get_silence_s() < 1.5)
+        with patch.object(ControllerEnd, "_write_frame"):
+            await wait_until(lambda: get_silence_s() > 2.5)
+        await wait_until(lambda: get_silence_s() < 1.5)

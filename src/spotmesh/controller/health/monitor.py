@@ -320,8 +320,9 @@ class HealthMonitor:
             assessment.capacities[record.slot_id] = agent.capacity if agent else 1.0
             closed_at = agent.closed_by_peer_at if agent else None
             has_exited = closed_at is not None and now - max(closed_at, observed_since) >= REDIAL_TIMEOUT_S
+            is_confirmed = has_exited or record.offering.region in observer.region_losses.regions
             is_lost = silence_s >= RECONNECT_GRACE_S or (
-                is_settled and not is_minority and (has_exited or silence_s >= LOSS_TIMEOUT_S)
+                is_settled and not is_minority and (is_confirmed or silence_s >= LOSS_TIMEOUT_S)
             )
             if is_lost and is_outage and agent is not None and not is_cut_off:
                 self._outages.record_outage(record.slot_id, reported_at, silence_s, now)

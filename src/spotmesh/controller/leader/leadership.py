@@ -62,7 +62,8 @@ class Candidate:
         return self._term.summary if self._term else None
 
     async def run(self) -> None:
-        election = Election(self._store, LEADER_KEY, self.name)
+        is_leader_lost = self._observer.region_losses.is_leader_lost
+        election = Election(self._store, LEADER_KEY, self.name, is_leader_lost=is_leader_lost)
         await self._merge_peer_settings()
         while True:
             leadership = await self._campaign(election)

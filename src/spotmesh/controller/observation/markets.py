@@ -50,6 +50,8 @@ class Market:
         )
         self.listing: Listing | None = None
         self.failing_since: float | None = None
+        self.unanswered_since: float | None = None
+        """Like failing_since, but including a listing that is still pending."""
         self.listing_error: str | None = None
         """Why the last listing failed or was incomplete."""
         self._region = region
@@ -73,6 +75,10 @@ class Market:
     def has_complete_listing(self) -> bool:
         return self.listing is not None and self.listing.is_complete and not self.is_listing_overdue
 
+    def mark_unreachable(self) -> None:
+        """Do not wait for the listings' timeouts. The API's next answer reverts this."""
+        self._failure_count = max(self._failure_count, MAX_LISTING_FAILURES)
+
     def request_listing(self) -> None:
         """Start the next listing as soon as MIN_LISTING_INTERVAL_S allows."""
         self._listing_requested.set()
@@ -81,7 +87,9 @@ class Market:
         while True:
             self._listing_requested.clear()
             requested_at = self._get_time()
+            self.unanswered_since = self.failing_since or requested_at
             await self._update_listing(requested_at)
+            self.unanswered_since = self.failing_since
             await asyncio.sleep(MIN_LISTING_INTERVAL_S)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(requested_at + LISTING_INTERVAL_S - self._get_time()):

@@ -13,6 +13,7 @@ from spotmesh.controller.observation.authentication import ReportAuthenticator
 from spotmesh.controller.observation.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
 from spotmesh.controller.observation.overflow import OverflowMonitor
 from spotmesh.controller.observation.prices import PriceFeed
+from spotmesh.controller.observation.region_losses import RegionLosses
 from spotmesh.controller.observation.routers import RouterRegistry
 from spotmesh.controller.observation.unreachable_replicas import UnreachableReplicas
 from spotmesh.controller.observation.unreachable_zones import LINK_TIMEOUT_S, UnreachableZones
@@ -28,6 +29,7 @@ from spotmesh.providers.prices import PriceSource
 from spotmesh.store.base import Store
 
 UPDATE_INTERVAL_S = 1.0
+REGION_CHECK_INTERVAL_S = 0.25
 CONNECT_PERIOD_S = 3.0
 """Agents dial a restarted controller within this time."""
 STALL_DURATION_S = 2.5
@@ -72,6 +74,7 @@ class Observer:
             region: Market(region, provider, get_time, self.changed.set)
             for region, provider in providers.items()
         }
+        self.region_losses = RegionLosses(self.registry, self.routers, self.markets)
         self.authenticator = ReportAuthenticator(
             self.slot_ids, self.mirror, self.record_times, self.registry, self.markets, get_time
         )
@@ -228,9 +231,18 @@ class Observer:
         self.estimator.record_report(report, self.get_time())
         self.routers.record_report(report, self.get_time())
 
+    async def _track_region_losses(self) -> None:
+        while True:
+            await asyncio.sleep(REGION_CHECK_INTERVAL_S)
+            records = self.mirror.records.values()
+            self.region_losses.update_regions(records, self.get_observation_start(), self.get_time())
+            if self.region_losses.regions:
+                self.changed.set()
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.mirror.run())
+            tasks.create_task(self._track_region_losses())
             for market in self.markets.values():
                 tasks.create_task(market.run())
             for region, source in self._price_sources.items():

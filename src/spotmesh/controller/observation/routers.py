@@ -36,6 +36,24 @@ class RouterRegistry:
         """Return the highest count of ready replicas that a router reports."""
         return max((report.ready_replica_count or 0 for report in self.list_latest_reports(now)), default=0)
 
+    def has_router_fallen_silent(self, region: str, start_time: float, end_time: float) -> bool:
+        """Whether the last report of a router in region arrived between the two times."""
+        reported_at = {
+            name: window.reported_at
+            for (name, _), window in sorted(self._windows.items(), key=lambda item: item[1].reported_at)
+            if window.reports[-1].region == region
+        }
+        return any(start_time <= time <= end_time for time in reported_at.values())
+
+    def get_controller_silence_s(self, name: str) -> float:
+        """Return for how long no router had heard the controller, as of the latest report."""
+        times = [
+            (window.reported_at, window.reported_at - silence_s)
+            for window in self._windows.values()
+            if (silence_s := window.reports[-1].controller_silences_s.get(name)) is not None
+        ]
+        return max(item[0] for item in times) - max(item[1] for item in times) if times else 0.0
+
     def build_service_traffic(self, now: float) -> TrafficStatus:
         return summarize_traffic(self._get_windows(now).values())
 

@@ -9,6 +9,7 @@ import os
 import secrets
 import time
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 import uvloop
@@ -52,6 +53,15 @@ logger = logging.getLogger(__name__)
 class _ControllerLink(TrackedLink[None]):
     decoder = msgspec.msgpack.Decoder(None)
 
+    def __init__(self, open_links: set[Link[None]], heard_at: dict[str, float], name: str) -> None:
+        super().__init__(open_links)
+        self._heard_at = heard_at
+        self._name = name
+
+    def data_received(self, data: bytes) -> None:
+        self._heard_at[self._name] = time.monotonic()
+        super().data_received(data)
+
 
 async def _is_listening(host: str, port: int) -> bool:
     try:
@@ -77,6 +87,7 @@ class Supervisor:
         self._directory = Directory(self._store, self._pool.broadcast)
         self._monitor = IsolationMonitor(config, name, time.monotonic, self._pool.broadcast)
         self._controller_links: set[Link[None]] = set()
+        self._controllers_heard_at: dict[str, float] = {}
         self._all_counters = Counters()
         self._recent_counters = Counters()
         self._instance_id = secrets.token_hex(8)
@@ -100,10 +111,11 @@ class Supervisor:
             background.append(tasks.create_task(self._monitor.run()))
             background.append(tasks.create_task(self._track_dependencies()))
             background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
-            for controller in self._config.controllers.values():
-                link = maintain_link(
-                    controller.address, self._credentials, lambda: _ControllerLink(self._controller_links)
+            for name, controller in self._config.controllers.items():
+                create_link = partial(
+                    _ControllerLink, self._controller_links, self._controllers_heard_at, name
                 )
+                link = maintain_link(controller.address, self._credentials, create_link)
                 polling = self._directory.follow_controller(controller.admin_address, self._config.security)
                 background += [tasks.create_task(link), tasks.create_task(polling)]
             workers = tasks.create_task(self._pool.run())
@@ -261,7 +273,12 @@ class Supervisor:
             )
             certificate_error = EXPIRED_REASON if self._is_certificate_expired() else None
             report = msgspec.structs.replace(
-                report, certificate_error=certificate_error, warnings=self._list_warnings()
+                report,
+                certificate_error=certificate_error,
+                warnings=self._list_warnings(),
+                controller_silences_s={
+                    name: time.monotonic() - at for name, at in self._controllers_heard_at.items()
+                },
             )
             self._traffic.add_report(report, time.monotonic())
             for link in self._controller_links:
