@@ -6,13 +6,15 @@ from spotmesh.config.service import FleetConfig
 
 TARGET_UTILIZATION = 1.06
 """Streams share the engine, so 6% more of them make a 30 s answer 2 s late."""
+REJECTION_DEADLINE_S = 0.11
+"""A rejection that returns this soon after admission leaves time for another replica or for a refusal."""
 MAX_SPARE_S = 0.2
 DELIVERY_MARGIN_S = 0.07
 """Scheduling and transmission delays of a first token, beyond the configured round trip."""
 
 
 def meets_deadline(wait_s: float, prefill_s: float, max_delay_s: float, *, is_far: bool) -> bool:
-    """Return whether a turn that queues for wait_s is prefilled within max_delay_s.
+    """Return whether a prompt that queues for wait_s is prefilled within max_delay_s.
 
     It needs its own time to spare, which leaves the end of a queue to the shortest prompts: the cached ones.
     is_far waives that, since a rejection could come too late for a refusal.
@@ -56,6 +58,11 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
     max_total_wait_s: float
     """No admitted request spends longer than this in round trips and queues."""
     max_round_trip_s: float
+
+    @property
+    def reserves_prefill(self) -> bool:
+        """Whether prompts must leave room for other workers' credit, which only far workers depend on."""
+        return self.max_round_trip_s > REJECTION_DEADLINE_S
 
 
 def _derive_stream_bounds(rated_streams: int) -> dict[str, int]:

@@ -10,6 +10,7 @@ from spotmesh.protocol.load import Workload
 from tests.support.data_plane import create_config
 
 FIRST_TOKEN_S = 0.2
+MAX_DELAY_S = 1.23
 
 
 class Driver:
@@ -22,7 +23,7 @@ class Driver:
         self.now = 1.0
 
     def start(self, token_count, kind="balanced", prompt=b"", **options):
-        key, workload = object(), Workload(token_count, kind, **options)
+        key, workload = object(), Workload(token_count, kind, max_delay_s=MAX_DELAY_S, **options)
         is_admitted = self.capacity.admit_stream(key, workload, prompt, self.account, self.now)
         self.start_queued_streams()
         return key if is_admitted else None

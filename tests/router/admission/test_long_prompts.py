@@ -51,11 +51,19 @@ def test_long_flex_prompt_on_the_only_replica_causes_no_standard_refusal(tmp_pat
 
 
 @pytest.mark.parametrize(
-    "light_token_count",
-    [50, pytest.param(700, marks=pytest.mark.xfail(reason="loads-2", raises=AssertionError, strict=True))],
+    ("light_token_count", "longest_round_trip_s"),
+    [
+        (50, 0.0),
+        (700, 0.0),
+        pytest.param(
+            700, 0.23, marks=pytest.mark.xfail(reason="loads-2", raises=AssertionError, strict=True)
+        ),
+    ],
 )
-def test_light_key_is_served_in_a_prefill_shortage(tmp_path, light_token_count):
-    with simulate_data_plane(tmp_path, 6, prefill_tokens_per_s=1000) as plane:
+def test_light_key_is_served_in_a_prefill_shortage(tmp_path, light_token_count, longest_round_trip_s):
+    with simulate_data_plane(
+        tmp_path, 6, longest_round_trip_s=longest_round_trip_s, prefill_tokens_per_s=1000
+    ) as plane:
         workers = itertools.cycle([plane.add_worker() for _ in range(2)])
         plane.schedule_load(45, 40, lambda: plane.send_request(next(workers), 200))
         plane.loop.run_for(10)

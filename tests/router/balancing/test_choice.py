@@ -230,3 +230,14 @@ def test_replica_under_notice_takes_answers_of_unknown_length_while_the_survivor
 ):
     replica, _ = fleet.start({"remaining_s": remaining_s}, {"streams": survivor_stream_count})
     assert (fleet.find_replica(fleet.send_request(max_tokens=32_000)) is replica) == is_served
+
+
+@pytest.mark.parametrize(("wait_s", "is_moved"), [(0.1, True), (5, False)])
+def test_stalled_stream_moves_only_to_a_short_queue(fleet, wait_s, is_moved):
+    replica, other_replica = fleet.start({}, {"streams": 95})
+    attempt = fleet.send_request(max_tokens=100)
+    fleet.set_loads({other_replica: {"wait_s": wait_s}})
+    (generation,) = replica.sessions[-1].generations.values()
+    generation.report_stall(0.0)
+    fleet.run_for(0.1)
+    assert (fleet.get_replica(attempt) is other_replica) == is_moved

@@ -362,5 +362,7 @@ class Capacity:
             return wait_s <= min(max(max_wait_s, bounds.max_delay_s), workload.max_wait_s)
         if token_count <= account.prompt_tokens.get_reserved():
             return wait_s <= max_wait_s
+        if not bounds.reserves_prefill:
+            return meets_deadline(wait_s, own_s, workload.max_delay_s, is_far=workload.is_far)
         reserved_count = self._prompt_credit.get_reserved_by_others(account.prompt_tokens)
         return wait_s + own_s + reserved_count / self.prefill.tokens_per_s <= max_wait_s

@@ -6,7 +6,7 @@ import zlib
 from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
+from spotmesh.protocol.bounds import REJECTION_DEADLINE_S, TARGET_UTILIZATION, ReplicaBounds
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.balancing.affinity import ConversationKeys
@@ -38,8 +38,6 @@ MAX_LOSS_PER_SAVED_S = 200
 So only very short prompts do: each miss lengthens the queues that caused it
 (journal/decisions/routing.md)."""
 NEGLIGIBLE_LOSS_S = 0.025
-REJECTION_DEADLINE_S = 0.11
-"""A Start without credit prefers replicas whose rejection would return this soon after admission."""
 MIN_FREE_LINK_SHARE = 0.9
 """With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
 STALE_REPORT_WEIGHT = 4
@@ -408,8 +406,11 @@ class Balancer:
         self, links: list[ReplicaLink], token_count: int, elapsed_s: float
     ) -> list[ReplicaLink]:
         """For a burst, a prompt larger than one worker's share, or more workers than credits."""
-        max_wait_s = self._bounds.unreserved_prefill_wait_s
-        links = [link for link in links if link.load.has_prefill_room(token_count, max_wait_s)]
+        if self._bounds.reserves_prefill:
+            max_wait_s = self._bounds.unreserved_prefill_wait_s
+            links = [link for link in links if link.load.has_prefill_room(token_count, max_wait_s)]
+        else:
+            links = [link for link in links if link.load.meets_deadline(token_count, elapsed_s)]
         near_links = [link for link in links if elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S]
         if near_links:
             return near_links

@@ -198,7 +198,9 @@ class Resumer:
         if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
             return False
         token_count = stream.request.prompt_token_count + stream.token_count
-        if not link.health.stalled_s and not target.load.has_memory_room(token_count):
+        load = target.load
+        would_wait = not load.has_memory_room(token_count) or load.backlog_s > load.bounds.max_prefill_wait_s
+        if would_wait and not link.health.stalled_s:
             return False
         link.cancel_stream(stream)
         failures.add_failure()
