@@ -116,10 +116,12 @@ class LoadShedder:
         return own_count <= min_count < max(shares.by_tenant.values(), default=0)
 
     def is_over_fair_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
-        """Judge the tenant's share of the replicas' streams."""
+        """Judge the tenant's share of the replicas' streams. Only their limits refuse a sole tenant."""
         is_short = pressure > 0 or (is_overdue and self._stream_occupancy * TARGET_UTILIZATION > 1)
-        return is_short and self._is_over_limit(
-            self._get_fleet_shares().streams, 1, tenant, pressure, is_overdue
+        return (
+            is_short
+            and self.has_competitor(tenant)
+            and self._is_over_limit(self._get_fleet_shares().streams, 1, tenant, pressure, is_overdue)
         )
 
     def is_over_prefill_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
