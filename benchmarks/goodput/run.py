@@ -25,7 +25,11 @@ def hold_final_rate(scenario):
     traffic = scenario.traffic
     curve = [(0.0, interpolate_curve(traffic.requests_per_s, scenario.duration_s))]
     return replace(
-        scenario, events=[], duration_s=HISTORY_S + 400, traffic=replace(traffic, requests_per_s=curve)
+        scenario,
+        events=[],
+        score_from_s=0.0,
+        duration_s=HISTORY_S + 400,
+        traffic=replace(traffic, requests_per_s=curve),
     )
 
 

@@ -10,6 +10,7 @@ from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.replicas.load import ReplicaLoad
 from spotmesh.router.scheduling.send_queue import SendQueue
@@ -41,7 +42,8 @@ class SimulatedLink:
 class SimulatedWorker(Admission):
     def __init__(self, config, replica_count):
         bounds = derive_replica_bounds(config)
-        super().__init__(config, bounds, balancer := Balancer(config, bounds), SendQueue(1.0))
+        balancer = Balancer(config, bounds)
+        super().__init__(config, bounds, balancer, OverflowLinks(), SendQueue(1.0))
         self.links = [SimulatedLink(bounds) for _ in range(replica_count)]
         balancer.set_links(self.links)
         # The simulation itself uses a whole core.
