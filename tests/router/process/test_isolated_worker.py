@@ -89,3 +89,13 @@ async def test_answer_that_cannot_commit_completes_at_another_router(tmp_path, i
         assert not client.response.has_ended
         await client.run_exchange(pair.second)
         assert (client.response.is_complete, client.text, pair.count_starts()) == (True, "one two ", 1)
+
+
+async def test_worker_that_reaches_an_overflow_agent_keeps_listening(tmp_path):
+    async with start_data_plane(tmp_path) as plane:
+        (link,) = plane.worker.dispatcher.links
+        link.is_overflow = True
+        plane.supervisor.send(Isolation(frozenset(["replicas", "ledger"])))
+        await wait_until(lambda: plane.worker.dispatcher.is_isolated_from_ledger)
+        assert not plane.worker.dispatcher.balancer.links
+        assert await fetch_status(plane, b"/healthz") == 200

@@ -77,7 +77,10 @@ class Market:
 
     def mark_unreachable(self) -> None:
         """Do not wait for the listings' timeouts. The API's next answer reverts this."""
-        self._failure_count = max(self._failure_count, MAX_LISTING_FAILURES)
+        if self.is_reachable:
+            self._failure_count = MAX_LISTING_FAILURES
+            self.listing_error = "it does not answer, and all agents in the region are silent"
+            logger.warning("the API of %s is unreachable: %s", self._region, self.listing_error)
 
     def request_listing(self) -> None:
         """Start the next listing as soon as MIN_LISTING_INTERVAL_S allows."""

@@ -33,8 +33,8 @@ class RegionLosses:
         heard_at: dict[str, float] = {}
         for record in records:
             agent = self._agents.get_agent(record)
-            # An agent that closed its link, or had a notice, has ended for a known cause.
-            if agent and agent.closed_by_peer_at is None and record.notice_deadline is None:
+            has_known_cause = record.state == "terminating" or record.notice_deadline is not None
+            if agent and agent.closed_by_peer_at is None and not has_known_cause:
                 region = record.offering.region
                 heard_at[region] = max(heard_at.get(region, observed_since), agent.reported_at)
         self.regions = set()

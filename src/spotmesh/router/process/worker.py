@@ -188,7 +188,9 @@ class Worker:
         """This worker's own links are more recent than the supervisor's decision, so they overrule it."""
         dispatcher, dependencies = self.dispatcher, self._supervisor.isolation.dependencies
         dispatcher.is_isolated_from_ledger = "ledger" in dependencies
-        is_withdrawn = "replicas" in dependencies and not dispatcher.balancer.links
+        is_withdrawn = "replicas" in dependencies and not (
+            dispatcher.balancer.links or dispatcher.overflow.links
+        )
         if self._listener is not None:
             self._listener.set_suspended(is_withdrawn)
         if is_withdrawn:

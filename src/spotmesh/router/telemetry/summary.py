@@ -54,10 +54,13 @@ class RouterSummary:
         return {"replicas"} if reports else set()
 
     def list_lacking_dependencies(self) -> set[Dependency]:
-        """Return those that every listening worker lacks."""
+        """Return those that every listening worker lacks. An overflow agent counts as a replica."""
         reports = [report for report in self._reports if report.is_listening]
         lacking: set[Dependency] = set()
-        if reports and all(report.unready_reason == NO_REPLICA_REASON for report in reports):
+        if reports and all(
+            report.unready_reason == NO_REPLICA_REASON and not report.overflow_stream_limit
+            for report in reports
+        ):
             lacking.add("replicas")
         if reports and not any(report.is_ledger_responsive for report in reports):
             lacking.add("ledger")
