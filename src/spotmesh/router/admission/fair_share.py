@@ -120,7 +120,7 @@ class LoadShedder:
         is_short = pressure > 0 or (is_overdue and self._stream_occupancy * TARGET_UTILIZATION > 1)
         return (
             is_short
-            and self.has_competitor(tenant)
+            and (self._refusal_pressure > 0 or self.has_competitor(tenant))
             and self._is_over_limit(self._get_fleet_shares().streams, 1, tenant, pressure, is_overdue)
         )
 
