@@ -1,11 +1,16 @@
-# Three routers of one worker, each at its rated 3,000 streams. One is killed, and the others take its clients.
-# Run it on 16 idle cores, with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true.
+# A router of one worker is killed at its rated 3,000 streams, and an idle router takes its clients.
+# Run it on 8 idle cores, with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true.
 extends: one-worker.yaml
 name: worker-kill
-duration_s: 40
-service: {max_replicas: 27}
+seed: 1
+duration_s: 35
+service: {max_replicas: 10, min_regions: 1}
+regions:
+  azure-virginia: null
+  gcp-virginia: {geography: spare}
+round_trip_ms:
+  us-east: {spare: 1}
 traffic:
-  requests_per_s: [[0, 1149]]
   resuming_share: 1
 events:
-  - {at_s: 25, type: kill, role: router, count: 1, for_s: 5}
+  - {at_s: 25, type: kill, role: router, count: 1, for_s: 20}
