@@ -1,13 +1,14 @@
 # A router of one worker is killed at its rated 3,000 streams, and an idle router takes its clients.
-# Run it on 8 idle cores, with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true.
+# Run it on 16 idle cores, with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true
+# --set harness.generators=12 --set routers.router-aws-virginia-1.worker_count=4.
 extends: one-worker.yaml
 name: worker-kill
-seed: 1
+seed: 1  # It selects the busy router.
 duration_s: 35
 service: {max_replicas: 10, min_regions: 1}
 regions:
   azure-virginia: null
-  gcp-virginia: {geography: spare}
+  aws-virginia: {geography: spare}
 round_trip_ms:
   us-east: {spare: 1}
 traffic:

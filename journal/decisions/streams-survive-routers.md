@@ -6,7 +6,7 @@ At 0.3.0 a replica's death was invisible to clients, and a router's broke about 
 capacity was already short. A router that died between the commit and the marker also used up the ID (known-5, partitions-5).
 No design hides a router's death from an unmodified client, short of another proxy that can die too. So this is an opt-in for clients with a transport.
 
-[The protocol](../../docs/resume-protocol.md) describes the result.
+[The protocol](../../docs/resume-protocol.md) describes the result, and [the measurements](../measurements/reconnects.md) have every run.
 
 ## Who keeps the answer
 
@@ -80,6 +80,8 @@ Five are new: a continuation that keeps its token, revokes a commit or keeps its
 ## Limits
 
 - A client that presents its cursor twice reads the marker twice. No server can prevent that.
-- A dead worker's claims vanish, so a duplicate can start and win. The original then ends with 409. That happened once in 2,944 reconnects, with 0.2% duplicates.
+- A dead worker's claims vanish, so a duplicate can start and win. The original then ends with 409.
+- A reattached stream ignores its claim's verdict, because the commit may be its own. A duplicate whose router died before that verdict is therefore refused only at its end.
+- After commit timeouts at two routers, neither gets consent, so the ID may stay unconfirmed.
 - A dead replica's cursors can be replayed until they expire. Only the resume budget and one stream per worker bound that.
 - A continuation that lands on an agent of 0.3.0 is not validated, and is billed as a move.

@@ -1,0 +1,63 @@
+# Reconnects: pauses, real clients and the agent's cost
+
+These belong to [streams that survive a router](../decisions/streams-survive-routers.md). All ran on one shared machine of 32 cores, at a load average of 45 to 95.
+
+## A worker killed at its rated load
+
+The targets were that every stream completes, a p99 pause under 1 s, and a work amplification of at most 1.01.
+**No run with a reconnect was valid, because the generators lagged, and none met the pause.** Repeat this on idle cores.
+
+`benchmarks/scenarios/worker-kill.yaml` kills a worker that has about 2,900 streams. Routers are pinned, but other processes shared their CPUs.
+
+| Surviving workers | Generators | Pause, p50 | p99 | Streams given up | Amplification | Bad requests | Generators' p99 lag | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 idle | 12 | 0.76 s | 1.11 s | 0 | 1.0002 | 0 | 29 ms | 0% |
+| 4 idle | 12 | 0.95 s | 1.86 s | 0 | 1.0002 | 71 | 22 ms | 2% |
+| 4 idle | 3 | 1.29 s | 1.95 s | 0 | 1.0002 | 143 | 289 ms | 0.1% |
+| 4 idle | 3 | 1.47 s | 2.15 s | 0 | 1.0004 | 247 | 185 ms | 13.5% |
+| 1 idle | 3 | 1.63 s | 2.36 s | 0 | 1.0002 | 685 | 210 ms | 0% |
+| 1 idle | 3 | 2.14 s | 3.28 s | 0 | 1.0003 | 1,017 | 313 ms | 0.1% |
+| 1 idle | 3 | 3.06 s | 5.57 s | 0 | 1.0006 | 2,002 | 643 ms | 0% |
+| 2 at their rated load | 8 | 1.14 s | 2.05 s | 0 | 1.0002 | 157 of 45,058 | 178 ms | 1% |
+| 4 at half of it, not pinned | 8 | 8.7 s | 20.7 s | 2,559 | 1.36 | 39,986 of 45,058 | 4.7 s | 0.4% |
+
+The first seven runs had 13,191 requests. The last two had three busy routers, and preceded the doubling of the read timeout. In the last, the host was starved before the kill,
+and generators stalled for up to 64 s in all. It violated the rules that a chain must complete. No run had a wrong text or a second completion.
+One more run killed the idle router by mistake.
+
+The pause is CPU time. A router handled a reconnect in 470 µs and a new request in 390 µs, with cold caches and a body of 8 KB. Parsing the body was 30% of that, and the cursor 17%.
+So one survivor needs about 1.4 s for 2,900 reconnects, and four need a quarter of it. Clients matter as much: three generators sent most reconnects 0.5 to 1 s after the kill.
+
+In five runs one stream ended with an error event. In the three that I read, it was a duplicate of a completed ID, whose router died before the claim's verdict.
+It reattached, and its commit was refused.
+
+## Real clients and llama.cpp
+
+`examples/real_engine/check_reconnect.py` ran SmolLM2-135M in a network namespace with only loopback. It sends SIGKILL to the router after 20 tokens,
+and compares the text with an uninterrupted answer at temperature 0. Each case ran once.
+
+| Client | Router killed | Router and agent killed |
+| --- | --- | --- |
+| Python, OpenAI 3.79 and Anthropic 2.25: chat, responses and messages streamed, completions whole | 4 of 4, nothing generated again | 4 of 4 |
+| Node 20, OpenAI 6.49 and Anthropic 1.25: the same | 4 of 4, nothing generated again | Not run |
+| Codex 0.183 through `spotmesh proxy` | 1 of 1, nothing generated again | Not run |
+
+An earlier run passed three cases and then failed with `invalid_cursor`: I changed the cursor's key while it ran, so its two routers had different code.
+
+## The agent's cost
+
+The target is 1.2 times the CPU time. `python -m benchmarks.retention` runs 100 answers of 200 tokens, with and without retention, at the same time on one CPU.
+
+| Engine | Tokens per flush | Without, per token | With | Ratios of five pairs | Retained per token |
+| --- | --- | --- | --- | --- | --- |
+| HTTP | 1 | 83.2 µs | 86.1 µs | 1.03 to 1.05 | 210 B |
+| HTTP | 5 | 81.6 µs | 82.5 µs | 0.99 to 1.02 | 60 B |
+| Sleeping | 1 | 15.6 µs | 17.6 µs | 1.10 to 1.19 | 214 B |
+| Sleeping | 5 | 10.6 µs | 11.1 µs | 1.00 to 1.12 | 57 B |
+
+The benchmark first alternated its runs, with 200 answers. The same code then gave 1.09 to 1.51 in the third row, 1.00 to 1.17 in the fourth, and at most 1.10 over HTTP.
+That spread is why the runs now share a CPU. The first recorder gave 1.27 to 1.30 and 1.05 to 1.38, and at most 1.16 over HTTP.
+
+## The model
+
+`python -m tests.router.streams.reconnect_model` found no violation in 268,792, 797,218 and 39,054 states at three bounds, nor in 20,000 longer random runs.
