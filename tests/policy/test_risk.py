@@ -229,6 +229,29 @@ def test_only_replica_of_a_zone_is_not_retired_and_launched_again(state):
     assert retired_ids and retired_ids.isdisjoint(replica.slot_id for replica in canaries)
 
 
+@pytest.mark.parametrize("spot_price", [14, 15, 16, 18, 19, 25])
+def test_no_zone_is_emptied_and_then_launched_in_again_at_any_price(spot_price):
+    regions = build_regions()
+    regions["aws-east"] = replace(regions["aws-east"], spot_price=spot_price)
+    scenario = build_scenario(60, regions=regions)
+    offerings = Topology(derive_fleet_config(scenario)).offerings[:12]
+    replicas = [Replica(f"canary-{index}", offerings[index], "ready", 999) for index in range(2)]
+    replicas += [Replica(str(index), offerings[2 + index % 10], "ready", 990) for index in range(80)]
+    policy, emptied_offerings = create_scenario_policy(scenario, PolicyConfig(extra_replicas=6)), set()
+    for now in range(1000, 1300, 5):
+        plan = policy.plan(Snapshot(now, replicas, Demand(60 * 400, 0, {}), [], set(), 100))
+        retired_ids = {retirement.slot_id for retirement in plan.retirements}
+        replicas = [replica for replica in replicas if replica.slot_id not in retired_ids]
+        emptied_offerings |= set(offerings) - {replica.offering for replica in replicas}
+        launched_offerings = [launch.offering for launch in plan.launches for _ in range(launch.count)]
+        assert emptied_offerings.isdisjoint(launched_offerings)
+        replicas += [
+            Replica(f"{now}-{index}", offering, "ready", now)
+            for index, offering in enumerate(launched_offerings)
+        ]
+    assert len(replicas) < 82
+
+
 @pytest.mark.xfail(reason="known-34", strict=True, raises=AssertionError)
 def test_shortage_in_a_steep_ramp_ends_within_a_load_time_and_a_minute():
     result, _ = run_policy(build_scenario([(0, 10), (100, 10), (400, 50)], load_time_s=360))

@@ -170,6 +170,17 @@ async def test_failed_launch_has_its_own_error_type_and_may_succeed_later(cloud,
     assert (await provision_machine(provider, request)).identity.slot_id == request.slot_id
 
 
+async def test_replay_of_a_launch_that_never_arrived_launches_once_or_reports_no_machine(cloud):
+    provider, request, identities = cloud.create_provider(), create_request(cloud), []
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(UnknownOutcomeError):
+        cloud.inject_fault(patch, "error")
+        await provider.launch_machine(request)
+    with contextlib.suppress(LaunchNotFoundError):
+        identities.append((await replay_launch(provider, request)).identity)
+        assert identities[0].slot_id == request.slot_id
+    assert await list_identities(provider) == identities
+
+
 @pytest.mark.parametrize("fault", ["throttling", "error", "lost_reply"])
 async def test_failed_calls_never_look_like_an_empty_listing_or_a_termination(cloud, fault):
     provider = cloud.create_provider()

@@ -84,7 +84,7 @@ async def test_tls_admits_nodes_and_refuses_replicas(tmp_path):
             async with open_peers(cluster, tls=tls) as peers:
                 assert await peers.collect_reports(cluster.names) == {}
 
-        await check_refusal(replica_tls)
+        await asyncio.gather(check_refusal(replica_tls), check_refusal(None))
         (tmp_path / "other-token").write_text("x" * 32)
         async with open_peers(cluster, cluster_token_file=str(tmp_path / "other-token")) as peers:
             assert await peers.collect_reports(cluster.names) == {}

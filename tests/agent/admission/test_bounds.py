@@ -50,10 +50,10 @@ async def test_flood_that_ignores_credit_cannot_overload_the_engine(tmp_path, is
 async def test_flood_of_prompts_cannot_queue_past_the_ttft_target(tmp_path, kind):
     replica = create_replica(tmp_path, rated_streams=400, prefill_tokens_per_s=1000)
     session = WorkerSession(replica, lambda frame: None)
+    bounds = replica.capacity.bounds
+    deadlines = {"max_delay_s": bounds.max_delay_s, "max_wait_s": bounds.max_total_wait_s}
     for stream_id in range(200):
-        session.start_stream(
-            create_start(stream_id, prompt_token_count=100, kind=kind, max_delay_s=1.41, max_wait_s=1.43)
-        )
+        session.start_stream(create_start(stream_id, prompt_token_count=100, kind=kind, **deadlines))
     assert 10 <= replica.stream_count <= 16
 
 

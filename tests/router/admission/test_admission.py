@@ -82,7 +82,7 @@ def test_overdue_request_is_shed_only_above_the_rated_streams_and_of_a_heavy_ten
 def test_retries_of_the_heavier_key_are_admitted_at_a_low_pressure(worker):
     worker.send_request("sole", api_key_id=1)
     worker.fill_streams(LOW_PRESSURE_COUNT)
-    assert all(worker.send_request(IDLE_USER, age_s=1, max_tokens=1) == "open" for _ in range(100))
+    assert all(worker.send_request(IDLE_USER, age_s=5, max_tokens=1) == "open" for _ in range(100))
 
 
 def test_overdue_request_of_a_key_below_its_equal_share_is_admitted(worker):

@@ -118,6 +118,11 @@ def test_earlier_attempts_count_toward_the_wait_of_a_request_that_is_too_old_to_
     assert attempt.outcome != "complete" or attempt.ttft_s < TTFT_TARGET_S + 0.22
 
 
+def test_longest_prefill_wait_leaves_time_for_one_far_rejection(fleet):
+    (replica,) = fleet.start(FAR)
+    assert replica.capacity.bounds.max_prefill_wait_s + 2 * FAR["round_trip_s"] < TTFT_TARGET_S
+
+
 def test_resume_waits_longer_than_a_new_request_may(fleet):
     first_replica, other_replica = fleet.start({}, FAR)
     attempt = fleet.send_request(max_tokens=120)

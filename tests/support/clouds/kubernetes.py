@@ -9,6 +9,7 @@ from aiohttp import web
 from spotmesh.protocol.slots import Offering
 from spotmesh.providers.kubernetes import create_cloud_provider
 from spotmesh.providers.kubernetes.checks import REQUIRED_VERBS
+from tests.support.cluster import wait_until
 from tests.support.documents import create_config_document, load_test_config
 from tests.support.ec2 import serve_on_loopback
 from tests.support.kubernetes.kubelet import ZONE_LABEL
@@ -77,7 +78,17 @@ class KubernetesCloud:
             "subjects": [{"kind": "ServiceAccount", "name": "default", "namespace": self.namespace}],
         }
         control_plane.call_api("POST", f"{path}/rolebindings", binding)
+        wait_until(self._is_role_effective, f"the role in {self.namespace}")
         self.token = control_plane.create_token(self.namespace, "default")
+
+    def _is_role_effective(self):
+        """The API server authorizes from a cache, which follows a write with a delay."""
+        spec = {
+            "user": f"system:serviceaccount:{self.namespace}:default",
+            "resourceAttributes": {"namespace": self.namespace, "resource": "pods", "verb": "create"},
+        }
+        path = "/apis/authorization.k8s.io/v1/subjectaccessreviews"
+        return self.control_plane.call_api("POST", path, {"spec": spec})["status"]["allowed"]
 
     def create_provider(self, service_name="chat", **options):
         defaults = {"namespace": self.namespace, "kubeconfig_file": str(self.kubeconfig_file)}
