@@ -29,7 +29,6 @@ from spotmesh.providers.prices import PriceSource
 from spotmesh.store.base import Store
 
 UPDATE_INTERVAL_S = 1.0
-REGION_CHECK_INTERVAL_S = 0.25
 CONNECT_PERIOD_S = 3.0
 """Agents dial a restarted controller within this time."""
 STALL_DURATION_S = 2.5
@@ -233,7 +232,7 @@ class Observer:
 
     async def _track_region_losses(self) -> None:
         while True:
-            await asyncio.sleep(REGION_CHECK_INTERVAL_S)
+            await asyncio.sleep(self.region_losses.update_delay_s)
             records = self.mirror.records.values()
             self.region_losses.update_regions(records, self.get_observation_start(), self.get_time())
             if self.region_losses.regions:

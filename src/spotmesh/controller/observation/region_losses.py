@@ -17,6 +17,7 @@ SUSPICION_S = 1.5
 API_SILENCE_S = 0.75
 LOSS_SILENCE_S = 2.5
 """Agents and routers report, and controllers send heartbeats, every second. This is two missed ones."""
+MIN_UPDATE_DELAY_S = 0.25
 RETENTION_S = 10.0
 """By then, the timeouts for single agents and for the leader's lease have expired."""
 
@@ -25,6 +26,8 @@ class RegionLosses:
     def __init__(self, agents: AgentRegistry, routers: RouterRegistry, markets: Mapping[str, Market]) -> None:
         self.regions: set[str] = set()
         """Those that were lost in the last RETENTION_S."""
+        self.update_delay_s = SUSPICION_S
+        """Until the next update can find anything new."""
         self._agents = agents
         self._routers = routers
         self._markets = markets
@@ -38,6 +41,8 @@ class RegionLosses:
                 region = record.offering.region
                 heard_at[region] = max(heard_at.get(region, observed_since), agent.reported_at)
         self.regions = set()
+        oldest_time = min((time for time in heard_at.values() if now - time < RETENTION_S), default=now)
+        self.update_delay_s = max(MIN_UPDATE_DELAY_S, oldest_time + SUSPICION_S - now)
         if now - max(heard_at.values(), default=-math.inf) >= SUSPICION_S:
             return
         for region, time in heard_at.items():
