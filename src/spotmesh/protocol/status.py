@@ -157,6 +157,8 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     ready_regions: int = 0
     reporting_agents: int = 0
     """The agents, in any state, that report to this controller."""
+    established_agents: int = 0
+    """Those of reporting_agents that have been up for long enough to have linked to every controller."""
     min_ready_replicas: int
     min_regions: int
     max_replicas: int

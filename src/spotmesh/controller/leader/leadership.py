@@ -54,7 +54,7 @@ class Candidate:
         self._next_offer_at = -math.inf
         self._offer_interval_s = MIN_OFFER_INTERVAL_S
         self._peer_agent_counts: dict[str, int] = {}
-        """As of the previous check."""
+        """Each peer's established_agents, as of the previous check."""
 
     @property
     def summary(self) -> LeaderSummary | None:
@@ -158,6 +158,8 @@ class Candidate:
         routers = {name for name, router in router_statuses.items() if router.state != "silent"}
         # Ready replicas are no measure: a replica is not ready until the leader has heard its agent.
         agent_count = observer.count_reporting_agents()
+        # New agents link to an idle standby sooner than to a leader that is launching them.
+        established_count = observer.count_established_agents()
         connectivity = self._measure_connectivity()
         if connectivity > MIN_CONNECTIVITY:
             self._next_offer_at, self._offer_interval_s = -math.inf, MIN_OFFER_INTERVAL_S
@@ -179,11 +181,12 @@ class Candidate:
             peer_routers = get_reported_routers(status)
             # An earlier release reports only its ready replicas.
             peer_count = max(status.reporting_agents, status.ready_replicas)
-            self._peer_agent_counts[status.source_name] = peer_count
+            self._peer_agent_counts[status.source_name] = status.established_agents
             gain = self._compute_connectivity(len(peer_regions), peer_count) - connectivity
             # The counts are sampled at different times, while machines start and end.
             has_fewer = peer_count * MIN_REACH_RATIO < agent_count
-            has_more = min(peer_count, previous_counts.get(status.source_name, 0)) > agent_count
+            previous_count = previous_counts.get(status.source_name, 0)
+            has_more = min(status.established_agents, previous_count) > established_count
             if connectivity <= MIN_CONNECTIVITY and gain >= MIN_CONNECTIVITY_GAIN:
                 peers[status.source_name] = 2
             elif (peer_regions >= regions and peer_routers >= routers and not has_fewer) and (

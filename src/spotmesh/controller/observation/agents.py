@@ -11,6 +11,8 @@ from spotmesh.protocol.slots import SlotRecord
 
 REPORT_TIMEOUT_S = 3.0
 """Three missed reports. It leaves 2 of the 5 s within which status must show a missed floor."""
+ESTABLISHED_UPTIME_S = 10.0
+"""A younger agent may still be in a handshake with a controller that is busy with a wave."""
 SPEED_SMOOTHING_S = 4.0
 HUNG_SHARE_SMOOTHING_S = 20.0
 MIN_FULL_SPEED = 0.85
@@ -70,6 +72,10 @@ class Agent:
 
     def is_reporting(self, now: float) -> bool:
         return self.connection is not None and now - self.reported_at <= REPORT_TIMEOUT_S
+
+    def is_established(self, now: float) -> bool:
+        uptime_s = self.report.uptime_s + now - self.reported_at
+        return self.is_reporting(now) and uptime_s >= ESTABLISHED_UPTIME_S
 
     def is_ready(self, now: float) -> bool:
         """Whether the replica can generate."""

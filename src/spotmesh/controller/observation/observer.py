@@ -163,6 +163,10 @@ class Observer:
         now = self.get_time()
         return sum(agent.is_reporting(now) for agent in self.registry.agents.values())
 
+    def count_established_agents(self) -> int:
+        now = self.get_time()
+        return sum(agent.is_established(now) for agent in self.registry.agents.values())
+
     def _list_ready_reports(self) -> list[AgentReport]:
         now = self.get_time()
         return [

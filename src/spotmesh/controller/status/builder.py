@@ -59,6 +59,7 @@ def build_status(
         ready_replicas=ready_counts.total(),
         ready_regions=len(ready_counts),
         reporting_agents=observer.count_reporting_agents(),
+        established_agents=observer.count_established_agents(),
         min_ready_replicas=config.min_ready_replicas,
         min_regions=config.min_regions,
         max_replicas=config.max_replicas,
