@@ -214,7 +214,7 @@ class Deployment:
             "name": "bench",
             "model": "bench",
             "min_ready_replicas": case.count_replicas() // -(-case.worker_count // 4),
-            "max_replicas": 10_000,
+            "max_replicas": 5000,
             "replica": {
                 "load_time_s": 1,
                 "rated_streams": case.rated_streams,

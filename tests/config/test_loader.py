@@ -23,6 +23,10 @@ def test_paths_are_relative_to_the_file(tmp_path):
     assert config.security.api_keys_file == "/etc/spotmesh/keys"
 
 
+def test_max_replicas_may_equal_the_controllers_limit(tmp_path):
+    assert load_test_config(tmp_path, {"max_replicas": 5000}).max_replicas == 5000
+
+
 def test_missing_file_is_named(tmp_path):
     with pytest.raises(ConfigError, match=r"absent\.yaml: No such file"):
         load_config(tmp_path / "absent.yaml")
@@ -40,6 +44,7 @@ def test_missing_file_is_named(tmp_path):
         ({"regions.east.zones": ["a", "a"]}, "zone 'a' appears twice"),
         ({"min_regions": 2}, "min_regions (2) exceeds the number of regions (1)"),
         ({"min_ready_replicas": 11}, "min_ready_replicas (11) exceeds max_replicas (10)"),
+        ({"max_replicas": 5001}, "max_replicas (5001) exceeds the 5000 replicas that a controller"),
         ({"ttft_target_s": 0.1}, "first_token_s (0.2) must be below"),
         ({"controllers": {}}, "controllers is empty"),
         ({"routers.one.region": "west"}, "routers.one.region is 'west'"),

@@ -11,6 +11,9 @@ from spotmesh.config.machines import DEFAULT_MACHINE_TYPE
 from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.config.store import EtcdConfig, StoreConfig
 
+MAX_CONTROLLER_REPLICAS = 5000
+"""The largest fleet at which a leader kept its lease in a wave (journal/decisions/controller-limit.md)."""
+
 
 def validate_fleet(fleet: FleetConfig) -> None:
     if not fleet.regions:
@@ -76,6 +79,11 @@ def _validate_round_trips(fleet: FleetConfig) -> None:
 
 def validate_service(config: ServiceConfig) -> None:
     validate_fleet(config)
+    if config.max_replicas > MAX_CONTROLLER_REPLICAS:
+        raise ConfigError(
+            f"max_replicas ({config.max_replicas}) exceeds the {MAX_CONTROLLER_REPLICAS} replicas that a "
+            "controller can manage; lower it, or split the service"
+        )
     shards = config.ledger.shards
     required_sections = {
         "model": config.model,
