@@ -221,3 +221,14 @@ def test_long_answer_leaves_an_impaired_replica_only_for_spare_prefill(fleet, lo
     holder = serve_cached_turn(fleet)
     fleet.set_loads({each: load if each is holder else {"wait_s": other_wait_s} for each in replicas})
     assert (serve_turn(fleet, "topic", 3, max_tokens=32_000) is holder) == stays
+
+
+def test_resume_does_not_wait_behind_a_long_prompt_for_its_cache(fleet):
+    replicas = start_fleet(fleet, {}, {}, {})
+    replica = fleet.find_replica(attempt := fleet.send_turn("topic", max_tokens=100))
+    fleet.set_loads({replica: {"streams": 140}})
+    holder = serve_turn(fleet, "topic", 3)
+    fleet.set_loads({holder: {"wait_s": 30}})
+    fleet.plane.kill_replica(replica)
+    fleet.run_for(0.5)
+    assert {fleet.get_replica(attempt)} == set(replicas) - {replica, holder}

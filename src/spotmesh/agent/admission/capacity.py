@@ -14,7 +14,7 @@ from spotmesh.agent.cache.conversations import HeldConversations
 from spotmesh.agent.cache.prefix_index import PrefixIndex, PrefixMatch
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.bounds import derive_replica_bounds, meets_deadline
-from spotmesh.protocol.load import Load, MemoryLoad, Workload
+from spotmesh.protocol.load import Load, Workload
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 BATCH_S = 0.1
@@ -62,8 +62,6 @@ class Capacity:
         self._prompt_credit = CreditPool()
         self._shares = ShareMeter()
         self._admissions: dict[Hashable, _Admission] = {}
-        self._waiting: dict[Hashable, _Admission] = {}
-        """Admitted resumes that the engine has no memory for yet, oldest first."""
         self._evictable: dict[Hashable, None] = {}
         """Flex streams whose client has output, oldest first. Cutting any other would be a late refusal."""
         self._evictable_count = 0
@@ -101,7 +99,7 @@ class Capacity:
             token_count > max_token_count
             and self._place_prompt(workload, token_count, now).starts_at - now <= max_wait_s
             and self._has_stream_room(workload, account)
-            and self._has_memory_room(workload)
+            and self.memory.has_room(workload)
             and self._has_prefill_room(workload, token_count, account, now)
         ):
             self._reservation = _Reservation(token_count, max_wait_s)
@@ -122,7 +120,7 @@ class Capacity:
     ) -> bool:
         """Charge the account, and return whether the stream was admitted."""
         match, token_count = self._match_prompt(workload, prompt)
-        has_memory = self._has_memory_room(workload)
+        has_memory = self.memory.has_room(workload)
         has_room = (
             (has_memory or workload.is_resume)
             and self._has_stream_room(workload, account)
@@ -137,7 +135,7 @@ class Capacity:
             if has_memory:
                 self._queue_stream(key, admission, now)
             else:
-                self._waiting[key] = admission
+                self.memory.add_waiting_stream(key, workload.prompt_token_count)
             if workload.conversation_key and workload.kind != "warm":
                 self.conversations.record_use(workload.conversation_key, is_known=workload.is_cached)
         return has_room
@@ -176,13 +174,8 @@ class Capacity:
 
     def queue_waiting_streams(self, now: float) -> None:
         """Queue the oldest resumes for which the engine now has the memory."""
-        memory = self.memory
-        for key, admission in list(self._waiting.items()):
-            held_count = memory.used_tokens - memory.evictable_tokens
-            required_count = held_count + memory.growth_tokens + admission.workload.prompt_token_count
-            if held_count and required_count > memory.capacity_tokens:
-                return
-            self._queue_stream(key, self._waiting.pop(key), now)
+        while key := self.memory.take_waiting_stream():
+            self._queue_stream(key, self._admissions[key], now)
 
     def has_stream(self, key: Hashable) -> bool:
         return key in self._admissions
@@ -219,7 +212,6 @@ class Capacity:
     def release_stream(self, key: Hashable, now: float) -> None:
         self.prefill.remove_prompt(key, now)
         self.memory.remove_stream(key)
-        self._waiting.pop(key, None)
         admission = self._admissions.pop(key)
         if not admission.is_started:
             self.queue.remove_prompt(key)
@@ -268,38 +260,9 @@ class Capacity:
             queued_stream_count=self.prefill.count_queued_prompts(now) + len(self.queue),
             unevictable_stream_count=self.flex_stream_count - self._evictable_count,
             client_shares=self._shares.take_report(account.shares, now),
-            memory=self._report_memory(account),
+            memory=self.memory.report_load(account.received_token_count),
             deferred_prefill_s=deferred_s,
         )
-
-    def _report_memory(self, account: WorkerAccount) -> MemoryLoad | None:
-        memory = self.memory
-        if memory.capacity_tokens == math.inf:
-            return None
-        return MemoryLoad(
-            max(1, int(memory.capacity_tokens)),
-            self._count_committed_tokens(),
-            memory.evictable_tokens,
-            account.received_token_count,
-        )
-
-    def _count_committed_tokens(self) -> int:
-        memory = self.memory
-        held_count = memory.used_tokens - memory.evictable_tokens
-        waiting_count = sum([each.workload.prompt_token_count for each in self._waiting.values()])
-        return held_count + waiting_count + (memory.growth_tokens if held_count else 0)
-
-    def _has_memory_room(self, workload: Workload) -> bool:
-        """A request whose rejection would come late may use the reserve for outputs."""
-        memory = self.memory
-        if memory.capacity_tokens == math.inf:
-            return True
-        used_count = self._count_committed_tokens()
-        if not workload.has_share:
-            used_count += memory.evictable_tokens
-        elif (workload.is_far or workload.kind == "committed") and not workload.is_resume and used_count:
-            used_count -= memory.growth_tokens
-        return not used_count or used_count + workload.prompt_token_count <= memory.capacity_tokens
 
     def _place_prompt(self, workload: Workload, token_count: int, now: float) -> Placement:
         deadline = math.inf if workload.kind == "warm" else now + workload.max_delay_s

@@ -6,13 +6,15 @@ import zlib
 from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import REJECTION_DEADLINE_S, TARGET_UTILIZATION, ReplicaBounds
+from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.balancing.affinity import ConversationKeys
 from spotmesh.router.balancing.cache_warming import CacheWarmer
+from spotmesh.router.balancing.capacity_rules import CapacityRules
 from spotmesh.router.balancing.cell_links import OVERFLOW_COST_S, CellLinks
 from spotmesh.router.balancing.cells import CellPlan
+from spotmesh.router.balancing.credit_rules import list_links_without_credit, passes_credit_check
 from spotmesh.router.balancing.sampling import (
     SAMPLE_SIZE,
     get_cost,
@@ -38,15 +40,8 @@ MAX_LOSS_PER_SAVED_S = 200
 So only very short prompts do: each miss lengthens the queues that caused it
 (journal/decisions/routing.md)."""
 NEGLIGIBLE_LOSS_S = 0.025
-MIN_FREE_LINK_SHARE = 0.9
-"""With room on this share of the links, a far replica gets a prompt beyond credit: another can follow it."""
 STALE_REPORT_WEIGHT = 4
 """While a load report and a Start are in flight, a queue that all workers prefer grows this fast."""
-ASSUMED_MAX_TOKENS = 512
-FINISH_MARGIN_S = 1.0
-MAX_SLOWDOWN_S = 2.0
-"""A slow replica gets the answers that it delays by at most this much, beyond the prefill that its cache
-saves. It gets others only as a last resort."""
 
 
 def _get_total_utilization(link: ReplicaLink) -> float:
@@ -66,7 +61,7 @@ class Balancer:
         self.mean_rated_streams: float = bounds.rated_streams
         self._bounds = bounds
         self._first_token_s = config.replica.first_token_s
-        self._max_tokens = config.limits.max_tokens
+        self._rules = CapacityRules(config.limits.max_tokens)
         self.placements = PlacementTable()
         self._cell = CellLinks()
         self._cache_warmer = CacheWarmer(config, bounds, self.placements, self._cell)
@@ -146,7 +141,7 @@ class Balancer:
 
     def choose_link_above_target(self, request: CompletionRequest) -> ReplicaLink | None:
         """For a light client on a full fleet. The dominant one is refused until the excess has ended."""
-        output_count = self._estimate_output_tokens(request, 0)
+        output_count = self._rules.estimate_output_tokens(request, 0)
         return self._search_links(self.links, request, output_count, 0.0, uses_slack=True)
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
@@ -156,7 +151,7 @@ class Balancer:
             # Only agents know all that prevents a handover, so the others under notice would reject it too.
             links = [link for link in self.links if link.load.remaining_s == NO_NOTICE]
             if link := self._search_links(
-                links, request, self._estimate_output_tokens(request, 0), elapsed_s
+                links, request, self._rules.estimate_output_tokens(request, 0), elapsed_s
             ):
                 return link
         can_refuse = elapsed_s <= REFUSAL_DEADLINE_S
@@ -219,7 +214,7 @@ class Balancer:
     def _choose_for_admission(
         self, request: CompletionRequest, elapsed_s: float, failed_link: StreamLink | None
     ) -> ReplicaLink | None:
-        output_count = self._estimate_output_tokens(request, 0)
+        output_count = self._rules.estimate_output_tokens(request, 0)
         holder = self._get_holder(request.affinity_key) if request.affinity_key else None
         if (
             not holder
@@ -276,7 +271,7 @@ class Balancer:
         """The target for streams applies to the fleet's mean, since chance alone takes a replica above it."""
         uses_slack = self._stream_utilization < TARGET_UTILIZATION
         saved_s = link.load.estimate_prefill_s(request.prompt_token_count)
-        return link.load.meets_deadline(0, elapsed_s) and self._has_capacity(
+        return link.load.meets_deadline(0, elapsed_s) and self._rules.has_capacity(
             link, request, output_count, saved_s, uses_slack
         )
 
@@ -300,8 +295,8 @@ class Balancer:
         for link in sorted(sample, key=_get_total_utilization if request.is_flex else get_cost):
             if (
                 link is not failed_link
-                and self._has_capacity(link, request, output_count)
-                and self._passes_credit_check(link, request, elapsed_s)
+                and self._rules.has_capacity(link, request, output_count)
+                and passes_credit_check(link, request, elapsed_s)
             ):
                 return link
         if request.is_flex and len(self.links) > SAMPLE_SIZE:
@@ -337,13 +332,17 @@ class Balancer:
         links = sample_distinct_links(links)
         open_links = [link for link in links if link.load.prefill_wait_s < max_wait_s]
         links = [
-            link for link in open_links if self._has_capacity(link, request, output_count, 0.0, uses_slack)
+            link
+            for link in open_links
+            if self._rules.has_capacity(link, request, output_count, 0.0, uses_slack)
         ]
         if not links and not request.is_flex:
-            links = [link for link in open_links if self._has_slow_room(link, request, output_count)]
-        candidates = [link for link in links if self._passes_credit_check(link, request, elapsed_s)]
+            links = [link for link in open_links if self._rules.has_slow_room(link, request, output_count)]
+        candidates = [link for link in links if passes_credit_check(link, request, elapsed_s)]
         if not candidates:
-            candidates = self._list_links_without_credit(links, request.prompt_token_count, elapsed_s)
+            candidates = list_links_without_credit(
+                links, len(self.links), request.prompt_token_count, elapsed_s
+            )
         return min(candidates, key=get_cost, default=None)
 
     def _list_links_within_deadline(self, request: CompletionRequest, elapsed_s: float) -> list[ReplicaLink]:
@@ -359,14 +358,14 @@ class Balancer:
 
     def _choose_from_reserve(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
         request = stream.request
-        output_count = self._estimate_output_tokens(request, stream.token_count)
+        output_count = self._rules.estimate_output_tokens(request, stream.token_count)
         token_count = request.prompt_token_count + stream.token_count
 
         def is_candidate(link: ReplicaLink) -> bool:
             return (
                 link.load.has_stream_room(request.choice_count, link.load.bounds.max_streams)
                 and (stream.is_resume or link.load.has_memory_room(token_count))
-                and self._can_finish(link, request, output_count)
+                and self._rules.can_finish(link, request, output_count)
                 and (link.revision == stream.revision or not stream.token_count)
             )
 
@@ -375,7 +374,8 @@ class Balancer:
             if (
                 link
                 and not stream.has_left(link)
-                and self._has_capacity(link, request, output_count)
+                and link.load.backlog_s <= self._bounds.max_prefill_wait_s
+                and self._rules.has_capacity(link, request, output_count)
                 and is_candidate(link)
             ):
                 return link
@@ -402,87 +402,7 @@ class Balancer:
             candidates = sample_distinct_links(list(filter(is_candidate, links)))
         return min(candidates, key=get_rank, default=None)
 
-    def _list_links_without_credit(
-        self, links: list[ReplicaLink], token_count: int, elapsed_s: float
-    ) -> list[ReplicaLink]:
-        """For a burst, a prompt larger than one worker's share, or more workers than credits."""
-        if self._bounds.reserves_prefill:
-            max_wait_s = self._bounds.unreserved_prefill_wait_s
-            links = [link for link in links if link.load.has_prefill_room(token_count, max_wait_s)]
-        else:
-            links = [link for link in links if link.load.meets_deadline(token_count, elapsed_s)]
-        near_links = [link for link in links if elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S]
-        if near_links:
-            return near_links
-        if len(links) >= MIN_FREE_LINK_SHARE * len(self.links):
-            return [link for link in links if link.load.can_send_start()]
-        return [link for link in links if link.load.is_uncontended()]
-
-    def _can_finish(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
-        if request.endpoint not in link.load.resumable_endpoints:
-            output_count = request.max_tokens or self._max_tokens
-        load = link.load
-        return link.is_ready and load.remaining_s > output_count / load.bounds.tokens_per_s + FINISH_MARGIN_S
-
-    def _has_capacity(
-        self,
-        link: ReplicaLink,
-        request: CompletionRequest,
-        output_count: int,
-        saved_s: float = 0.0,
-        uses_slack: bool = False,
-    ) -> bool:
-        load = link.load
-        if not self._can_finish(link, request, output_count):
-            return False
-        if request.is_flex:
-            return load.has_flex_room(request.choice_count) and load.has_spare_memory(
-                request.prompt_token_count
-            )
-        if not load.has_memory_room(request.prompt_token_count):
-            return False
-        max_count = load.bounds.credit_streams if uses_slack else load.bounds.target_streams
-        if request.affinity_key:
-            max_count = max(max_count, load.bounds.target_streams + load.queued_stream_count)
-        duration_s = output_count / load.bounds.tokens_per_s
-        return load.has_stream_room(request.choice_count, max_count) and (
-            load.relative_speed == 1 or duration_s * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S + saved_s
-        )
-
-    def _has_slow_room(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
-        """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
-        max_count = math.ceil(link.load.relative_speed * link.load.bounds.target_streams)
-        return (
-            self._can_finish(link, request, output_count)
-            and link.load.has_stream_room(request.choice_count, max_count)
-            and link.load.has_memory_room(request.prompt_token_count)
-        )
-
-    def _passes_credit_check(self, link: ReplicaLink, request: CompletionRequest, elapsed_s: float) -> bool:
-        """Return whether the link has a short queue, and credit for the request or no need of it."""
-        load, token_count = link.load, request.prompt_token_count
-        if request.affinity_key:
-            if load.meets_deadline(token_count, elapsed_s):
-                return load.stream_credit > 0 or elapsed_s + link.round_trip_s <= REJECTION_DEADLINE_S
-            # Only the agent knows how much is cached, so it is asked if there is time for a rejection.
-            is_near = not elapsed_s and link.round_trip_s <= REJECTION_DEADLINE_S
-            return is_near and load.prefill_wait_s < self._bounds.placement_prefill_wait_s
-        return (
-            load.prefill_wait_s < self._bounds.target_prefill_wait_s
-            and load.stream_credit >= request.choice_count
-            and load.prompt_credit >= token_count
-        )
-
-    def _estimate_output_tokens(self, request: CompletionRequest, done_token_count: int) -> int:
-        """Return how many tokens a replica under notice must have time for to be given this request."""
-        # done_token_count is an estimate, which can exceed the limit.
-        token_count = max(1, (request.max_tokens or self._max_tokens) - done_token_count)
-        if request.can_resume:
-            # Many clients set max_tokens far above the answer's length, and a handover costs only a prefill.
-            token_count = min(token_count, ASSUMED_MAX_TOKENS)
-        return token_count
-
     def _estimate_least_output_tokens(self, request: CompletionRequest) -> int:
         """Return the same for a request that has no better replica."""
         can_hand_over = request.can_resume and self._can_absorb_handovers
-        return 0 if can_hand_over else self._estimate_output_tokens(request, 0)
+        return 0 if can_hand_over else self._rules.estimate_output_tokens(request, 0)
