@@ -63,6 +63,13 @@ def test_connection_that_a_running_router_closes_without_a_response_breaks_expli
     assert_violated(run.check(), "explicit_error", "without a response")
 
 
+@pytest.mark.parametrize(("name", "is_excused"), [("router-east", True), ("router-west", False)])
+def test_router_that_is_cut_off_may_close_a_connection_without_a_response(run, name, is_excused):
+    run.add_fault("partition", 90, 110, role="router", names=[name])
+    run.add_refusal(status=0, outcome=Outcome.BROKEN, flag_bits=0)
+    assert run.check().promises["explicit_error"] == is_excused
+
+
 @pytest.mark.parametrize(("pause_end_s", "is_exempt"), [(100.02, True), (99.98, False)])
 def test_attempt_sent_just_after_a_pause_is_timed(run, pause_end_s, is_exempt):
     run.add_fault("pause", 90, pause_end_s, role="router", names=["router-east"])

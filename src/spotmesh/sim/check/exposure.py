@@ -29,7 +29,7 @@ class Exposure:
     """One entry per attempt."""
 
     is_router_down: Mask
-    """Its router, or a worker of it, was killed, paused or lost with its region."""
+    """Its router or a worker was killed, paused or lost with its region, or cut off before any response."""
     is_router_affected: Mask
     """Its router had any fault. Like is_router_down, this covers every router of a chain of exchanges."""
     is_exchange_affected: Mask
@@ -161,7 +161,10 @@ class FaultIndex:
                         | (start_s <= fault.time + CLOCK_TOLERANCE_S)
                         | (fault.end_time <= end_s)
                     )
-                is_down |= overlaps & (fault.type in ("kill", "pause", "region_outage"))
+                elif fault.type == "partition":
+                    # An isolated router closes its listener and idle connections, but no response.
+                    overlaps &= attempts.status == 0
+                is_down |= overlaps & (fault.type in ("kill", "pause", "region_outage", "partition"))
         return is_down, is_affected
 
     def _add_visits(
