@@ -18,14 +18,13 @@ def derive_strict_bounds(config):
 
 
 def choose_by_credit(balancer, request, elapsed_s, failed_link):
-    duration_s = balancer._estimate_duration_s(request, 0)
+    output_count = balancer._rules.estimate_output_tokens(request, 0)
     candidates = [
         link
         for link in balancer.links
         if link.load.stream_credit > 0
         and link.load.prompt_credit >= request.prompt_token_count
-        and link.load.remaining_s > duration_s
-        and link.is_ready
+        and balancer._rules.can_finish(link, request, output_count)
     ]
     # Near replicas are preferred until their credit runs low.
     return min(candidates, key=lambda link: link.round_trip_s + 1 / link.load.stream_credit, default=None)

@@ -9,8 +9,8 @@ from unittest.mock import patch
 from experiments.admission.roles import serve_patched_replica, serve_patched_router
 
 
-def has_reported_room(balancer, link, request, elapsed_s):
-    bounds = balancer._bounds
+def has_reported_room(link, request, elapsed_s):
+    bounds = link.load.bounds
     has_room = link.load.has_prefill_room(request.prompt_token_count, bounds.credit_prefill_wait_s)
     return has_room and link.load.prefill_wait_s < bounds.target_prefill_wait_s
 
@@ -20,7 +20,7 @@ def grant_no_credit(pool, account, free):
 
 
 def patch_worker():
-    patch("spotmesh.router.balancing.balancer.Balancer._passes_credit_check", has_reported_room).start()
+    patch("spotmesh.router.balancing.balancer.passes_credit_check", has_reported_room).start()
 
 
 def patch_agent():

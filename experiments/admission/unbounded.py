@@ -22,13 +22,13 @@ def choose_least_loaded(balancer, stream):
     return min(links, key=lambda link: (link is stream.failed_link, link.load.cost), default=None)
 
 
-def has_time_left(balancer, link, request, duration_s):
-    return balancer._can_finish(link, request, duration_s)
+def has_time_left(rules, link, request, output_count, *_):
+    return rules.can_finish(link, request, output_count)
 
 
 def patch_worker():
-    patch("spotmesh.router.balancing.balancer.Balancer._has_capacity", has_time_left).start()
-    patch("spotmesh.router.balancing.balancer.Balancer._passes_credit_check", return_true).start()
+    patch("spotmesh.router.balancing.capacity_rules.CapacityRules.has_capacity", has_time_left).start()
+    patch("spotmesh.router.balancing.balancer.passes_credit_check", return_true).start()
     patch("spotmesh.router.balancing.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
     patch("spotmesh.router.admission.fair_share.LoadShedder.get_pressure", return_zero).start()
 

@@ -75,6 +75,8 @@ class Replica:
                     link.round_trip_s / 2, link.handle_rejection, stream, self.build_status(link)
                 )
             return
+        # This model's engine has the whole queue, in order of arrival.
+        self.capacity.take_next_stream(now)
         cached_count, _ = self._cache.add_prompt(stream.prompt)
         uncached_count = workload.prompt_token_count - cached_count
         starts_at = max(now, self._prefill_ends_at)

@@ -8,6 +8,7 @@ Clients do not retry. Replicas are spread evenly over the geographies.
 import argparse
 import itertools
 import json
+import math
 import random
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -119,6 +120,7 @@ def simulate(scenario, options):
     run = Run(scenario, options.replicas, options.workers)
     for module in ("balancing.balancer", "replicas.load"):
         patch(f"spotmesh.router.{module}.time", run.clock).start()
+    patch("spotmesh.agent.admission.capacity.BATCH_S", math.inf).start()
     totals, workers, logged = run.fleet.totals, run.fleet.workers, {"at_s": 0}
     for arrival, request in iterate_requests(scenario, run.regions):
         run.clock.run_until(arrival.due_s)
