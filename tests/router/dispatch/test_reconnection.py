@@ -17,6 +17,7 @@ from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
 from spotmesh.router.streams.resumable import MAX_COMMIT_RECONNECTS
 from spotmesh.router.streams.stream import State
+from spotmesh.sim.tokens import count_prompt_tokens
 from tests.support.data_plane import MODEL, OTHER_API_KEY, format_request, get_expected_text, wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.scripted_engine import ScriptedEngine
@@ -450,3 +451,23 @@ async def test_forged_counts_in_a_transcript_do_not_lower_the_bill(tmp_path):
         usage = client.list_events()[-1]["usage"]
         assert usage["prompt_tokens"] >= 1000 and usage["completion_tokens"] == 99
         assert not usage.get("prompt_tokens_details", {}).get("cached_tokens")
+
+
+async def test_move_after_a_continuation_does_not_change_its_bill(tmp_path):
+    async with start_router_pair(tmp_path, 3) as pair:
+        client = ManualClient(FIELDS | {"max_tokens": 300})
+        exchange = client.start_exchange(pair.first)
+        await wait_until(lambda: client.text)
+        await kill_router(pair.first, exchange)
+        (first_replica := pair.plane.get_busy_replica()).kill()
+        held_text = client.text
+        exchange = client.start_exchange(pair.second)
+        await wait_until(lambda: len(client.text) > len(held_text) + 100)
+        next(
+            each for each in pair.plane.replicas if each.replica.stream_count and each is not first_replica
+        ).kill()
+        await exchange
+        assert (client.text, pair.count_starts()) == (get_expected_text("hello", 300), 3)
+        assert client.list_events()[-1]["usage"]["prompt_tokens"] == count_prompt_tokens(
+            len("hello" + held_text)
+        )

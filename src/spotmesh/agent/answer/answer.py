@@ -41,8 +41,8 @@ from spotmesh.agent.answer.transcript import (
     SEAL_ENTRY,
     Entry,
     Prefix,
-    count_trusted_tokens,
     decode_transcript,
+    decode_trusted_part,
     encode_entry,
 )
 from spotmesh.agent.answer.verifier import ContinuationVerifier
@@ -92,7 +92,7 @@ class Answer:
         "_replay",
         "_state",
         "_traits",
-        "_trusted_token_count",
+        "_trusted_part",
         "_verifier",
         "_withheld",
         "_withheld_delta",
@@ -123,9 +123,7 @@ class Answer:
         transcript = generation.request.transcript
         self._reset(decode_transcript(transcript) if transcript else Prefix())
         client_size = generation.request.client_transcript_size
-        self._trusted_token_count = (
-            None if client_size is None else count_trusted_tokens(transcript, client_size)
-        )
+        self._trusted_part = None if client_size is None else decode_trusted_part(transcript, client_size)
         self._first_cached_tokens = self.prefix.cached_tokens
         self._output = AnswerOutput(generation.request, self.request, self.prefix.has_output)
 
@@ -219,6 +217,8 @@ class Answer:
         """Take the engine's counts for its prompt, before its first token if it reports them by then."""
         if self._verifier:
             self._verifier.check_prompt(prompt_tokens)
+            if self._trusted_part and not (self._trusted_part.has_output or self._prompt_tokens):
+                self._output.prompt_tokens = prompt_tokens
         elif not (self._prompt_tokens or self.prefix.has_output):
             self._output.prompt_tokens = prompt_tokens
             if not is_resumed(self._generation.request):
@@ -312,14 +312,15 @@ class Answer:
         prefix = self.prefix
         prompt_tokens = self._prompt_tokens or self._generation.request.workload.prompt_token_count
         given_count = 0 if self._is_replayed else prefix.token_count
-        if self._trusted_token_count is None:
+        if (trusted := self._trusted_part) is None:
             prompt_tokens = prefix.prompt_tokens or max(0, prompt_tokens - given_count)
         else:
             # The client's text is billed as prompt. Its own count applies only if no engine has read it.
             if prefix.prompt_tokens and not self._prompt_tokens:
                 prompt_tokens = prefix.prompt_tokens + given_count
-            given_count = max(0, min(given_count, self._trusted_token_count))
-            prompt_tokens = max(0, prompt_tokens - given_count)
+            given_count = max(0, min(given_count, trusted.token_count))
+            first_count = 0 if self._is_replayed else trusted.prompt_tokens
+            prompt_tokens = first_count or max(0, prompt_tokens - given_count)
         completion_tokens += given_count
         # After a resume, the engine's details would describe the extended prompt and the rest of the answer.
         usage = {} if prefix.texts else dict(engine_usage)

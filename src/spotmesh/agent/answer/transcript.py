@@ -107,9 +107,9 @@ def decode_transcript(transcript: bytes) -> Prefix:
     return prefix
 
 
-def count_trusted_tokens(transcript: bytes, client_size: int) -> int:
-    """Return the tokens after the first client_size bytes, which came from the client and may be forged."""
+def decode_trusted_part(transcript: bytes, client_size: int) -> Prefix:
+    """Return what follows the first client_size bytes, which came from the client and may be forged."""
     client_prefix = decode_transcript(transcript[:client_size])
     if client_prefix.token_count < 0 or not TEXT_LABELS.issuperset(client_prefix.texts):
         raise NotResumableError("the client's transcript has a negative token count or an unknown label")
-    return decode_transcript(transcript).token_count - client_prefix.token_count
+    return decode_transcript(transcript[client_size:])
