@@ -11,7 +11,7 @@ from tests.support.simulated_data_plane import compute_refused_share, simulate_d
 
 STREAM_LIMIT = 1060
 MEAN_STREAM_S = 8
-WARM_UP_S, MEASURED_S = 24, 24
+WARM_UP_S, MEASURED_S = 30, 90
 
 _serial_numbers = itertools.count()
 

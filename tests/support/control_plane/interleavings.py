@@ -45,6 +45,8 @@ def run_interleaving(seed, *, requires_record_before_launch=True, **world_option
     rng, trace = random.Random(seed), Trace()
     with create_world(CONFIG, history, **world_options) as world:
         world.checker.requires_record_before_launch = requires_record_before_launch
+        # Faults must also hit the first start of a service, whose store has no summary.
+        world.store.values.clear()
 
         def inject_fault(controller, is_crash):
             duration_s = rng.choice([1, 1, 6, 6, 15, 15, 70])
