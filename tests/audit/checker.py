@@ -51,6 +51,15 @@ def has_router_fault(record, attempt):
     )
 
 
+def is_refused_by_isolated_router(record, attempt):
+    """A router that is cut off from the replicas closes its listener and its idle connections."""
+    is_refused = attempt.status is None and attempt.ending in ("connect_failed", "broken")
+    return is_refused and any(
+        attempt.router in fault.cut_routers and fault.cut_from in (None, "replica")
+        for fault in list_faults(record, attempt, ["network"])
+    )
+
+
 def can_have_reached(attempt, fault):
     """A replica that has just fallen silent still gets requests, which its engine cannot log."""
     is_sent_at_onset = -REFUSAL_TIMEOUT_S <= attempt.sent_at - fault.started_at <= FAULT_MARGIN_S
@@ -154,7 +163,7 @@ def check_explicit_error(record):
         else:
             has_error_event = attempt.ending == "broken" and attempt.error_code
             is_explicit = (has_error_event and not attempt.marker_parts) or has_router_fault(record, attempt)
-        if not is_explicit:
+        if not (is_explicit or is_refused_by_isolated_router(record, attempt)):
             yield describe_attempt(record, attempt)
 
 

@@ -96,6 +96,8 @@ class Fault:
     """The replicas that were killed, paused, slowed, reclaimed or partitioned."""
     cut_routers: list[str] = field(default_factory=list)
     """The routers that were partitioned."""
+    cut_from: str | None = None
+    """The only role or geography that they lost, if they kept the others."""
 
 
 @dataclass

@@ -36,7 +36,7 @@ def convert_event(event, start_time, router_names):
         regions = [REGION_BY_CLOUD[cloud] for cloud in event["targets"]]
         return [Fault("boot" if event_type == "boot_failure" else "hang", *times, regions=regions)]
     roles = {"stockout": "market", "api_outage": "market", "slow_replicas": "replica", "partition": "network"}
-    return [Fault(roles.get(event_type) or event["role"], *times)]
+    return [Fault(roles.get(event_type) or event["role"], *times, cut_from=event.get("from"))]
 
 
 async def sample_status(cluster, record):

@@ -36,6 +36,8 @@ CUT_CALL = replace(
     error_code="commit_timeout",
 )
 TIMED_OUT = replace(TRUNCATED, ending="timeout")
+UNCONNECTED = replace(REFUSED, status=None, error_code=None, ending="connect_failed")
+PARTITION = Fault("network", 90, 110, cut_routers=["router-1"])
 HANG = Fault("hang", 10, 200, regions=["us"])
 LAUNCH = {"event": "launch", "time": 0, "machine_id": "m-1", "slot_id": "s-1", "region": "us"}
 SECOND_LAUNCH = LAUNCH | {"machine_id": "m-2", "slot_id": "s-2"}
@@ -64,6 +66,9 @@ BAD_RECORDS = [
     ("explicit_error", {"attempts": [TIMED_OUT], "faults": [Fault("throttle", 99, 101, "router-1")]}),
     ("explicit_error", {"attempts": [TIMED_OUT], "faults": [Fault("worker", 90, 110, "router-1")]}),
     ("explicit_error", {"attempts": [TRUNCATED]}),
+    ("explicit_error", {"attempts": [replace(TRUNCATED, ending="broken")], "faults": [PARTITION]}),
+    ("explicit_error", {"attempts": [UNCONNECTED], "faults": [replace(PARTITION, cut_from="ledger")]}),
+    ("explicit_error", {"attempts": [UNCONNECTED], "faults": [replace(PARTITION, cut_routers=["router-2"])]}),
     ("explicit_error", {"attempts": [replace(TRUNCATED, error_code="router_stopped")]}),
     ("explicit_error", {"attempts": [TIMED_OUT]}),
     (
@@ -160,3 +165,8 @@ def test_only_the_uncached_prefill_is_excused(cached_token_count, is_late):
         cached_token_count=cached_token_count,
     )
     assert ("no_queueing" in find_violations(replace(RECORD, attempts=[attempt]), CHECKS)) == is_late
+
+
+def test_router_that_is_cut_off_from_the_replicas_may_refuse_connections():
+    record = replace(RECORD, attempts=[UNCONNECTED], faults=[PARTITION])
+    assert "explicit_error" not in find_violations(record, LOGIC_CHECKS)
