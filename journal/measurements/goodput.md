@@ -1,0 +1,31 @@
+# Waves and overloads in virtual time
+
+`python -m benchmarks.goodput SCENARIO --replicas N --scale S EVENT...` runs the real dispatchers, link subsets, agents and outboxes. [The decision](../decisions/deadline-admission.md) has each rule's gain.
+
+## Method
+
+The traffic is the last rate of the coding conversations, 25,000 requests/s, with answers of at most 3,000 tokens, a `max_tokens` of 32,000, and retries. Bad requests are per million of 840 s of that traffic.
+Caches and running streams are preloaded from 300 s of history. The machine was shared and overloaded, which affects only the CPU times.
+
+What is not real: engines have no tokens, workers have unlimited CPU, a replica's speed is known at once, and all answers are plain text. Without `--text`, prompts have no text either, and the agent's prefix index is a stand-in that never learns.
+A request costs 0.35 to 0.8 ms of CPU time on CPython 3.13. That is a third of the first version's, which parsed and hashed every prompt on 3.11. The rest of the profile is flat. A wave at full scale takes about an hour.
+
+## Results
+
+"Before" is the code of 0.3.0 with bounds per replica and KV admission, which change nothing here. Each figure is one seed. The runs at a tenth have 6 workers.
+
+| Event | Scale | Replicas at full scale | Before | After |
+| --- | --- | --- | --- | --- |
+| 20% with 30 s of notice | 0.1 | 730 | 249 | 28 |
+| | 0.1 | 690 | | 117 |
+| The same, with known lengths | 0.1 | 660 | 5 | |
+| The same, without conversations | 0.1 | 650 | 0 | 0 |
+| 8% of the fleet in one geography, over 90 s, without notice | 0.1 | 650 | 40 | 5 |
+| 20% without notice, first 25 s | 0.05 | 890 | | 1,788 |
+| A third of the replicas at half speed for 20 s | 0.05 | 890 | 13,095 | 3,354 |
+| Each replica at 0.2 of its speed for a fifth of 20 s | 0.05 | 890 | 14,767 | 1,503 |
+
+With known lengths, the model's run of the real code had 13 on 660 replicas, so the two harnesses agree.
+
+With 350,000 tokens of KV memory, the streams need about 800 replicas. At a scale of 0.05, 920 had no bad request in 40 s. On 800, refusals reached 7% after 30 s and were still rising, as turns left full replicas and missed.
+On 650, 22% were refused. No refusal was late, no request waited past the target, and no stream was cut.
