@@ -1,0 +1,109 @@
+# Buying capacity: machine types, prices, reservations, schedules and a budget
+
+## Problem
+
+A week of spot traces cost 0.41 to 0.42 of on-demand, where 0.333 is the limit. The policy knew one machine type at one fixed price. A model that tried the product
+as a new user found two faults. A second GPU type was replaced in a loop, because it was slow beside the first. A reservation, described as a cheap region, made the policy
+buy on-demand beside free spot. A model's reduced prototype predicted 0.263 for three types at current prices, 0.246 with overflow too, and at most 0.007 from a seasonal forecast.
+
+## Design
+
+| Question | Choice | Why not the alternative |
+| --- | --- | --- |
+| Unit | One replica of the default type. Another type counts as the smaller of its decode and prefill ratios. | Weights that follow the workload would use lopsided types better, but would change the fleet's size whenever the traffic mix does. Not built. |
+| Demand with slower types | Streams are converted to the default type's speed, as for a slow replica. | Otherwise a slow type counts twice: as less capacity, and as more open streams. |
+| Correlation | Learned per region and pair of types, from drops in one zone. Four nested shocks: pool, type, zone, region. | With one type this is exactly the earlier model. |
+| Base and fallback | A pool is *base* if the policy keeps its replicas: reserved, spot below the cheapest on-demand price that sells, or on-demand below the mean spot price. | The earlier static threshold was the cause of the reservation fault: it took a price that nobody could buy. |
+| Bad prices | Outside a factor of 10 of the configured price, the last accepted price stays, also across leaders. | Falling back to the configured price would itself move the fleet. |
+| Budget | Limits launches, and drains ready replicas by price per unit. Spot successors of on-demand may exceed it by 10%. | A strict limit leaves a fleet that spent its budget on on-demand no room to return to spot, except through a shortage. |
+| Schedules | cron or a single time, evaluated by `cronsim`. | In the hour that daylight saving repeats, its next match can lie in the past, which opened the window twice. Matches are now filtered by Unix time. |
+
+[Overflow](overflow.md) has its own entry.
+
+## Results
+
+`experiments/placement/purchasing.py`, one simulated week, 12 regions. Cells are cost relative to on-demand / unserved per million. *Pools* is *ample* with two further types of
+capacity 0.5 and 2, and 24 months of GCE prices compressed into the week. Overflow is 20,000 streams, a tenth of the peak, at twice the on-demand price.
+
+| World | Seeds 0 to 4: mean cost / unserved range | Target | Clairvoyant bound | SpotHedge, seed 0, by extra replicas |
+| --- | --- | --- | --- | --- |
+| ample | 0.4187 / 67 to 73 | | 0.333 | 70: 0.430/398; 95: 0.458/112 |
+| tight | 0.4118 / 91 to 100 | | 0.335 | 45: 0.402/475; 65: 0.427/103 |
+| ample, overflow | 0.3681 / 43 to 50 | 0.37 | 0.333 | 10: 0.373/395; 20: 0.380/242; 45: 0.403/45 |
+| tight, overflow | 0.3624 / 37 to 45 | 0.37 | 0.335 | 0: 0.362/165; 15: 0.371/32; 30: 0.386/6 |
+| pools | 0.2660 / 39 to 56 | 0.275 | 0.197 | 30: 0.344/108; 50: 0.363/2 |
+| pools, overflow | 0.2475 / 5 to 11 | 0.255 | 0.197 | 0: 0.324/0; 10: 0.325/0 |
+
+SpotHedge spreads over all pools whatever their price, so most of its distance on *pools* is price and not risk. With overflow on *tight*, it comes within 0.004 at 100.
+Seeds change the noise and the victims, and not the traces.
+
+**Other worlds.** The validation split replays the last 40% of each trace at new offsets, with capacities, prices and traffic varied by 20%. No constant of this change was tuned on any world,
+but the policy's older constants were tuned on the base worlds.
+
+| World | Three validation weeks | With overflow | Bound | Release 0.3.0 |
+| --- | --- | --- | --- | --- |
+| ample | 0.357/118, 0.392/125, 0.376/48 | 0.326/9, 0.353/83, 0.340/6 | 0.281 | 0.357/115, 0.392/128, 0.376/49 |
+| tight | 0.395/73, 0.394/122, 0.406/101 | 0.358/25, 0.358/32, 0.367/17 | 0.315 | 0.395/75, 0.394/140, 0.406/95 |
+| pools | **0.263/146, 0.262/152, 0.261/176** | 0.244/24, 0.243/48, 0.242/17 | 0.194 | |
+
+So **without overflow, the default misses 100 per million on all three *pools* weeks.** With `availability_target: 0.99995` they give 0.269/66, 0.268/123 and 0.270/103.
+The cause was not found. One type also exceeds 100 on these traces, by less.
+
+**Without the new keys,** seed 1 of *ample* and *tight* gave the same figures as 0.3.0 to the last digit (0.4186/70.2 and 0.4115/90.9) after the last change to moves. The later
+[change to the forecast](demand-by-usage.md) made them 0.4187/73.1 and 0.4116/91.8. Over seeds 0 to 4, 0.3.0 has 0.4186/68 and 0.4116/92, against 0.4187/70 and 0.4118/94 now.
+On 60 generated storms, 0.3.0 has 0.3752/5,571 and this 0.3755/5,552. A planning pass for 2,200 replicas takes about 1.35 times as long (216 ms after a cloud's loss; one noisy comparison).
+
+### Each feature by itself
+
+Seed 0, so differences below about 0.002 are noise.
+
+| Feature | Without | With | Gain |
+| --- | --- | --- | --- |
+| Overflow, on *ample* | 0.419/71 | 0.368/50 | 0.051 |
+| Current prices, one type | 0.385/100 | 0.353/70 | 0.032 |
+| Three types, at the first month's prices | 0.385/100 | 0.290/81 | 0.095 |
+| Current prices, three types | 0.290/81 | 0.266/39 | 0.024 |
+| Overflow, after types and prices | 0.266/39 | 0.247/7 | 0.019 |
+| 80 reserved replicas at the spot price, on *ample* | 0.419/71 | 0.393/62 | 0.026 |
+| No canary in a pool at over 1.5 times the fleet's price | 0.269/45 | 0.266/39 | 0.003 |
+| Learned correlation between types, against a fixed 0.25 | 0.267/39 | 0.266/39 | 0.001 |
+
+Much of the gain of types is that the other types are cheaper in this price series, whose relative throughputs are assumed. The prototype put independence alone at about 0.035.
+Learning the correlation gains almost nothing here, because the true mean is the prior. It is for fleets whose types always fail together, where the prototype lost 0.022.
+
+### Schedules
+
+Demand rises by a third after 600 s of steady traffic. Five seeds; unserved per million.
+
+| Ramp | No schedule | Schedule | Cost without / with |
+| --- | --- | --- | --- |
+| 15 minutes | 210 to 826 | 0 | 0.406 / 0.442 |
+| 5 minutes | 14,885 to 16,664 | 0 | 0.401 / 0.427 |
+| 15 minutes, no spot on sale | 277 to 2,351 | 0 | 0.482 / 0.545 |
+| 5 minutes, no spot on sale | 16,012 to 17,621 | 0 | 0.501 / 0.540 |
+
+Ramps that start at time 0 also leave nothing unserved with a schedule.
+
+## What failed
+
+The week-long targets were met by the first version. Small fleets were not: 23 of 180 random steady worlds, with sizes from 0.125 to 8, kept retiring machines or lacked capacity.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A move from a large machine repeated for ever | The surplus was smaller than that machine, so scale-in retired the small successors. | Scale-in stops at a much cheaper pool, and the next move counts the surplus. |
+| Moves went back and forth between sizes | One large machine was compared with one small one. | A move prices all the successors that it needs. |
+| Canaries came and went | A canary changes the mean price that decides on it. | It is kept under limits 20% wider. |
+| 10% of the demand unserved at `max_replicas` | Tiny spot machines took the slots that on-demand needed. A price on slots alone did not prevent it. | A launch leaves enough slots for the largest type, and a full fleet exchanges its smallest machines. |
+| The budget looped | The 10% allowance applied although the floor needed the on-demand replica. | It applies only if that replica can go. |
+| A spot pool above the on-demand price kept its replicas | Its risk-weighted cost beat three crowded pools. | Such a pool is fallback. |
+
+Of 360 such worlds, 8 still retire more than three machines in the last third of 100 minutes. Of the three examined, two follow the falling hazard or end by themselves. In one, a move whose pool sells out
+halfway wastes one small machine per load time. `tests/policy/test_purchasing.py` keeps 12 worlds of this kind.
+
+A wrong guess: the small rise without new keys was first blamed on the fix of [a move loop](../bugs/controller/move-loop-in-storm.md). Allowing those moves again changed no digit.
+
+## Live
+
+`examples/short/machine-types.yaml`, one run on a busy shared machine: three types, a reservation, a price step, a wave and a scheduled doubling. It had 1 refusal in 3,610 requests, and kept every promise.
+`python -m tests.upgrade` from 0.3.0, with a type added at its end: 6,270 of 6,270 IDs completed once, with no refusal.
+The 20-minute scenario with agents' conversations and mixed capacity was not run live. Offline, with only its market events, three seeds cost 0.378 to 0.382, and 0.365 to 0.396 at a tenth of the fleet.
