@@ -9,7 +9,7 @@ their time; [the manual](../README.md#documentation) describes it today.
 | --- | --- |
 | How does an answer survive its replica? | [A stream's life](decisions/stream-lifecycle.md), [real engines](decisions/http-engine.md), [tool calls and reasoning](decisions/resumable-answers.md), [hung engines](decisions/engine-progress.md) |
 | How does a request ID complete only once? | [The ledger](decisions/ledger.md), [etcd members](decisions/member-supervisor.md) |
-| Which requests are refused? | [Admission](decisions/admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md) |
+| Which requests are refused? | [Admission](decisions/admission.md), [deadlines](decisions/deadline-admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md) |
 | What happens in a partition? | [Isolated routers](decisions/isolated-routers.md), [a region's loss](decisions/region-loss.md) |
 | Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md) |
 | Which machines are bought, and how many? | [The risk policy](decisions/risk-policy.md), [the floor](decisions/replica-floor.md), [storms](decisions/storms.md), [measuring](decisions/demand-estimate.md) and [forecasting](decisions/demand-forecast.md) demand |

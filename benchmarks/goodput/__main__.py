@@ -4,7 +4,8 @@ python -m benchmarks.goodput SCENARIO --replicas 730 --scale 0.1 notice-20 kill-
 
 --replicas and --workers are for the full rate, and --scale multiplies them and the rate. Every event starts
 from the same warm fleet. bad_per_million is over SCORED_S of that traffic. It counts the bad requests until
-the run ends, and continues those of its last TAIL_S until replacements would be ready.
+the run ends, and continues those of its last TAIL_S until replacements would be ready. That overstates
+them unless --recovery-s is long enough for the event's own effects to end before.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Requests with the scenario's text, or without any, which takes a third of the CPU time per request."""
+"""Requests with the scenario's text, or without any, which saves about a third of the CPU time."""
 
 import contextlib
 from types import SimpleNamespace

@@ -10,7 +10,7 @@ It put the fleet for 100 per million at 794 replicas with the old rules, 685 wit
 
 ## The roofline
 
-During that wave, the survivors' prefill is the limit. On 700 replicas they were busy for 97% of the notice under every variant below.
+During that wave, the survivors' prefill is the limit. On 700 replicas they were busy for 90% or more of the notice under every variant below.
 Each conversation of a lost replica needs one miss, about 0.11 s, and each handover 0.17 s. So a rule can only choose which work is done first, and avoid work that nobody needs.
 
 ## What each rule gains
@@ -44,7 +44,7 @@ Without conversations, the same wave on 650 replicas had no bad request before o
   The cost is the pause: under a lasting overload, it is up to eight times the replica's backlog of resumes.
 - **Moving within 0.6 s was too eager.** It kept the queues above the level at which warming is sent, and left no room for a burst.
 - **The predicate gained nothing measurable**, except that late refusals fell from 17 to 0. It is kept because routers and agents no longer have separate thresholds for a turn.
-- **Early handovers are needed.** Without them, the oldest streams all resume at the end, with their longest prompts.
+- **Early handovers are needed.** Without them, the oldest streams all resume at the end, with their longest prompts. The stricter age saved 29% of the handovers, but no bad request by itself.
 
 An engine gets 0.1 s of prefill at a time, by the estimate, and not after each first token. So its batches stay full, and output that it withholds blocks nothing.
 That was checked only on the simulated engine, and for correctness on llama.cpp.

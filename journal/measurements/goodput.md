@@ -8,7 +8,7 @@ The traffic is the last rate of the coding conversations, 25,000 requests/s, wit
 Caches and running streams are preloaded from 300 s of history. The machine was shared and overloaded, which affects only the CPU times.
 
 What is not real: engines have no tokens, workers have unlimited CPU, a replica's speed is known at once, and all answers are plain text. Without `--text`, prompts have no text either, and the agent's prefix index is a stand-in that never learns.
-A request costs 0.35 to 0.8 ms of CPU time on CPython 3.13. That is a third of the first version's, which parsed and hashed every prompt on 3.11. The rest of the profile is flat. A wave at full scale takes about an hour.
+A request costs 0.35 to 0.8 ms of CPU time on CPython 3.13. The first version took twice as long, since it parsed and hashed every prompt on 3.11. The rest of the profile is flat. A wave at full scale takes about an hour.
 
 ## Results
 

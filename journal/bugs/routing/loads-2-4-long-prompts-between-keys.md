@@ -13,3 +13,5 @@
 A reservation after a light client's refusal would have to reach the heavy client's workers, which needs a new report from agents.
 
 **Test.** `tests/router/test_long_prompts.py` has an expected failure for each, beside a passing control.
+
+**Later.** loads-2 is fixed for fleets without far workers since [admission by deadline](../../decisions/deadline-admission.md#the-known-issues).

@@ -11,3 +11,5 @@ A long one may now use a sampled replica without credit, as in a small fleet. Th
 Prompts between a worker's credit and the limit of loads-1 are still refused: with four workers, those of 5,000 and 8,000 tokens.
 
 **Test.** `tests/router/test_long_prompts.py` has `test_idle_fleet_takes_a_long_flex_prompt`, and an expected failure for each ID.
+
+**Later.** prefills-4 is fixed since [admission by deadline](../../decisions/deadline-admission.md#the-known-issues).
