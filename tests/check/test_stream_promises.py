@@ -63,9 +63,17 @@ def test_connection_that_a_running_router_closes_without_a_response_breaks_expli
     assert_violated(run.check(), "explicit_error", "without a response")
 
 
-@pytest.mark.parametrize(("name", "is_excused"), [("router-east", True), ("router-west", False)])
-def test_router_that_is_cut_off_may_close_a_connection_without_a_response(run, name, is_excused):
-    run.add_fault("partition", 90, 110, role="router", names=[name])
+@pytest.mark.parametrize(
+    ("name", "peer", "is_excused"),
+    [
+        ("router-east", None, True),
+        ("router-east", "replica", True),
+        ("router-east", "ledger", False),
+        ("router-west", None, False),
+    ],
+)
+def test_router_that_is_cut_off_may_close_a_connection_without_a_response(run, name, peer, is_excused):
+    run.add_fault("partition", 90, 110, role="router", names=[name], peer=peer)
     run.add_refusal(status=0, outcome=Outcome.BROKEN, flag_bits=0)
     assert run.check().promises["explicit_error"] == is_excused
 

@@ -10,6 +10,7 @@ from spotmesh.sim.check.run import RecordArray, Run
 from spotmesh.sim.records import FaultRecord
 from spotmesh.sim.records.engine_log import EngineEvent
 from spotmesh.sim.scenario import resolve_targets
+from spotmesh.sim.scenario.events import PEER_ROLES
 
 CLOCK_TOLERANCE_S = 0.1
 """Between a signal and its record, and between the clocks of two processes."""
@@ -162,8 +163,9 @@ class FaultIndex:
                         | (fault.end_time <= end_s)
                     )
                 elif fault.type == "partition":
-                    # An isolated router closes its listener and idle connections, but no response.
-                    overlaps &= attempts.status == 0
+                    # A router without replicas closes its listener and idle connections, but no response.
+                    keeps_replicas = fault.peer in PEER_ROLES and fault.peer != "replica"
+                    overlaps &= (attempts.status == 0) & (not keeps_replicas)
                 is_down |= overlaps & (fault.type in ("kill", "pause", "region_outage", "partition"))
         return is_down, is_affected
 
