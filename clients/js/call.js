@@ -10,6 +10,7 @@ const MAX_SILENCE_DOUBLINGS = 3;
 /** The kernel accepts a body long before the router has it, so the wait for the head grows with its size. */
 const MIN_UPLOAD_BYTES_PER_MS = 262;
 const ROUTER_FAULT_STATUSES = [502, 503];
+const CURSOR_REFUSAL_STATUSES = [409, 410];
 /** A refusal by this many routers is the service's, and asking all would multiply its load. */
 const MAX_ASKED_ROUTERS = 3;
 
@@ -62,6 +63,15 @@ export class ResumableCall {
   #silenceCount = 0;
   #hasProgress = false;
   #wasCut = false;
+  /** The router that last reached the answer's replica, until it replies or fails a recheck. */
+  #sourceUrl = null;
+  #wasSourceSilent = false;
+  #isAttachOnly = false;
+  /** The exchange goes to #sourceUrl, because another router has refused the cursor. */
+  #isRecheck = false;
+  #skipsBackoff = false;
+  /** Of the cursor, since the last progress. Excludes attach-only exchanges. */
+  #refusalCount = 0;
 
   constructor(body, routers, timeouts) {
     this.response = new ResumableResponse(body);
@@ -71,12 +81,14 @@ export class ResumableCall {
 
   beginExchange(now) {
     const triedUrls = this.#triedUrls;
-    this.routerUrl = this.#routers.chooseRouter(now, triedUrls);
+    this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls);
     const maxDelayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** Math.floor(triedUrls.length / this.#routers.size));
-    const delayMs = triedUrls.length ? Math.random() * maxDelayMs : 0;
+    const delayMs = triedUrls.length && !this.#skipsBackoff ? Math.random() * maxDelayMs : 0;
     // A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
-    const factor = Math.min(MAX_SILENCE_FACTOR, 1 + countItem(triedUrls, this.routerUrl));
-    const { header, body } = this.response.beginExchange();
+    const factor = this.#isRecheck ? 1 : Math.min(MAX_SILENCE_FACTOR, 1 + countItem(triedUrls, this.routerUrl));
+    // A recheck of a silent router would cost a timeout, so only an otherwise lost answer waits for one.
+    this.#isAttachOnly = ![null, this.routerUrl].includes(this.#sourceUrl) && !this.#wasSourceSilent;
+    const { header, body } = this.response.beginExchange(this.#isAttachOnly);
     this.#startedAt = now + delayMs;
     this.#hasProgress = false;
     this.#readAt = Infinity;
@@ -102,14 +114,22 @@ export class ResumableCall {
     const { reply, hasEnded, canReconnect, cursor } = this.response;
     if (!hasEnded || ROUTER_FAULT_STATUSES.includes(reply?.status)) this.#routers.recordFailure(this.routerUrl, now);
     else this.#routers.recordSuccess(this.routerUrl);
-    if (now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2) {
-      this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
-    }
+    const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
+    if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
     if (this.#hasProgress && !hasEnded) {
       this.#triedUrls = [];
       this.#deadline = Infinity;
+      this.#refusalCount = 0;
     }
-    this.#triedUrls.push(this.routerUrl);
+    this.#updateSource(isSilent);
+    const isRefused = cursor !== "" && CURSOR_REFUSAL_STATUSES.includes(reply?.status);
+    if (!(isRefused && this.#isAttachOnly)) {
+      this.#triedUrls.push(this.routerUrl);
+      if (isRefused) this.#refusalCount++;
+    }
+    const wasRecheck = this.#isRecheck;
+    this.#isRecheck = isRefused && this.#sourceUrl !== null;
+    this.#skipsBackoff = this.#isRecheck || (wasRecheck && this.#sourceUrl === null);
     this.#deadline = Math.min(this.#deadline, now + this.#timeouts.reconnectTimeoutMs);
     if (now >= this.#deadline || !canReconnect) return false;
     if (reply) return this.#shouldRetryReply(reply);
@@ -118,14 +138,30 @@ export class ResumableCall {
     return !hasEnded && (cursor !== "" || this.#triedUrls.length <= this.#routers.size);
   }
 
+  /** A cut may be the connection's fault alone, so it does not rule out the router. */
+  #updateSource(isSilent) {
+    const { cursor, hasEnded, hasNewCursor } = this.response;
+    const isSource = this.routerUrl === this.#sourceUrl;
+    const isCut = cursor !== "" && this.#readAt < Infinity && !hasEnded;
+    if (isCut && (isSource || this.#hasProgress || hasNewCursor)) {
+      this.#sourceUrl = this.routerUrl;
+      this.#wasSourceSilent = isSilent;
+    } else if (isSource && (hasEnded || this.#isRecheck)) {
+      this.#sourceUrl = null;
+    }
+  }
+
   #shouldRetryReply({ status, headers }) {
     const isRetryable = headers["x-should-retry"] !== "false";
     const hasUntriedRouter = new Set(this.#triedUrls).size < Math.min(this.#routers.size, MAX_ASKED_ROUTERS);
     // The claim of an exchange that was cut lasts until the ledger notices its router's failure.
     if (status === 409 && isRetryable) return this.#wasCut;
     if (!this.response.cursor) return ROUTER_FAULT_STATUSES.includes(status) && isRetryable && hasUntriedRouter;
-    // Another router may still reach the replica that retains the answer.
-    if (status === 409 || status === 410) return hasUntriedRouter;
+    if (CURSOR_REFUSAL_STATUSES.includes(status)) {
+      // Another router may still reach the replica that retains the answer. A single URL may be a load balancer.
+      const hasOtherRouter = new Set(this.#triedUrls).size < this.#routers.size || this.#routers.size === 1;
+      return this.#isRecheck || (hasOtherRouter && this.#refusalCount < MAX_ASKED_ROUTERS);
+    }
     return isRetryable && (status === 429 || status >= 500);
   }
 }

@@ -1,5 +1,6 @@
 // Joins a chain of HTTP exchanges into one response (docs/resume-protocol.md). Performs no I/O.
 
+const ATTACH_ONLY_SUFFIX = ".attach";
 const BLOCK_END = "\n\n";
 const CURSOR_PREFIX = ": spotmesh-cursor ";
 const CHECKPOINT_PREFIX = ":+";
@@ -40,8 +41,12 @@ export class ResumableResponse {
     return this.cursor !== "" || !this.hasOutput;
   }
 
+  get hasNewCursor() {
+    return this.cursor !== this.#initialPosition[0];
+  }
+
   /** Returns the Spotmesh-Resume header and the body of the next request. */
-  beginExchange() {
+  beginExchange(isAttachOnly) {
     this.reply = null;
     this.#initialPosition = [this.cursor, this.#offset];
     this.#decoder = new TextDecoder();
@@ -52,7 +57,8 @@ export class ResumableResponse {
     const body = new Uint8Array(this.#requestBody.length + transcript.length);
     body.set(this.#requestBody);
     body.set(transcript, this.#requestBody.length);
-    return { header: [this.cursor, this.#offset, ++this.#attachNumber, transcript.length].join("."), body };
+    const header = [this.cursor, this.#offset, ++this.#attachNumber, transcript.length].join(".");
+    return { header: isAttachOnly ? header + ATTACH_ONLY_SUFFIX : header, body };
   }
 
   /** An exchange that ends with a reply had no record, and its cursors name no answer. */

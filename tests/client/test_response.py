@@ -14,6 +14,7 @@ from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
 CURSOR = b": spotmesh-cursor C\n\n"
 RECORD = b"data: a\n\n:+[1]\t\n\n"
 MARKER = b"data: finish\n\ndata: [DONE]\n\n"
+END = MARKER + b": spotmesh-end\n\n"
 
 
 @settings(derandomize=True, deadline=None)
@@ -59,8 +60,19 @@ def run_call(respond, urls="abcde", pool=None):
         exchanges.append(exchange := call.begin_exchange(now))
         now += exchange.delay_s + 0.01
         result = respond(len(exchanges) - 1)
-        call.response.set_reply(result) if isinstance(result, Reply) else call.feed_data(result, now)
+        if isinstance(result, Reply):
+            call.response.set_reply(result)
+        elif result:
+            call.feed_data(result, now)
     return exchanges, now
+
+
+def format_routers(exchanges):
+    """The router of an attach-only exchange is in upper case."""
+    return "".join(
+        each.router_url.upper() if each.resume_header.endswith(".attach") else each.router_url
+        for each in exchanges
+    )
 
 
 def create_reply(status, is_retryable=True):
@@ -85,7 +97,48 @@ def test_new_request_goes_to_other_routers_only_after_a_routers_fault(result, ro
 @pytest.mark.parametrize("status", [409, 410])
 def test_refused_cursor_is_offered_to_other_routers_before_the_call_fails(status):
     exchanges, _ = run_call(lambda index: create_reply(status, False) if index else CURSOR + RECORD)
-    assert len(exchanges) == MAX_ASKED_ROUTERS
+    assert format_routers(exchanges) == "aBabc"
+
+
+@pytest.mark.parametrize(
+    ("urls", "results", "expected_routers"),
+    [
+        ("ab", [create_reply(410), END], "aBa"),
+        ("ab", [create_reply(409, False), END], "aBa"),
+        ("abcde", [create_reply(410), END], "aBa"),
+        ("ab", [create_reply(410), b"", END], "aBab"),
+        ("ab", [create_reply(410), b"", create_reply(409, False)], "aBab"),
+        ("ab", [create_reply(410), b"data: b", create_reply(410), END], "aBaBa"),
+        ("ab", [b"", b"", create_reply(410), END], "aBaBa"),
+        ("ab", [RECORD, create_reply(410), END], "aBAb"),
+        ("a", [create_reply(410), create_reply(410), END], "aaaa"),
+        ("a", [create_reply(410)] * MAX_ASKED_ROUTERS, "aaaa"),
+    ],
+)
+def test_refused_cursor_returns_to_the_router_that_was_only_cut(urls, results, expected_routers):
+    exchanges, _ = run_call([CURSOR + RECORD, *results].__getitem__, urls)
+    assert format_routers(exchanges) == expected_routers
+
+
+def test_router_that_cuts_each_recheck_is_asked_with_backoff():
+    exchanges, _ = run_call(lambda index: create_reply(410) if index % 2 else CURSOR, "ab")
+    assert len(exchanges) < 100
+
+
+def test_recheck_of_a_dead_router_adds_no_backoff():
+    exchanges, _ = run_call([CURSOR, create_reply(410), b"", END].__getitem__, "ab")
+    assert format_routers(exchanges) == "aBab" and [each.delay_s for each in exchanges[2:]] == [0, 0]
+
+
+def test_silent_router_is_rechecked_only_if_the_answer_would_be_lost():
+    call = ResumableCall(b"{}", RouterPool("ab"), random.Random(1))
+    exchanges = [call.begin_exchange(0)]
+    call.feed_data(CURSOR + RECORD, 0)
+    assert call.end_exchange(SILENCE_TIMEOUT_S)
+    exchanges.append(call.begin_exchange(SILENCE_TIMEOUT_S))
+    call.response.set_reply(create_reply(410))
+    assert call.end_exchange(SILENCE_TIMEOUT_S)
+    assert format_routers([*exchanges, call.begin_exchange(SILENCE_TIMEOUT_S)]) == "aba"
 
 
 @pytest.mark.parametrize("result", [b"", create_reply(503)])

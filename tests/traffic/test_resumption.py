@@ -121,7 +121,7 @@ async def test_marker_bytes_that_the_transport_discards_still_mark_a_chain_that_
     respond = cut_after_two_tokens(refuse, lambda records, marker: marker[0])
     attempts, exchanges, _ = await play_with_routers(directory, respond)
     assert get_endings(attempts) == {(Outcome.RECONNECT_FAILED, Flag.MARKED_COMPLETE | Flag.RESUMING, 2)}
-    assert [exchange.status for exchange in exchanges] == [200, 410] * len(attempts)
+    assert [exchange.status for exchange in exchanges] == [200, 410, 410, 410] * len(attempts)
 
 
 async def test_refusal_inside_the_envelope_is_an_attempt_of_its_own(directory):

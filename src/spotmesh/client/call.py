@@ -18,6 +18,7 @@ MAX_SILENCE_DOUBLINGS = 3
 MIN_UPLOAD_BYTES_PER_S = 256 << 10
 """The kernel accepts a body long before the router has it, so the wait for the head grows with its size."""
 ROUTER_FAULT_STATUSES = (502, 503)
+CURSOR_REFUSAL_STATUSES = (409, 410)
 MAX_ASKED_ROUTERS = 3
 """A refusal by this many routers is the service's, and asking all would multiply its load."""
 
@@ -53,15 +54,28 @@ class ResumableCall:
         self._silence_count = 0
         """The exchanges that began to respond, and then fell silent."""
         self._has_progress = self._was_cut = False
+        self._source_url: str | None = None
+        """The router that last reached the answer's replica, until it replies or fails a recheck."""
+        self._was_source_silent = self._is_attach_only = False
+        self._is_recheck = False
+        """The exchange goes to _source_url, because another router has refused the cursor."""
+        self._skips_backoff = False
+        self._refusal_count = 0
+        """Of the cursor, since the last progress. Excludes attach-only exchanges."""
 
     def begin_exchange(self, now: float) -> Exchange:
         tried_urls = self._tried_urls
-        self.router_url = self._routers.choose_router(now, tried_urls)
+        if self._is_recheck and self._source_url is not None:
+            self.router_url, factor = self._source_url, 1
+        else:
+            self.router_url = self._routers.choose_router(now, tried_urls)
+            # A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
+            factor = min(MAX_SILENCE_FACTOR, 1 + tried_urls.count(self.router_url))
         max_delay_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 2 ** (len(tried_urls) // len(self._routers)))
-        delay_s = self._rng.uniform(0, max_delay_s) if tried_urls else 0.0
-        # A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
-        factor = min(MAX_SILENCE_FACTOR, 1 + tried_urls.count(self.router_url))
-        header, body = self.response.begin_exchange()
+        delay_s = self._rng.uniform(0, max_delay_s) if tried_urls and not self._skips_backoff else 0.0
+        # A recheck of a silent router would cost a timeout, so only an otherwise lost answer waits for one.
+        self._is_attach_only = self._source_url not in (None, self.router_url) and not self._was_source_silent
+        header, body = self.response.begin_exchange(is_attach_only=self._is_attach_only)
         self._started_at, self._has_progress, self._read_at = now + delay_s, False, math.inf
         head_timeout_s = factor * (self._silence_timeout_s + len(body) / MIN_UPLOAD_BYTES_PER_S)
         # If every router is slow, a fixed timeout would make all streams reconnect again and again.
@@ -84,12 +98,18 @@ class ResumableCall:
         else:
             self._routers.record_success(self.router_url)
         # The caller's clock and the HTTP library's timer may differ slightly.
-        if now - self._read_at > self._silence_timeout_s / 2:
+        if is_silent := now - self._read_at > self._silence_timeout_s / 2:
             self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
         if self._has_progress and not response.has_ended:
             self._tried_urls.clear()
-            self._deadline = math.inf
-        self._tried_urls.append(self.router_url)
+            self._deadline, self._refusal_count = math.inf, 0
+        self._update_source(is_silent)
+        is_refused = bool(response.cursor and reply and reply.status in CURSOR_REFUSAL_STATUSES)
+        if not (is_refused and self._is_attach_only):
+            self._tried_urls.append(self.router_url)
+            self._refusal_count += is_refused
+        was_recheck, self._is_recheck = self._is_recheck, is_refused and self._source_url is not None
+        self._skips_backoff = self._is_recheck or (was_recheck and self._source_url is None)
         self._deadline = min(self._deadline, now + self._reconnect_timeout_s)
         if now >= self._deadline or not response.can_reconnect:
             return False
@@ -101,15 +121,27 @@ class ResumableCall:
             bool(response.cursor) or len(self._tried_urls) <= len(self._routers)
         )
 
+    def _update_source(self, is_silent: bool) -> None:
+        """A cut may be the connection's fault alone, so it does not rule out the router."""
+        response, is_source = self.response, self.router_url == self._source_url
+        has_responded = self._read_at < math.inf
+        is_cut = bool(response.cursor) and has_responded and not response.has_ended
+        if is_cut and (is_source or self._has_progress or response.has_new_cursor):
+            self._source_url, self._was_source_silent = self.router_url, is_silent
+        elif is_source and (response.has_ended or self._is_recheck):
+            self._source_url = None
+
     def _should_retry_reply(self, reply: Reply) -> bool:
         is_retryable = reply.headers.get("x-should-retry") != "false"
-        has_untried_router = len(set(self._tried_urls)) < min(len(self._routers), MAX_ASKED_ROUTERS)
         if reply.status == 409 and is_retryable:
             # The claim of an exchange that was cut lasts until the ledger notices its router's failure.
             return self._was_cut
         if not self.response.cursor:
+            has_untried_router = len(set(self._tried_urls)) < min(len(self._routers), MAX_ASKED_ROUTERS)
             return reply.status in ROUTER_FAULT_STATUSES and is_retryable and has_untried_router
-        if reply.status in (409, 410):
+        if reply.status in CURSOR_REFUSAL_STATUSES:
             # Another router may still reach the replica that retains the answer.
-            return has_untried_router
+            # A single URL may be a load balancer.
+            has_other_router = len(set(self._tried_urls)) < len(self._routers) or len(self._routers) == 1
+            return self._is_recheck or (has_other_router and self._refusal_count < MAX_ASKED_ROUTERS)
         return is_retryable and (reply.status == 429 or reply.status >= 500)

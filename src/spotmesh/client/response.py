@@ -4,6 +4,7 @@ import json
 from typing import NamedTuple
 
 from spotmesh.protocol.envelope import (
+    ATTACH_ONLY_SUFFIX,
     BLOCK_END,
     CANCEL_SUFFIX,
     CHECKPOINT_PREFIX,
@@ -55,7 +56,11 @@ class ResumableResponse:
     def can_reconnect(self) -> bool:
         return bool(self.cursor) or not self.has_output
 
-    def begin_exchange(self) -> tuple[str, bytes]:
+    @property
+    def has_new_cursor(self) -> bool:
+        return self.cursor != self._initial_position[0]
+
+    def begin_exchange(self, *, is_attach_only: bool = False) -> tuple[str, bytes]:
         """Return the Spotmesh-Resume header and the body of the next request."""
         self.reply, self._initial_position = None, (self.cursor, self.offset)
         self._partial_block.clear()
@@ -64,7 +69,7 @@ class ResumableResponse:
             return NEW_RESPONSE, self._request_body
         self._attach_number += 1
         header = f"{self.cursor}.{self.offset}.{self._attach_number}.{len(self._transcript)}"
-        return header, self._request_body + self._transcript
+        return header + ATTACH_ONLY_SUFFIX * is_attach_only, self._request_body + self._transcript
 
     def format_cancel_header(self) -> str:
         """Send it with the original body."""

@@ -6,6 +6,8 @@ Clients import this module, so it uses only the standard library.
 RESUME_HEADER = "Spotmesh-Resume"
 NEW_RESPONSE = "new"
 CANCEL_SUFFIX = ".cancel"
+ATTACH_ONLY_SUFFIX = ".attach"
+"""A router that cannot reach the cursor's replica refuses, and does not continue from the transcript."""
 
 CURSOR_PREFIX = b": spotmesh-cursor "
 CHECKPOINT_PREFIX = b":+"

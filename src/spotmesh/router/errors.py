@@ -38,6 +38,8 @@ CURRENT_ID_REFUSED = ApiError(
 STREAM_LOST = ApiError(
     410, "stream_lost", "This router reaches no replica that retains the answer or can continue it."
 )
+REPLICA_UNREACHABLE = ApiError(410, "replica_unreachable", "This router cannot reach the cursor's replica.")
+"""Only for an attach-only reconnect, which the client repeats elsewhere."""
 CURSOR_EXPIRED = ApiError(410, "invalid_cursor", "The cursor's answer has expired, or was cancelled.")
 ROUTER_FAULTS = (ROUTER_STOPPED, CLIENT_TOO_SLOW)
 """A client that can reconnect gets none of these, since another exchange may deliver its answer."""
@@ -66,6 +68,7 @@ CLIENT_CAUSES = frozenset(
         "client_too_slow",
         "engine_rejected",
         "invalid_cursor",
+        "replica_unreachable",
         "request_completed",
         "request_in_progress",
         "request_id_expired",

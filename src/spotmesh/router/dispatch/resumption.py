@@ -75,6 +75,7 @@ class Resumer:
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
         if cut.cause == "not_retained":
+            stream.is_attach_only = False
             self.continue_from_client(stream)
             return
         if cut.cause in ("superseded", "expired"):
@@ -249,6 +250,9 @@ class Resumer:
         stream.fail(errors.OVER_CAPACITY)
 
     def _resume_stream(self, stream: Stream, cause: str, *, is_charged: bool) -> None:
+        if stream.is_attach_only:
+            stream.fail(errors.REPLICA_UNREACHABLE)
+            return
         stream.prepare_resume()
         if not stream.is_resumable or (stream.failures and stream.failures.is_exhausted):
             stream.fail(errors.REPLICA_FAILED)

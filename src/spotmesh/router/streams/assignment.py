@@ -33,6 +33,7 @@ class Assignment:
         "failed_link",
         "failures",
         "handle",
+        "is_attach_only",
         "is_pinned",
         "is_resume",
         "link",
@@ -49,6 +50,8 @@ class Assignment:
         self.transcript = bytearray()
         """The stream's link appends to it in batches, and at the latest when the stream leaves."""
         self.handle = b""
+        self.is_attach_only = False
+        """The client forbids a resume until the replica that its cursor names has replied."""
         self.client_transcript_size: int | None = None
         """Both are for Start. Only a ResumableStream sets them."""
         self.link: StreamLink | None = None

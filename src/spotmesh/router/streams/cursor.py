@@ -14,7 +14,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from spotmesh.protocol.envelope import CANCEL_SUFFIX, ENTRY_SEPARATOR
+from spotmesh.protocol.envelope import ATTACH_ONLY_SUFFIX, CANCEL_SUFFIX, ENTRY_SEPARATOR
 from spotmesh.protocol.openai import ApiError
 from spotmesh.protocol.replicas import ReplicaEntry
 
@@ -23,7 +23,8 @@ CURSOR_LIFETIME_S = 3600
 INVALID_CURSOR = (410, "invalid_cursor", "The Spotmesh-Resume cursor has expired, or is not this request's.")
 
 _match_header = re.compile(
-    rb"([\w=-]+)(?:\.(\d{1,15})\.(\d{1,9})\.(\d{1,15})|%b)" % re.escape(CANCEL_SUFFIX.encode())
+    rb"([\w=-]+)(?:\.(\d{1,15})\.(\d{1,9})\.(\d{1,15})(%b)?|%b)"
+    % (re.escape(ATTACH_ONLY_SUFFIX.encode()), re.escape(CANCEL_SUFFIX.encode()))
 ).fullmatch
 
 
@@ -47,6 +48,7 @@ class Reconnect(NamedTuple):
     offset: int
     attach_number: int
     is_cancel: bool
+    is_attach_only: bool
     age_s: float
 
 
@@ -72,7 +74,7 @@ class CursorCodec:
         """Raise ApiError unless a router issued the header's cursor for this request, and it is current."""
         if not (match := _match_header(header)):
             raise ApiError(*INVALID_CURSOR)
-        offset, attach_number, transcript_size = map(int, match.groups(b"0")[1:])
+        offset, attach_number, transcript_size = map(int, match.groups(b"0")[1:4])
         json_size = max(0, len(body) - transcript_size)
         body, transcript = body[:json_size], body[json_size:].replace(ENTRY_SEPARATOR, b"\n")
         binding = compute_binding(secret, request_id, endpoint, body)
@@ -91,5 +93,6 @@ class CursorCodec:
             offset,
             attach_number,
             match[2] is None,
+            match[5] is not None,
             wall_time - cursor.issued_at,
         )

@@ -83,6 +83,7 @@ class ResumableStream(Stream):
             self.transcript[:] = reconnect.transcript
             self._has_output = self._has_client_output = bool(reconnect.transcript or reconnect.offset)
         self.is_resume, self._ttft_s, self.client_transcript_size = True, 0.0, len(self.transcript)
+        self.is_attach_only = reconnect.is_attach_only
         self._registry.streams_by_handle[cursor.handle] = self
 
     def claim(self, key: RequestKey) -> None:
@@ -123,6 +124,7 @@ class ResumableStream(Stream):
 
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
+        self.is_attach_only = False
         self._owner.counters.totals["replays"] += 1
         if self._attempt:
             # The claim only deters duplicates. An earlier exchange of this response may hold the commit.
