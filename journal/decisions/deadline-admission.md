@@ -36,6 +36,7 @@ The first column is a tenth of the fleet, and the others are 6% of it.
 | **Resumes get an eighth** | 28 | | 247 |
 
 Without conversations, the same wave on 650 replicas had no bad request before or after. An 8% wave without notice on 650 fell from 40 to 5.
+The price is paid by clients that send exact lengths: their wave on 660 replicas rose from 5 to 44.
 
 - **The deadline queue alone lost.** It let resumes use their whole slack, at the expense of new turns. I had expected it to be the main gain, as in the model.
   It pays only as the means for the next rows: in a queue in order of arrival, staying until the end gave 415.

@@ -16,16 +16,24 @@ A request costs 0.35 to 0.8 ms of CPU time on CPython 3.13. The first version to
 
 | Event | Scale | Replicas at full scale | Before | After |
 | --- | --- | --- | --- | --- |
-| 20% with 30 s of notice | 0.1 | 730 | 249 | 28 |
+| 20% with 30 s of notice | 1 | 730 | 5,490 | See below |
+| | 0.1 | 730 | 249 | 28, and 31 on a second seed |
+| | 0.05, with `--text` | 700 | | 73 |
 | | 0.1 | 690 | | 117 |
-| The same, with known lengths | 0.1 | 660 | 5 | |
+| The same, with known lengths | 0.1 | 660 | 5 | **44** |
 | The same, without conversations | 0.1 | 650 | 0 | 0 |
 | 8% of the fleet in one geography, over 90 s, without notice | 0.1 | 650 | 40 | 5 |
+| | 0.1 | 590 | | 28 |
 | 20% without notice, first 25 s | 0.05 | 890 | | 1,788 |
 | A third of the replicas at half speed for 20 s | 0.05 | 890 | 13,095 | 3,354 |
 | Each replica at 0.2 of its speed for a fifth of 20 s | 0.05 | 890 | 14,767 | 1,503 |
 
+The figures leave out the extrapolated tail, which would make the 44 into 67, and the last 28 into 37.
+
+**Known lengths got worse**, mostly by resumes that end late. A turn now stays under notice even if its `max_tokens` is exact and too long, and resumes have a lower priority.
 With known lengths, the model's run of the real code had 13 on 660 replicas, so the two harnesses agree.
+
+**A tenth of the fleet understates the full one.** At full scale, with 64 workers, the old code had 21% bad requests late in the notice, and 220,609 rejections. At a tenth it had 1,548 rejections.
 
 With 350,000 tokens of KV memory, the streams need about 800 replicas. At a scale of 0.05, 920 had no bad request in 40 s. On 800, refusals reached 7% after 30 s and were still rising, as turns left full replicas and missed.
 On 650, 22% were refused. No refusal was late, no request waited past the target, and no stream was cut.

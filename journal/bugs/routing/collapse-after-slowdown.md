@@ -20,7 +20,8 @@ Letting streams leave for any queue under 0.3 s gave 3,973.
 Fallbacks took the best of all links, so all workers chose the same replica. They now take the best of 16 random ones. A resume looks at all links only if none of those fits.
 The cost is that a new request can be refused while fewer than about a tenth of a worker's replicas have room.
 
-A harness written with the model had shown 12% bad requests that lasted, on 400 replicas and 64 workers. **I could not reproduce that**, on smaller fleets. The old code recovered within 10 s each time:
+A harness written with the model had shown 12% bad requests that lasted, on 400 replicas and 64 workers. At full scale, [a wave](../../measurements/goodput.md) gave the old code 22 times the bad share that it had at a tenth, and 14 times the rejections per request, which fits herding. That ended 15 s after the last death.
+**I could not reproduce a lasting collapse.** On smaller fleets, the old code recovered within 10 s each time:
 
 | Fleet, workers | Trigger | Old: bad, rejections | Sampled |
 | --- | --- | --- | --- |
