@@ -47,7 +47,7 @@ but the policy's older constants were tuned on the base worlds.
 | pools | **0.263/146, 0.262/152, 0.261/176** | 0.244/24, 0.243/48, 0.242/17 | 0.194 | |
 
 So **without overflow, the default misses 100 per million on all three *pools* weeks.** With `availability_target: 0.99995` they give 0.269/66, 0.268/123 and 0.270/103.
-The cause was not found. One type also exceeds 100 on these traces, by less.
+The cause was not found. It is neither the limit on canaries (161, 194 and 155 without it) nor the learned correlation (158, 211 and 185 with a fixed one). One type also exceeds 100 on these traces, by less.
 
 **Without the new keys,** seed 1 of *ample* and *tight* gave the same figures as 0.3.0 to the last digit (0.4186/70.2 and 0.4115/90.9) after the last change to moves. The later
 [change to the forecast](demand-by-usage.md) made them 0.4187/73.1 and 0.4116/91.8. Over seeds 0 to 4, 0.3.0 has 0.4186/68 and 0.4116/92, against 0.4187/70 and 0.4118/94 now.
