@@ -6,7 +6,9 @@ from collections import Counter
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from spotmesh.router.balancing.cells import LINK_BUDGET_PER_REPLICA
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch import subset
 from spotmesh.router.dispatch.dispatcher import Dispatcher
@@ -24,6 +26,9 @@ class Fleet:
         self.config = config
         self.links = []
         self.dead_addresses = set()
+        self.entries = ENTRIES
+        self.prefill_utilization = 0.0
+        self.update_count = 60
 
     async def open_link(self, address, credentials, link):
         if address in self.dead_addresses:
@@ -34,10 +39,13 @@ class Fleet:
     async def settle_subset(self, worker, stream_count, has_reuse=False):
         dispatcher = Dispatcher(self.config, Mock())
         dispatcher.balancer.keys.has_reuse = has_reuse
+        if self.prefill_utilization:
+            dispatcher.balancer.get_utilization = lambda: (0.0, self.prefill_utilization)
+            dispatcher.balancer.links = self.entries
         dispatcher.streams = range(stream_count)
         link_subset = subset.LinkSubset(self.config, worker, None, dispatcher)
-        link_subset.apply_update(DirectoryUpdate(ENTRIES, []))
-        for _ in range(60):
+        link_subset.apply_update(DirectoryUpdate(self.entries, []))
+        for _ in range(self.update_count):
             link_subset.update_links()
             await asyncio.sleep(0)
         await link_subset.close()
@@ -108,3 +116,43 @@ async def test_dials_that_hang_in_a_partition_are_bounded(fleet, monkeypatch):
     monkeypatch.setattr(subset, "open_link", hang)
     await fleet.settle_subset(("east", 0), 6250)
     assert len(addresses) == subset.MAX_PENDING_DIALS
+
+
+async def count_links_of_256_workers(fleet, entries, has_reuse=False, prefill_utilization=0.0):
+    routers = {f"{name}-{index}": item for name, item in fleet.config.routers.items() for index in range(8)}
+    fleet.config = replace(fleet.config, routers=routers, min_ready_replicas=10)
+    fleet.entries, fleet.prefill_utilization, fleet.update_count = entries, prefill_utilization, 6
+    for name in routers:
+        for index in range(WORKER_COUNT):
+            await fleet.settle_subset((name, index), 0, has_reuse)
+    return Counter(link.entry for link in fleet.links)
+
+
+async def test_only_replica_of_a_region_has_a_link_from_each_router_but_not_from_each_worker(fleet):
+    entries = [ENTRIES[0], *(entry for entry in ENTRIES[:200] if entry.region != "east")]
+    link_counts = await count_links_of_256_workers(fleet, entries)
+    assert len(fleet.config.routers) <= link_counts[ENTRIES[0]] < 128
+
+
+@pytest.mark.parametrize(("has_reuse", "prefill_utilization"), [(False, 0.0), (False, 0.5), (True, 0.0)])
+async def test_small_fleet_is_not_linked_to_every_worker(fleet, has_reuse, prefill_utilization):
+    link_counts = await count_links_of_256_workers(fleet, ENTRIES[:60], has_reuse, prefill_utilization)
+    assert len(link_counts) == 60
+    assert link_counts.total() / 60 < 2 * LINK_BUDGET_PER_REPLICA
+
+
+async def test_first_worker_links_into_every_region(fleet):
+    fleet.entries = [ENTRIES[3], *(entry for entry in ENTRIES if entry.region != "asia")]
+    await fleet.settle_subset(("east", 0), 0)
+    assert {link.entry.region for link in fleet.links} == set(GEOGRAPHIES)
+
+
+async def test_worker_with_few_links_does_not_overestimate_the_ready_replicas(fleet):
+    """A router reports the highest estimate of its workers."""
+    fleet.config = replace(
+        fleet.config, routers={"east": replace(fleet.config.routers["east"], worker_count=4000)}
+    )
+    fleet.dead_addresses, fleet.update_count = {entry.address for entry in ENTRIES[75:]}, 20
+    for index in range(1, 40):
+        link_subset = await fleet.settle_subset(("east", index), 0)
+        assert link_subset._sampled_replica_count <= 75

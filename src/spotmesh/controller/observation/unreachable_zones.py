@@ -1,6 +1,6 @@
 """The zones whose agents report to this controller, but to whose replicas no router has a link. No I/O.
 
-A worker links to a subset of the replicas, so a missing link alone proves nothing. But each worker
+A worker links to a subset of the replicas, so a missing link alone proves nothing. But each router
 dials one replica in every region, and each replica is dialed by a home worker, which may be in any router.
 """
 

@@ -17,6 +17,10 @@ from spotmesh.router.directory import ReplicaEntry
 
 MAX_CELL_WORKERS = 32
 """Bounds a replica's links. A worker's links are then bounded by the replicas that this many workers fill."""
+LINK_BUDGET_PER_REPLICA = 64
+"""An agent pays for each link, and divides its credit among them."""
+MIN_LINK_BUDGET = 8
+"""However small the fleet, a worker keeps alternatives to a full or failed replica."""
 MAX_LOCAL_UTILIZATION = 0.4
 """A geography borrows replicas only above this load, and never more than its share of the fleet."""
 MIN_CELL_REPLICAS = 128
@@ -34,6 +38,15 @@ class CellPlan(NamedTuple):
 @functools.lru_cache(maxsize=16_384)
 def _hash_text(text: str) -> bytes:
     return hashlib.blake2b(text.encode(), digest_size=8).digest()
+
+
+def compute_link_budget(config: ServiceConfig, replica_count: int) -> int:
+    """Return the links per worker at which the mean replica has LINK_BUDGET_PER_REPLICA.
+
+    It caps the link counts that do not follow the load, which would link a small fleet to every worker.
+    """
+    worker_count = sum(router.worker_count for router in config.routers.values())
+    return max(MIN_LINK_BUDGET, LINK_BUDGET_PER_REPLICA * replica_count // worker_count)
 
 
 class Cell:
@@ -89,7 +102,9 @@ class Cell:
                 position = next_position
         share_slot_ids = frozenset(slot_ids)
         other_ids = [slot_id for _, _, slot_id in sorted(others) if slot_id not in slot_ids]
-        slot_ids.update(other_ids[: max(MIN_SHARED_REPLICAS, MIN_CELL_REPLICAS - len(slot_ids))])
+        link_budget = compute_link_budget(self._config, len(others))
+        shared_count = min(MIN_SHARED_REPLICAS, link_budget // 2)
+        slot_ids.update(other_ids[: max(shared_count, min(MIN_CELL_REPLICAS, link_budget) - len(slot_ids))])
         return CellPlan(frozenset(slot_ids), self._worker_count, share_slot_ids)
 
     def _assign_intervals(

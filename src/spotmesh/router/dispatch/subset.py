@@ -21,7 +21,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import MIN_LINK_COUNT
 from spotmesh.protocol.geography_demand import GeographyDemand
 from spotmesh.router.admission.fair_share import normalize_to_range
-from spotmesh.router.balancing.cells import Cell
+from spotmesh.router.balancing.cells import Cell, compute_link_budget
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.replicas.link import ReplicaLink
@@ -31,6 +31,8 @@ from spotmesh.runtime.link import open_link
 
 MIN_LINKS_PER_REPLICA = 3
 MAX_LINKS_PER_REPLICA = 5
+MIN_SAMPLE_COUNT = MIN_LINK_COUNT / 2
+"""The fleet's size is extrapolated only from this many ready replicas that were chosen at random."""
 SHORTAGE_UTILIZATION_RANGE = (0.91, 0.99)
 """More links spread load more evenly, which matters only as the fleet fills. Fewer have fuller frames."""
 SIZE_DECAY_PER_UPDATE = 0.998
@@ -97,6 +99,7 @@ class LinkSubset:
         """worker is the router's name and the worker's index."""
         router_name, worker_index = worker
         geography = config.regions[config.routers[router_name].region].geography
+        self._config = config
         self._worker = worker
         self._nearest_workers = {name: _list_nearest_workers(config, name) for name in config.regions}
         self._round_trips_s = {
@@ -108,7 +111,10 @@ class LinkSubset:
         self._stall_timeout_s = config.limits.stall_timeout_s
         self._floor = config.min_ready_replicas
         self._verifies_floor = worker_index == 0
-        """One worker of each router tells, without a controller, whether the floor holds."""
+        """One worker of each router tells, without a controller, whether the floor holds.
+
+        It links into every region, and has no link budget. The controller relies on its dials too."""
+        self._link_budget = math.inf
         self._sampled_replica_count = 0
         """The ready replicas in the whole directory, extrapolated from the candidates that were dialed."""
         self._size = 0.0
@@ -162,7 +168,8 @@ class LinkSubset:
         if self._ranked_for_reuse is not has_reuse:
             self._rank_candidates(has_reuse)
         # Its pinned replicas must not crowd out the random ones, which connect this worker to the others.
-        size = max(self._update_size(), self._pinned_count + MIN_LINK_COUNT / 2)
+        min_count = min(MIN_LINK_COUNT, self._link_budget)
+        size = max(self._update_size(min_count), self._pinned_count + min_count / 2)
         if self._verifies_floor and self._is_near_floor():
             size = max(size, self._floor * 9 / 8)
         now, eligible_count, pinned_ready_count = time.monotonic(), 0, 0
@@ -179,7 +186,7 @@ class LinkSubset:
             elif eligible_count < size:
                 sample.append(is_eligible)
             # One link into every region lets the router verify the floor's regions.
-            is_first_in_region = candidate.entry.region not in regions
+            is_first_in_region = self._verifies_floor and candidate.entry.region not in regions
             if link is not None:
                 link.is_retiring = eligible_count >= size * RETIREMENT_MARGIN and not is_first_in_region
                 if link.is_retiring and link.is_open and not link.streams and candidate.needed_until < now:
@@ -193,11 +200,14 @@ class LinkSubset:
                 regions.add(candidate.entry.region)
         self._dial_candidates(due_candidates)
         listed_count = sum(each.is_listed and not each.is_pinned for each in self._ranking)
-        self._sampled_replica_count = pinned_ready_count + listed_count * sum(sample) // max(1, len(sample))
+        ready_count = sum(sample)
+        if ready_count >= MIN_SAMPLE_COUNT:
+            ready_count = listed_count * ready_count // len(sample)
+        self._sampled_replica_count = pinned_ready_count + ready_count
 
     def estimate_ready_replicas(self, ready_link_count: int) -> int:
         """Return a count that is exact near the floor, for a worker that verifies the floor."""
-        if self._is_near_floor() or ready_link_count < MIN_LINK_COUNT / 2:
+        if self._is_near_floor() or ready_link_count < MIN_SAMPLE_COUNT:
             return ready_link_count
         return self._sampled_replica_count
 
@@ -217,6 +227,8 @@ class LinkSubset:
     def _rank_candidates(self, has_reuse: bool) -> None:
         candidates = self._candidates.values()
         entries = [each.entry for each in candidates if each.is_listed]
+        if not self._verifies_floor:
+            self._link_budget = compute_link_budget(self._config, len(entries))
         plan = self._cell.compute_plan(entries, self._demand)
         self._dispatcher.balancer.set_cell(plan)
         now = time.monotonic()
@@ -239,16 +251,16 @@ class LinkSubset:
         # The margin covers the sample's error and its bias toward nearby replicas.
         return self._sampled_replica_count < 3 * self._floor
 
-    def _update_size(self) -> float:
+    def _update_size(self, min_count: float) -> float:
         dispatcher = self._dispatcher
         stream_utilization, prefill_utilization = dispatcher.balancer.get_utilization()
         shortage = normalize_to_range(stream_utilization, SHORTAGE_UTILIZATION_RANGE)
         links_per_replica = MIN_LINKS_PER_REPLICA + shortage * (MAX_LINKS_PER_REPLICA - MIN_LINKS_PER_REPLICA)
         load_in_replicas = len(dispatcher.streams) / dispatcher.balancer.mean_rated_streams
-        size = links_per_replica * max(load_in_replicas, MIN_LINK_COUNT / MIN_LINKS_PER_REPLICA)
+        size = links_per_replica * max(load_in_replicas, min_count / MIN_LINKS_PER_REPLICA)
         if prefill_utilization > 0.25:
             # Short answers to long prompts fill replicas without holding many streams.
-            size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT))
+            size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT, self._link_budget))
         self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE)
         return self._size
 
