@@ -3,6 +3,7 @@
 import heapq
 import itertools
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Set
 
 from spotmesh.policy.base import Launch, Replica, Retire, Snapshot
@@ -37,8 +38,8 @@ class FleetDraft:
         """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
         self.missing_capacity = 0.0
         """In units: what slow engines lack of their rated load, among the ready replicas in `held`."""
-        self.has_unanswered_launches = False
-        """`held` includes a launch, of this pass or an earlier one, that no market has accepted yet."""
+        self.unanswered_counts: Counter[int] = Counter()
+        """By pool: the launches in `held`, of this pass or earlier ones, that no market has accepted yet."""
         self._refusing_pools = refusing_pools
         self._launch_limit = snapshot.launch_limit
         self._launch_counts: dict[tuple[int, str], int] = {}
@@ -70,6 +71,10 @@ class FleetDraft:
         self.ready = Counts(topology, ready_counts)
         self.held = Counts(topology, held_counts)
 
+    @property
+    def has_unanswered_launches(self) -> bool:
+        return bool(self.unanswered_counts)
+
     def _group_replicas(self, replicas: Iterable[Replica]) -> None:
         pools, ready_replicas = self.topology.pool_by_offering, self.ready_replicas
         probed_pools = set()
@@ -100,7 +105,7 @@ class FleetDraft:
                 self._probe_cost += self.topology.prices[pool]
             elif pool not in self._closed_pools and self.now - replica.created_at < LAUNCH_TIMEOUT_S:
                 self.starting_replicas.append((pool, replica))
-                self.has_unanswered_launches = True
+                self.unanswered_counts[pool] += 1
         self._closed_pools |= probed_pools
         self._closed_pools.update(pool for pool, count in self._free_reserved_counts.items() if count <= 0)
         # retire_ready() takes the last replica of a pool.
@@ -169,7 +174,7 @@ class FleetDraft:
             self._probe_cost += self.topology.prices[pool]
             return False
         self.held.add_replicas(pool, 1)
-        self.has_unanswered_launches = True
+        self.unanswered_counts[pool] += 1
         return True
 
     def launch_replicas(self, count: int, pools: Iterable[int], rank: PoolRank, reason: str) -> None:

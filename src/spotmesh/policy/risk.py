@@ -33,7 +33,10 @@ MIN_MOVE_SAVING = 0.2
 """A replica moves when it costs this much more than one elsewhere. A move pays for one load time."""
 MAX_MOVE_SHARE = 0.03
 MAX_MOVES_PER_PASS = 20
-DROPPING_POOL_COST = 1e30
+AVOIDED_POOL_FACTOR = 1e30
+"""Ranks a pool behind the others, and keeps the order by price and risk among those that have the factor."""
+MAX_UNANSWERED_LAUNCHES = 32
+"""About 2.5 s of one pool's launch calls. While most pools drop, further successors go to dropping ones."""
 WAVE_GAP_S = 45.0
 """A wave is in progress until no replica has been preempted for this long."""
 
@@ -133,13 +136,20 @@ class RiskPolicy(Planner):
         topology, headroom = self._topology, 0.0
         if topology.is_spot(pool):
             headroom = self._sizer.get_headroom_per_unit(self._exposure, pool, draft.held, extra_count)
-        if extra_count and pool in self._predicted_preemptions:
-            headroom += DROPPING_POOL_COST
         price_factor = self._price_factors[topology.region_by_pool[pool]]
+        if extra_count:
+            price_factor *= self._get_wave_factor(draft, pool)
         price_factor *= self._size_preference.get_price_factor(
             pool, draft.held.total + max(extra_count - 1, 0)
         )
         return topology.get_unit_price(pool) * price_factor * (1 + headroom)
+
+    def _get_wave_factor(self, draft: FleetDraft, pool: int) -> float:
+        """Avoid dropping pools, unless the few others would queue all the successors of a wide wave."""
+        is_wide_wave = 2 * len(self._predicted_preemptions) > self._topology.spot_pool_count
+        if is_wide_wave and draft.unanswered_counts[pool] >= MAX_UNANSWERED_LAUNCHES:
+            return AVOIDED_POOL_FACTOR**2
+        return AVOIDED_POOL_FACTOR if pool in self._predicted_preemptions else 1.0
 
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         held, rank, needed = draft.held, self._get_rank(draft), forecast.replicas
