@@ -21,6 +21,8 @@ At its start, the agent makes the server begin a continuation with a newline, a 
 | `ernie45` with `ernie45` | **yes** | no | **yes** |
 
 All rows but the first had two layers of random weights and SmolLM3's tokenizer, since the probes force the tokens. All probes of a chat took 52 to 56 requests.
+On SGLang 1.0.2, `qwen`, `qwen3_coder` with `qwen3`, and `glm47` with `glm45` pass, and `llama3` and `pythonic` fail the probe of leading text.
+[The sweeps](../measurements/cut-sweeps.md) have the share of cuts that resume.
 
 ## What we got wrong
 
@@ -30,6 +32,8 @@ tokenizer, that parser strips only the first token, so the second newline hid th
 **A prototype forced tokens only with `logit_bias`.** vLLM refuses that under speculative decoding, an ordinary set-up, which would have lost every sampled stream.
 The probe now also tries `allowed_token_ids`, SGLang's `regex`, and a prefix that any model continues with the expected text. Whichever gives the text proves that the
 parser lets it through.
+
+**A forced `<<<` made SGLang's ordinary `qwen` parser look unsafe.** It holds all text that ends in the start of its tag. The `regex` form now puts a word after the bracket.
 
 **We feared that `hermes` and `qwen3` would drop an output of only whitespace,** and so fail the probe. They do not.
 
