@@ -144,12 +144,15 @@ def installation(tmp_path):
         yield installation
 
 
-def evict_spot_replica_during_stockout(installation):
-    control_plane = installation.control_plane
+def cordon_spot_nodes(control_plane):
     for zone in ("us-east-1a", "us-east-1b"):
         control_plane.call_api("PATCH", f"/api/v1/nodes/spot-{zone}", {"spec": {"unschedulable": True}})
-    pod = next(item for item in installation.list_replicas() if item["spec"]["nodeName"].startswith("spot"))
-    control_plane.evict_pod(pod)
+
+
+def evict_spot_replica(installation):
+    pods = installation.list_replicas()
+    pod = next(item for item in pods if item["spec"].get("nodeName", "").startswith("spot"))
+    installation.control_plane.evict_pod(pod)
     return pod["metadata"]["name"]
 
 
@@ -157,7 +160,7 @@ def run_faults(installation):
     def list_actions(status):
         return {decision["action"] for decision in status["decisions"]}
 
-    evicted_name = evict_spot_replica_during_stockout(installation)
+    evicted_name = evict_spot_replica(installation)
     status = installation.wait_for_status(lambda x: {"preempted", "refused"} <= list_actions(x), "a stockout")
     assert "failed" not in list_actions(status)
     assert any(decision["reason"] == "preemption notice" for decision in status["decisions"])
@@ -181,6 +184,8 @@ async def test_service_answers_through_an_eviction_a_stockout_and_a_crash_and_le
     installation.wait_for_status(lambda status: status["ready_replicas"] >= 2, "two replicas")
     result = installation.run_command("validate", "--cloud")
     assert result.returncode == 0 and "ok      Pod in us-east-1b, spot" in result.stdout, result.stderr
+    # Before any traffic, whose demand could add a spot replica that replaces the evicted one.
+    cordon_spot_nodes(installation.control_plane)
     assert "data: [DONE]" in installation.run_guide_step("4. A first answer")
 
     directory = installation.directory / "service"
