@@ -22,6 +22,8 @@ from spotmesh.agent.http_engine.engine import HttpEngine
 from spotmesh.agent.http_engine.probe import SHORT_ANSWER_FIELDS, generate_plain_answer
 from spotmesh.agent.http_engine.probe_requests import try_probe
 from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
+from spotmesh.agent.http_engine.responses.probe import probe_response_traits
+from spotmesh.agent.http_engine.responses.relay import Shape
 from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.config.engine import EngineConfig
 from spotmesh.config.overflow import OverflowConfig
@@ -34,6 +36,8 @@ TRAITS = EngineTraits(
 )
 """The endpoint is never asked to continue an answer. These only leave its answers unsealed for the fleet,
 whose agents decide by their own traits."""
+RESPONSE_SHAPES = frozenset[Shape]({("text",), ("reasoning",), ("reasoning", "text")})
+"""The same, for /v1/responses."""
 
 logger = logging.getLogger(__name__)
 
@@ -68,9 +72,10 @@ class HostedEngine(HttpEngine):
         )
         super().__init__(engine, overflow.model or config.model, "", config.limits.max_tokens)
         self._on_refusal = on_refusal
+        self.response_shapes = RESPONSE_SHAPES
 
     async def wait_until_ready(self) -> None:
-        """Two requests for a few tokens each replace the probes of an engine of the fleet."""
+        """Three requests for a few tokens each replace the probes of an engine of the fleet."""
         client = self._client
         assert isinstance(client, _HostedClient)
         while True:
@@ -81,16 +86,27 @@ class HostedEngine(HttpEngine):
                     extensions = {"stream_options": COUNTING_OPTIONS, "cache_salt": "probe"}
                     limit = {"max_tokens": SHORT_ANSWER_FIELDS["max_tokens"]}
                     counted = await try_probe(client, fields | limit | extensions)
+                    client.accepts_extensions = bool(counted.choices)
+                    hides_truncation = await self._detect_hidden_truncation()
             except (EngineError, RequestRejectedError, TimeoutError) as error:
                 if (cause := str(error) or type(error).__name__) != self.last_error:
                     logger.warning("the overflow endpoint is not usable: %s", cause)
                 self.last_error = cause
                 await asyncio.sleep(PROBE_INTERVAL_S)
             else:
-                client.accepts_extensions, self.last_error = bool(counted.choices), None
+                self.last_error = None
                 lacks_counts = counted.has_uncounted_output or not client.accepts_extensions
-                self.traits = replace(TRAITS, lacks_running_counts=lacks_counts)
+                self.traits = replace(
+                    TRAITS, lacks_running_counts=lacks_counts, hides_truncation=hides_truncation
+                )
                 return
+
+    async def _detect_hidden_truncation(self) -> bool:
+        try:
+            return (await probe_response_traits(self._client, TRAITS)).hides_truncation
+        except EngineUnavailableError:
+            # The key may lack only /v1/responses. Counting tokens is safe with any endpoint.
+            return True
 
     async def _watch_health(self) -> str:
         """Polls would use up the endpoint's rate limit, and one failed connection must not cut the others.
