@@ -218,7 +218,7 @@ class Answer:
         if self._verifier:
             self._verifier.check_prompt(prompt_tokens)
             if self._trusted_part and not (self._trusted_part.has_output or self._prompt_tokens):
-                self._output.prompt_tokens = prompt_tokens
+                self._output.prompt_tokens, self._output.cached_tokens = prompt_tokens, cached_tokens
         elif not (self._prompt_tokens or self.prefix.has_output):
             self._output.prompt_tokens = prompt_tokens
             if not is_resumed(self._generation.request):
@@ -324,8 +324,12 @@ class Answer:
         completion_tokens += given_count
         # After a resume, the engine's details would describe the extended prompt and the rest of the answer.
         usage = {} if prefix.texts else dict(engine_usage)
-        if self._cached_tokens is not None:
-            usage.setdefault("prompt_tokens_details", {"cached_tokens": self._cached_tokens})
+        cached_tokens = self._cached_tokens
+        if trusted and trusted.cached_tokens is not None and not self._is_replayed:
+            cached_tokens = trusted.cached_tokens
+        if cached_tokens is not None:
+            # This engine's prompt may include text that is billed as completion.
+            usage.setdefault("prompt_tokens_details", {"cached_tokens": min(cached_tokens, prompt_tokens)})
         usage |= {
             "prompt_tokens": prompt_tokens,
             "completion_tokens": completion_tokens,
