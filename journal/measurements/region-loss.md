@@ -15,3 +15,31 @@ An independent checker read what the clients got. No run had a second completion
 | One geography is split off, with its HAProxy | Its routers were isolated after 2.8 s, and refused only IDs. | 35, 66 | 1.4% |
 | The same, with the final `/readyz?ledger` | No bad first attempt in the other geographies during the split. First launch after 4.3 s. | 86, 97 | 0.2% |
 | The first geography's core region loses power | First launch after 4.6 s, and none in that region. 0.3.0 took 8.5 to 10.1 s. | 65, 64 | 0.1% |
+| The same, in a run whose client stalled for up to 5 s | First launch after 5.1 s, which misses the target. | 62, 125 | 1.7% |
+| Two regions of one cloud lose power, among them that one | Six launches after 4.1 to 4.2 s, all elsewhere. | 125, 36 | 0.1% |
+| Every process restarts in turn | No bad first attempt in 12,777 requests. | 60, 28 | 0.6% |
+
+## One router is cut off from clients with a transport
+
+`examples/short/world.yaml` with `resuming_share: 1` and static clients. A router lost everything, then only the ledger, then only the replicas, for 20 s each.
+
+| Run | Result | Load | Steal |
+| --- | --- | --- | --- |
+| Invalid: the generator stalled for 64 s | 768 of 2,953 requests were bad. One connection closed without a response, when the router closed its listener. The checkers now expect that of a router that is cut off. | 100, 182 | 3.0% |
+| Valid | The routers were isolated after 2.9, 2.4 and 2.4 s. 6 of 2,953 requests were bad, no stream was interrupted, and the longest reconnect gap was 1.5 s. Every promise held. | 40, 60 | 0.1% |
+
+## A paused router, a failed link and a lost region
+
+The 12-region world at `--stream-scale 0.05 --fleet-scale 0.05 --store etcd`: 31 replicas, 61 requests/s and weighted clients for 540 s. A router pauses at 30 s, the link between two geographies
+fails from 90 to 190 s, and a region vanishes at 240 s. A lost router may cost 5 s of its arrivals with resuming clients, and 13 s without.
+
+| Clients and code | Valid | Cost of each lost router | Bad between events | Work amplification | Violated | Load | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Resuming, before standby ledgers forwarded | No | 3.8, 4.4 s | 282 | 1.011 | `smooth_streams` | 47, 64 | 0.1% |
+| Resuming | No | 3.5, 5.1 s | 8 | 1.003 | Both timing promises, and `one_completion` by a wrong expectation of usage, since corrected | 35, 91 | 0.8% |
+| Resuming, through a load of 180 | No | 4.2, 16.3 s | 1,495 | 1.003 | Both timing promises | About 60, 41 | 0.8% |
+| Resuming, final | Yes | 3.6, 4.5 s | 0 | 1.003 | `smooth_streams` | 33, 29 | 0.4% |
+| Plain, through a load of 180 | No | 11.7, 12.3 s | 1,417 | 1.006 | Both timing promises | 81, 143 | 1.6% |
+
+In the final run with resuming clients, 6.4% of the streams had a gap over 250 ms. The checker attributes 1,944 long gaps to stalls of the traffic generator, and 115 to workers.
+No stream that had begun failed, except 38 whose duplicate completed first.
