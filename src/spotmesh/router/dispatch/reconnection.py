@@ -65,6 +65,9 @@ class Reconnector:
         loop.call_later(RECONNECT_GRACE_S, self._send_message, replica, request)
         loop.call_later(CONSENT_TIMEOUT_S, self._revocation_keys.pop, request.handle, None)
 
+    def get_link(self, replica: ReplicaEntry) -> ReplicaLink | None:
+        return next((link for link in self._links if link.entry.slot_id == replica.slot_id), None)
+
     def handle_consent(self, handle: bytes) -> None:
         if key := self._revocation_keys.pop(handle, None):
             self._ledger.revoke(key, derive_token(handle))
@@ -101,7 +104,7 @@ class Reconnector:
 
     def _request_link(self, replica: ReplicaEntry, callback: LinkCallback) -> None:
         """Call back with the replica's link, or with None if it cannot be reached."""
-        link = next((link for link in self._links if link.entry.slot_id == replica.slot_id), None)
+        link = self.get_link(replica)
         if link is None and (deadline := self.dial_replica(replica)) > time.monotonic():
             self._dials.setdefault(replica.slot_id, (deadline, []))[1].append(callback)
         else:

@@ -75,7 +75,7 @@ class Resumer:
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
         if cut.cause == "not_retained":
-            stream.is_attach_only = False
+            stream.is_awaiting_replica = False
             self.continue_from_client(stream)
             return
         if cut.cause in ("superseded", "expired"):
@@ -203,7 +203,7 @@ class Resumer:
         would_wait = not load.has_memory_room(token_count) or load.backlog_s > load.bounds.max_prefill_wait_s
         if would_wait and not link.health.stalled_s:
             return False
-        link.cancel_stream(stream)
+        link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
         failures.add_failure()
         self._resume_stream(stream, cause, is_charged=True)
         return True
@@ -250,7 +250,7 @@ class Resumer:
         stream.fail(errors.OVER_CAPACITY)
 
     def _resume_stream(self, stream: Stream, cause: str, *, is_charged: bool) -> None:
-        if stream.is_attach_only:
+        if stream.is_attach_only and stream.is_awaiting_replica:
             stream.fail(errors.REPLICA_UNREACHABLE)
             return
         stream.prepare_resume()

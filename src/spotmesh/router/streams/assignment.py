@@ -34,6 +34,7 @@ class Assignment:
         "failures",
         "handle",
         "is_attach_only",
+        "is_awaiting_replica",
         "is_pinned",
         "is_resume",
         "link",
@@ -51,7 +52,9 @@ class Assignment:
         """The stream's link appends to it in batches, and at the latest when the stream leaves."""
         self.handle = b""
         self.is_attach_only = False
-        """The client forbids a resume until the replica that its cursor names has replied."""
+        """The client forbids a resume while is_awaiting_replica."""
+        self.is_awaiting_replica = False
+        """The replica that the client's cursor names has not replied, so it may still retain the answer."""
         self.client_transcript_size: int | None = None
         """Both are for Start. Only a ResumableStream sets them."""
         self.link: StreamLink | None = None

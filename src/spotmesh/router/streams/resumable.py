@@ -34,6 +34,8 @@ MAX_COMMIT_RECONNECTS = 2
 class ResumeRegistry(Protocol):
     streams_by_handle: dict[bytes, "ResumableStream"]
 
+    def get_link(self, replica: ReplicaEntry) -> StreamLink | None: ...
+
     def request_revocation(
         self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey
     ) -> None: ...
@@ -83,7 +85,7 @@ class ResumableStream(Stream):
             self.transcript[:] = reconnect.transcript
             self._has_output = self._has_client_output = bool(reconnect.transcript or reconnect.offset)
         self.is_resume, self._ttft_s, self.client_transcript_size = True, 0.0, len(self.transcript)
-        self.is_attach_only = reconnect.is_attach_only
+        self.is_attach_only, self.is_awaiting_replica = reconnect.is_attach_only, True
         self._registry.streams_by_handle[cursor.handle] = self
 
     def claim(self, key: RequestKey) -> None:
@@ -124,7 +126,7 @@ class ResumableStream(Stream):
 
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
-        self.is_attach_only = False
+        self.is_awaiting_replica = False
         self._owner.counters.totals["replays"] += 1
         if self._attempt:
             # The claim only deters duplicates. An earlier exchange of this response may hold the commit.
@@ -149,8 +151,20 @@ class ResumableStream(Stream):
     def fail(self, error: ApiError) -> None:
         if error in errors.ROUTER_FAULTS and self.release_client():
             return
+        if (
+            error is errors.VERDICT_ERRORS[Verdict.COMPLETED]
+            and self.is_awaiting_replica
+            and not self._has_head
+        ):
+            error = errors.COMMITTED_REPLICA_UNREACHABLE
         is_lost = error is errors.REPLICA_FAILED and self._has_client_output and not self._has_head
-        super().fail(errors.STREAM_LOST if is_lost else error)
+        if is_lost:
+            # A replica whose link is still open may only be paused.
+            replica = self.reconnect.cursor.replica if self.reconnect and self.is_awaiting_replica else None
+            error = (
+                errors.REPLICA_SILENT if replica and self._registry.get_link(replica) else errors.STREAM_LOST
+            )
+        super().fail(error)
 
     def release_client(self) -> bool:
         if self._binding:

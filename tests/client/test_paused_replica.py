@@ -1,0 +1,68 @@
+"""A client reconnects while the only replica that can deliver its answer is paused."""
+
+import asyncio
+
+import pytest
+
+from tests.client.test_fetch import join_text
+from tests.client.test_partial_partition import cut_streams, run_in_python
+from tests.client.test_transport import EXPECTED_TEXT, REQUEST
+from tests.support.data_plane import wait_until
+from tests.support.router_pair import start_router_pair
+from tests.support.scripted_engine import ScriptedEngine
+
+PAUSED_RECONNECT_COUNT = 5
+
+
+async def pause_until_reconnects(pair, replica, fetching):
+    """Cut the client's connection, and resume the replica after more refusals than would end a call."""
+    reconnectors = [router.dispatcher.reconnector for router in (pair.first, pair.second)]
+
+    def has_enough_reconnects():
+        numbers = [stream.reconnect.attach_number for stream in seen_streams]
+        return fetching.done() or max(numbers, default=0) > PAUSED_RECONNECT_COUNT
+
+    seen_streams = []
+    for reconnector in reconnectors:
+
+        def attach_stream(stream, entry, attach=reconnector.attach_stream):
+            seen_streams.append(stream)
+            attach(stream, entry)
+
+        reconnector.attach_stream = attach_stream
+    replica.proxy.is_forwarding.clear()
+    cut_streams(pair.first)
+    await wait_until(has_enough_reconnects)
+    replica.proxy.is_forwarding.set()
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+async def test_committed_answer_arrives_after_the_pause(tmp_path, is_streaming):
+    async with start_router_pair(tmp_path, 2) as pair:
+        ledger, verdicts = pair.first.dispatcher.ledger, []
+        commit = ledger.commit
+        ledger.commit = lambda key, token, *_: commit(key, token, verdicts.append)
+        fetching = asyncio.create_task(run_in_python(pair, REQUEST | {"stream": is_streaming}))
+        await wait_until(lambda: verdicts)
+        ledger.commit = commit
+        replica = next(each for each in pair.plane.replicas if len(each.replica.answers))
+        await pause_until_reconnects(pair, replica, fetching)
+        assert join_text(await fetching, is_streaming) == EXPECTED_TEXT
+
+
+async def test_answer_that_cannot_move_arrives_after_the_pause(tmp_path, monkeypatch):
+    def write_answer(generation):
+        if generation.request.transcript:
+            generation.cut("not_resumable")
+        else:
+            generation.add_text("one")
+
+    monkeypatch.setattr("spotmesh.agent.streams.retention.RECONNECT_GRACE_S", 1000)
+    engines = [ScriptedEngine(write_answer), ScriptedEngine(write_answer)]
+    async with start_router_pair(tmp_path, engines=engines) as pair:
+        fetching = asyncio.create_task(run_in_python(pair, REQUEST | {"stream": True}))
+        await wait_until(lambda: any(stream.has_first_token for stream in pair.first.dispatcher.streams))
+        (generation,) = engines[0].generations or engines[1].generations
+        await pause_until_reconnects(pair, pair.plane.get_busy_replica(), fetching)
+        generation.finish()
+        assert join_text(await fetching) == "one"
