@@ -17,6 +17,8 @@ An independent checker read what the clients got. No run had a second completion
 | The first geography's core region loses power | First launch after 4.6 s, and none in that region. 0.3.0 took 8.5 to 10.1 s. | 65, 64 | 0.1% |
 | The same, in a run whose client stalled for up to 5 s | First launch after 5.1 s, which misses the target. | 62, 125 | 1.7% |
 | Two regions of one cloud lose power, among them that one | Six launches after 4.1 to 4.2 s, all elsewhere. | 125, 36 | 0.1% |
+| The core region again, with the final code | First launch after 4.0 s, elsewhere. | 46, 59 | 2.4% |
+| That geography is split off for 330 s, with its clients and no backups | A standby led after 6.0 s and launched after 6.2 s. Why it was slower than in the short split is not known. 5,264 requests with IDs were refused, from 2.7 s on. | 29, 59 | 1.9% |
 | Every process restarts in turn | No bad first attempt in 12,777 requests. | 60, 28 | 0.6% |
 
 ## One router is cut off from clients with a transport
@@ -40,6 +42,10 @@ fails from 90 to 190 s, and a region vanishes at 240 s. A lost router may cost 5
 | Resuming, through a load of 180 | No | 4.2, 16.3 s | 1,495 | 1.003 | Both timing promises | About 60, 41 | 0.8% |
 | Resuming, final | Yes | 3.6, 4.5 s | 0 | 1.003 | `smooth_streams` | 33, 29 | 0.4% |
 | Plain, through a load of 180 | No | 11.7, 12.3 s | 1,417 | 1.006 | Both timing promises | 81, 143 | 1.6% |
+| Plain, final | Yes | 11.1, 11.5 s | 26 | 1.006 | `smooth_streams` | 29, 35 | 1.8% |
 
 In the final run with resuming clients, 6.4% of the streams had a gap over 250 ms. The checker attributes 1,944 long gaps to stalls of the traffic generator, and 115 to workers.
 No stream that had begun failed, except 38 whose duplicate completed first.
+
+With plain clients, 3.6% of the streams had such a gap, and 26 requests were refused more than 10 s after the region's loss, which misses the target of none. Both runs had 26.
+The likely cause is that the lost router's clients time out together after 10 s and retry on a fleet that is three replicas short. That was not verified.
