@@ -16,7 +16,7 @@ A request costs 0.35 to 0.8 ms of CPU time on CPython 3.13. The first version to
 
 | Event | Scale | Replicas at full scale | Before | After |
 | --- | --- | --- | --- | --- |
-| 20% with 30 s of notice | 1 | 730 | 5,490 | See below |
+| 20% with 30 s of notice | 1 | 730 | 5,490 | 23 |
 | | 0.1 | 730 | 249 | 28, and 31 on a second seed |
 | | 0.05, with `--text` | 700 | | 73 |
 | | 0.1 | 690 | | 117 |
@@ -34,6 +34,8 @@ The figures leave out the extrapolated tail, which would make the 44 into 67, an
 With known lengths, the model's run of the real code had 13 on 660 replicas, so the two harnesses agree.
 
 **A tenth of the fleet understates the full one.** At full scale, with 64 workers, the old code had 21% bad requests late in the notice, and 220,609 rejections. At a tenth it had 1,548 rejections.
+The new code had 485 bad requests and no refusal. That run was stopped for lack of time 15 s after the deaths, at 3 bad requests per 5 s. Continuing that rate would give 34 per million.
+It preceded three small changes: no shedding of a sole tenant, credit only with far workers, and no move to a long queue. The wave without notice has not run at full scale.
 
 With 350,000 tokens of KV memory, the streams need about 800 replicas. At a scale of 0.05, 920 had no bad request in 40 s. On 800, refusals reached 7% after 30 s and were still rising, as turns left full replicas and missed.
 On 650, 22% were refused. No refusal was late, no request waited past the target, and no stream was cut.
