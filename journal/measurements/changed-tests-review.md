@@ -1,7 +1,7 @@
 # Review of changed tests and checkers
 
 A model that wrote none of the changes reviewed them. It read every removed or altered line in `tests`, `examples/short`,
-`benchmarks/soak` and `sim/check` from c4a1073 to 2015f7b9, and the judge and deadlines in `sim/traffic`. It did not read the binary
+`benchmarks/soak` and `sim/check` from c4a1073 to 088eb6c0, and the judge and deadlines in `sim/traffic`. It did not read the binary
 recordings or the rest of the traffic generator. No existing scenario file changed.
 
 ## Weaker without a sufficient reason, and restored
@@ -42,7 +42,8 @@ The product passed each restored test.
 
 The engines' mocks gained faults and lost none. The removed expected failures answers-4, answers-8, sdks-3, sdks-lead-newline, parsers-4, fleet-21,
 replays-2, known-37 and callers-6 became passing tests. Those of prefills-4 and loads-2 pass too, but the bugs are only partly fixed:
-loads-2 keeps an expected failure with far routers. The slot checker also counts stopped machines. The other changes follow an interface.
+loads-2 keeps an expected failure with far routers. The slot checker also counts stopped machines. The tests of a refused cursor assert the new order of routers exactly.
+The other changes follow an interface. The only new expected failure, checks-4, is a new test.
 
 ## Five older changes
 
@@ -62,9 +63,10 @@ some up to 2.5 s. The host's load was about 50 on 32 cores. Most files ran once 
 | Tests | Result |
 | --- | --- |
 | Transports, proxy, reconnection, overflow, ledger, traffic, HAProxy, Kubernetes and static providers, status | No failure from a stall. One failure came from a stale installation without the `static` entry point. |
-| The Helm installation, with stalls up to 0.5 s | Failed once. Traffic added a third spot replica before the test cordoned the spot nodes, so the eviction caused no stockout. The cordon now precedes the traffic, and two runs passed. |
+| The Helm installation, with stalls up to 0.5 s | Failed once. Traffic added a third spot replica before the test cordoned the spot nodes, so the eviction caused no stockout. The cordon now precedes the traffic, and three runs passed. |
 | 447 tests in virtual time, with two hash seeds | All pass. |
 | 210 tests of the simulated data plane, with two other hash seeds | Every request has the same outcome, time and replica. |
 
 Reading found one race: the Kubernetes tests used a role before the API server's cache had to have it. They now wait for it.
-The new live scenarios were not run. `test_static_hosts.py` passed once, without added stalls.
+The four new live scenarios and `test_static_hosts.py` passed without added stalls: `router-faults.yaml` twice, the others once.
+The scenarios are scored on latency, so a host that stalls can still fail them or make them invalid.
