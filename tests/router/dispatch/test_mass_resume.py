@@ -40,11 +40,11 @@ def record_stalls(plane, monkeypatch):
         pending_steps.clear()
 
     def count_calls(method):
-        def call_method(link, stream):
+        def call_method(link, stream, **options):
             if not pending_steps:
                 plane.loop.call_soon(end_stall)
             pending_steps.append(method)
-            method(link, stream)
+            method(link, stream, **options)
 
         return call_method
 
