@@ -6,7 +6,7 @@ import pytest
 
 from tests.client.test_fetch import join_text
 from tests.client.test_partial_partition import cut_streams, run_in_python
-from tests.client.test_transport import EXPECTED_TEXT, REQUEST
+from tests.client.test_transport import EXPECTED_TEXT, LONG_TIMEOUTS, REQUEST
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import start_router_pair
 from tests.support.scripted_engine import ScriptedEngine
@@ -50,6 +50,16 @@ async def test_committed_answer_arrives_after_the_pause(tmp_path, is_streaming):
         assert join_text(await fetching, is_streaming) == EXPECTED_TEXT
 
 
+async def read_stream(pair, texts):
+    async with (
+        pair.create_client(**LONG_TIMEOUTS) as client,
+        client.stream("POST", "/v1/chat/completions", json=REQUEST | {"stream": True}) as reply,
+    ):
+        async for text in reply.aiter_text():
+            texts.append(text)
+        return {"status": reply.status_code, "text": "".join(texts)}
+
+
 async def test_answer_that_cannot_move_arrives_after_the_pause(tmp_path, monkeypatch):
     def write_answer(generation):
         if generation.request.transcript:
@@ -60,8 +70,10 @@ async def test_answer_that_cannot_move_arrives_after_the_pause(tmp_path, monkeyp
     monkeypatch.setattr("spotmesh.agent.streams.retention.RECONNECT_GRACE_S", 1000)
     engines = [ScriptedEngine(write_answer), ScriptedEngine(write_answer)]
     async with start_router_pair(tmp_path, engines=engines) as pair:
-        fetching = asyncio.create_task(run_in_python(pair, REQUEST | {"stream": True}))
-        await wait_until(lambda: any(stream.has_first_token for stream in pair.first.dispatcher.streams))
+        texts = []
+        fetching = asyncio.create_task(read_stream(pair, texts))
+        # Until the client has output, the answer may start again on the other replica.
+        await wait_until(lambda: "one" in "".join(texts))
         (generation,) = engines[0].generations or engines[1].generations
         await pause_until_reconnects(pair, pair.plane.get_busy_replica(), fetching)
         generation.finish()

@@ -416,8 +416,10 @@ async def test_revocation_outlasts_its_server_and_frees_only_its_own_attempt(dep
 
 async def test_late_copy_of_a_refused_commit_does_not_use_up_the_id(deployment, client):
     """A worker sends its open commits again to each server that it selects."""
-    key, shard = make_key(b"id"), client._shards[0]
-    winner_token, loser_token = (client.claim(key, lambda _: None) for _ in range(2))
+    key, shard, claim_verdicts = make_key(b"id"), client._shards[0], []
+    winner_token, loser_token = (client.claim(key, claim_verdicts.append) for _ in range(2))
+    # A claim's late refusal would end the second commit before it is sent, and then no copy exists.
+    await wait_until(lambda: asyncio.sleep(0, len(claim_verdicts) == 2))
     assert await commit_id(client, b"id", winner_token) is Verdict.GRANTED
     assert await commit_id(client, b"id", loser_token) is Verdict.COMPLETED
     client.revoke(key, winner_token)
