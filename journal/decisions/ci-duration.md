@@ -15,3 +15,31 @@
 `--pin-workers` in `tests/conftest.py` sets each pytest worker's affinity, which its cluster inherits. The store tests saturate the disk, so
 they finish first. xdist's `load` scheduler gives a worker two consecutive tests at the start, which would put the two longest on one worker.
 `loadgroup` deals them out one at a time.
+
+## Runs of the timed stage
+
+On 32 shared cores, in order. Steal time is summed over the cores. The first two runs had 20 tests, and the others 24.
+
+| Commit | Other work on the machine | Duration, s | Steal, s | Result |
+| --- | --- | --- | --- | --- |
+| 416f506's layout, on cf08931 | Load average up to 24 | 303 | 133 | Passed |
+| The same | Load average about 70 | 305 | 469 | 2 failed on token gaps |
+| acf91e6 | Load average about 45 | 395 | 292 | 9 failed on token gaps or late refusals, 8 of them invalid; 1 skipped as invalid |
+| 7e229d3 | A few cores | 381 | 385 | Passed |
+| eb5c5be | About one core | 374 | 66 | Passed |
+| bac8a1f | None | 376 | 117 | Passed |
+| bac8a1f | None | 379 | 886 | Passed |
+
+A further run at load 70 was stopped unfinished. I guessed that pinning would let the stage run beside other work. It does not: it separates
+the clusters from each other, but other programs still use their cores. The stage needs an otherwise idle machine, as the serial one did.
+
+## The other stages
+
+| Stage | Workers | Duration, s | Conditions |
+| --- | --- | --- | --- |
+| Installation and lint | | 125 | Load average about 90 |
+| `make test` | 16, from 12 | 210 | Nearly idle |
+| `make test-external` | 6, from 1 | 139 | Load average about 45 |
+| `make test-untimed-scenarios` | 12, now 16 | 283 | Load average about 45 |
+
+That run of `make test` had two failures, both races in tests (bac8a1f). Three runs of the 91 new or changed test files that use sockets or processes then passed on 32 workers.

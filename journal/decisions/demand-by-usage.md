@@ -29,7 +29,7 @@ Simulated, from 1,000 requests/s of 8 s, which is 80 replicas, over five seeds (
 
 | Change | True demand | Estimate's range: before, after | Settled, s | Highest forecast |
 | --- | --- | --- | --- | --- |
-| None | 80 | 77 to 83, 77 to 83 | 0, 0 | 81, 80 |
+| None | 80 | 77 to 83, 77 to 83 | 0, 0 | 81, 81 |
 | 5,000 requests/s of 0.15 s begin | 87.5 | 86 to **486**, 85 to 91 | 98, 0 | **578**, 107 |
 | They end | 80 | **14** to 83, 77 to 83 | 125, 0 | 88, 88 |
 | Answers twice as long | 160 | 78 to 164, 79 to 163 | 114, 52 | 161, 162 |
@@ -65,4 +65,9 @@ deviation, and never enters the history. I expected a lower bound. It is none: c
 estimate was 25% high.
 
 Buckets of the first load time are raised to `initial_replicas` for the fit, but not for the noise estimate, which would otherwise be 0 for minutes afterwards.
-On a ramp from 20 to 100 replicas in one load time, with `initial_replicas: 100`, the forecast ranged from 87 to 121 before, and from 99.4 to 100.1 after.
+On a ramp from 20 to 100 replicas in one load time, with `initial_replicas: 100`, the forecast ranged from 87 to 121 before, and from 99.4 to 100.5 after.
+
+## Cost
+
+Offline, over five seeds, a week of ample markets went from cost 0.4186 and 68 unserved per million to 0.4187 and 70. Tight markets went from 0.4116 and 92
+to 0.4118 and 94. On the first seed, the difference appears with the forecaster's changes. Which of them causes it was not separated.
