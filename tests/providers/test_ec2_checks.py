@@ -4,7 +4,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from spotmesh.protocol.slots import Offering
-from spotmesh.providers.ec2.bootstrap import REQUIRED_PARAMETERS
+from spotmesh.providers.agent_files import REQUIRED_SECRETS
 from tests.support.ec2 import ZONE, serve_on_loopback
 
 OFFERINGS = [Offering("east", ZONE, "spot"), Offering("east", ZONE, "on-demand", "large")]
@@ -18,7 +18,7 @@ RESERVATIONS = """<Response><capacityReservationSet><item>
 async def account(ec2, moto_url, monkeypatch):
     """An account in which every check passes. `quotas` has vCPUs by quota code."""
     session, path = boto3.Session(region_name="us-east-1"), f"/spotmesh/{ec2.service_suffix}"
-    for name in REQUIRED_PARAMETERS:
+    for name in REQUIRED_SECRETS:
         session.client("ssm", endpoint_url=moto_url).put_parameter(
             Name=f"{path}/{name}", Value="value", Type="String"
         )

@@ -17,6 +17,7 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.loader import load_config
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
+from spotmesh.providers.agent_files import REQUIRED_SECRETS, write_agent_files
 from spotmesh.providers.base import ReclaimForecast
 from spotmesh.providers.ec2 import bootstrap, discover_local_machine
 from spotmesh.providers.ec2.options import read_options
@@ -213,15 +214,13 @@ def test_missing_parameter_is_named(tmp_path, moto_url):
 
 def test_uncompressed_configuration_is_rejected(tmp_path):
     with pytest.raises(ConfigError, match="not gzip data in base64"):
-        bootstrap.write_agent_files({"config": "name: chat"}, tmp_path)
+        write_agent_files({"config": "name: chat"}, tmp_path)
 
 
 def test_json_configuration_may_be_indented_with_tabs(tmp_path):
     config = load_ec2_config(tmp_path)
     text = json.dumps(msgspec.to_builtins(config), indent="\t")
-    parameters = dict.fromkeys(bootstrap.REQUIRED_PARAMETERS, "")
+    parameters = dict.fromkeys(REQUIRED_SECRETS, "")
     parameters["config"] = base64.b64encode(gzip.compress(text.encode("utf-8-sig"))).decode()
     (tmp_path / "instance").mkdir()
-    assert (
-        load_config(bootstrap.write_agent_files(parameters, tmp_path / "instance")).regions == config.regions
-    )
+    assert load_config(write_agent_files(parameters, tmp_path / "instance")).regions == config.regions

@@ -5,10 +5,10 @@ import re
 from collections.abc import Awaitable, Mapping, Sequence
 
 from spotmesh.protocol.slots import Offering
-from spotmesh.providers.base import LaunchRequest, ProviderError, RequestDeniedError
-from spotmesh.providers.checks import CheckResult
+from spotmesh.providers.agent_files import REQUIRED_SECRETS
+from spotmesh.providers.base import LaunchRequest, ProviderError
+from spotmesh.providers.checks import CheckResult, create_result, run_check
 from spotmesh.providers.ec2.api import AwsApi, create_filters, get_error_code
-from spotmesh.providers.ec2.bootstrap import REQUIRED_PARAMETERS
 from spotmesh.providers.ec2.instances import create_run_parameters
 from spotmesh.providers.ec2.options import Ec2Options
 
@@ -32,13 +32,7 @@ async def check_region(
     results = [CheckResult("ok", "credentials")]
 
     async def add_result(subject: str, action: str, check: Awaitable[CheckResult]) -> None:
-        """Controllers do not need `action`, so its denial is no failure."""
-        try:
-            results.append((await check)._replace(subject=subject))
-        except RequestDeniedError as error:
-            results.append(CheckResult("skipped", subject, str(error), f"Allow {action} to check this."))
-        except ProviderError as error:
-            results.append(CheckResult("failed", subject, str(error), "Correct the cause, or try again."))
+        results.append(await run_check(subject, action, check))
 
     region_options = next(iter(options_by_type.values()))
     await add_result("SSM parameters", "ssm:DescribeParameters", _check_parameters(region_options))
@@ -59,10 +53,6 @@ async def check_region(
                 await add_result(subject, action, _check_reservation(api, options, offering))
             results.append(await _check_launch(api, service_name, options, offering))
     return results
-
-
-def _create_result(is_ok: bool, detail: str, remedy: str) -> CheckResult:
-    return CheckResult("ok", "", detail) if is_ok else CheckResult("failed", "", detail, remedy)
 
 
 async def _check_launch(
@@ -89,23 +79,23 @@ async def _check_parameters(options: Ec2Options) -> CheckResult:
         AwsApi("ssm", options.aws_region, options.ssm_endpoint_url, options.timeout_s)
     ) as api:
         parameters = await api.list_items("describe_parameters", "Parameters", ParameterFilters=[path_filter])
-    names = sorted(set(REQUIRED_PARAMETERS) - {item["Name"].rpartition("/")[2] for item in parameters})
+    names = sorted(set(REQUIRED_SECRETS) - {item["Name"].rpartition("/")[2] for item in parameters})
     detail = f"{options.parameter_path} lacks {', '.join(names)}" if names else ""
-    return _create_result(not names, detail, "Store them as docs/ec2.md shows under Secrets.")
+    return create_result(not names, detail, "Store them as docs/ec2.md shows under Secrets.")
 
 
 async def _check_image(api: AwsApi, options: Ec2Options) -> CheckResult:
     images = (await api.call("describe_images", **create_filters({"image-id": options.image_id})))["Images"]
     if not images or images[0]["State"] != "available":
         detail = f"it is not available in {options.aws_region}"
-        return _create_result(False, detail, "Copy the image to this region, or share it with this account.")
+        return create_result(False, detail, "Copy the image to this region, or share it with this account.")
     kept_devices = [
         item["DeviceName"]
         for item in images[0]["BlockDeviceMappings"]
         if item.get("Ebs", {}).get("DeleteOnTermination") is False
     ]
     detail = f"each instance would leave {', '.join(kept_devices)} behind" if kept_devices else ""
-    return _create_result(not kept_devices, detail, "Register the image with DeleteOnTermination set.")
+    return create_result(not kept_devices, detail, "Register the image with DeleteOnTermination set.")
 
 
 async def _check_zones(api: AwsApi, instance_type: str, zones: set[str]) -> CheckResult:
@@ -117,9 +107,7 @@ async def _check_zones(api: AwsApi, instance_type: str, zones: set[str]) -> Chec
     )
     missing_zones = sorted(zones - {item["Location"] for item in items})
     detail = f"it is not offered in {', '.join(missing_zones)}" if missing_zones else ""
-    return _create_result(
-        not missing_zones, detail, "Remove those zones from the region or the machine type."
-    )
+    return create_result(not missing_zones, detail, "Remove those zones from the region or the machine type.")
 
 
 async def _check_quota(api: AwsApi, options: Ec2Options, capacity_type: str) -> CheckResult:
@@ -131,7 +119,7 @@ async def _check_quota(api: AwsApi, options: Ec2Options, capacity_type: str) -> 
     response = await api.call("describe_instance_types", InstanceTypes=[options.instance_type])
     instance_count = int(quota // response["InstanceTypes"][0]["VCpuInfo"]["DefaultVCpus"])
     detail = f"{quota:.0f} vCPUs allow {instance_count} instances"
-    return _create_result(instance_count > 0, detail, f"Request an increase of the quota {code}.")
+    return create_result(instance_count > 0, detail, f"Request an increase of the quota {code}.")
 
 
 async def _check_reservation(api: AwsApi, options: Ec2Options, offering: Offering) -> CheckResult:
@@ -142,9 +130,9 @@ async def _check_reservation(api: AwsApi, options: Ec2Options, offering: Offerin
     is_block = item.get("ReservationType") == "capacity-block"
     if is_block != (offering.reservation_id in options.capacity_block_ids):
         detail = f"it is {'a' if is_block else 'no'} Capacity Block"
-        return _create_result(False, detail, "List exactly the Capacity Blocks in capacity_block_ids.")
+        return create_result(False, detail, "List exactly the Capacity Blocks in capacity_block_ids.")
     is_matching = (item["InstanceType"], item["AvailabilityZone"]) == (options.instance_type, offering.zone)
-    return _create_result(
+    return create_result(
         is_matching and item["State"] in ("active", "scheduled"),
         f"{item['State']}, with {item['AvailableInstanceCount']} free {item['InstanceType']} "
         f"in {item['AvailabilityZone']}",
