@@ -1,9 +1,10 @@
 """A region's provider_options, for each machine type that it sells or has reserved."""
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.document import Structure, convert_document
+from spotmesh.config.machines import RegionConfig
 from spotmesh.config.service import ServiceConfig
 
 
@@ -20,3 +21,21 @@ def read_options_by_type(
             raise ConfigError(f"{source} sets {min(keys)}; a machine type may set only {sorted(type_keys)}")
         options[name] = convert_document(region_config.get_provider_options(name), options_type, source)
     return options
+
+
+def find_sibling_regions(
+    config: ServiceConfig, region: str, get_location: Callable[[RegionConfig], object]
+) -> set[str]:
+    """Return the provider's other regions in the same region of the cloud, which get_location returns."""
+    provider, location = config.regions[region].provider, get_location(config.regions[region])
+    sibling_regions = {
+        name
+        for name, item in config.regions.items()
+        if name != region and item.provider == provider and get_location(item) == location
+    }
+    if sibling_regions and config.min_regions > 1:
+        raise ConfigError(
+            f"regions {region} and {min(sibling_regions)} are both in {location}, which alone could "
+            f"satisfy min_regions ({config.min_regions}); merge them into one region with machine_types"
+        )
+    return sibling_regions

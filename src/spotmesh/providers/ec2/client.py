@@ -9,6 +9,7 @@ from typing import Any
 
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import CapacityType, Offering
+from spotmesh.providers.absence import AbsenceTimer
 from spotmesh.providers.base import (
     IncompleteListingError,
     LaunchRefusedError,
@@ -48,11 +49,10 @@ class Ec2Provider:
         self._service_name = service_name
         self._region = region
         self._options_by_type = options_by_type
-        self._get_time = get_time
         options = next(iter(options_by_type.values()))
         self._zones = list(options.subnet_ids)
         self._api = AwsApi("ec2", options.aws_region, options.endpoint_url, options.timeout_s)
-        self._absent_since: dict[str, float] = {}
+        self._absences = AbsenceTimer(CONSISTENCY_TIMEOUT_S, get_time)
         self._listed_machines: list[Machine] = []
         """Those of the last complete listing."""
 
@@ -87,7 +87,7 @@ class Ec2Provider:
     async def get_machine(self, identity: MachineIdentity) -> Machine:
         if machine := await self._find_machine(identity.machine_id):
             return machine
-        if self._confirm_absence(identity.machine_id):
+        if self._absences.confirm_absence(identity.machine_id):
             return Machine(identity, 0.0, is_terminated=True)
         raise UnknownOutcomeError(f"EC2 does not show the instance {identity.machine_id}")
 
@@ -100,11 +100,11 @@ class Ec2Provider:
                 None if get_error_code(error) == NOT_FOUND_CODE else await self._find_machine(machine_id)
             )
             if machine is None:
-                return self._confirm_absence(machine_id)
+                return self._absences.confirm_absence(machine_id)
             if not machine.is_terminated:
                 raise
             return True
-        self._absent_since.pop(machine_id, None)
+        self._absences.reset(machine_id)
         return response["TerminatingInstances"][0]["CurrentState"]["Name"] in GONE_STATES
 
     async def fetch_prices(self, offerings: Sequence[Offering]) -> dict[Offering, float]:
@@ -187,24 +187,17 @@ class Ec2Provider:
                 raise
             return None
         if machines:
-            self._absent_since.pop(machine_id, None)
+            self._absences.reset(machine_id)
         return next(iter(machines), None)
 
     async def _find_launched_machine(self, slot_id: str, launch_error: ProviderError) -> Machine:
         """Resolve a token that EC2 will not replay: its instance is gone, or the options have changed."""
         if machines := await self._filter_machines({"client-token": slot_id}):
-            self._absent_since.pop(slot_id, None)
+            self._absences.reset(slot_id)
             return machines[0]
-        if self._confirm_absence(slot_id):
+        if self._absences.confirm_absence(slot_id):
             raise LaunchRefusedError(f"no instance has the client token {slot_id}: {launch_error}")
         raise launch_error
-
-    def _confirm_absence(self, key: str) -> bool:
-        now = self._get_time()
-        is_confirmed = now - self._absent_since.setdefault(key, now) >= CONSISTENCY_TIMEOUT_S
-        if is_confirmed:
-            del self._absent_since[key]
-        return is_confirmed
 
     async def _filter_machines(self, filters: Mapping[str, str]) -> list[Machine]:
         return await self._describe_machines(**create_filters(filters), MaxResults=PAGE_SIZE)
