@@ -115,7 +115,7 @@ class EmptyPrompts:
         def parse_prompt(request):
             return b"" if request.workload.kind == "balanced" else request.body
 
-        return patch("spotmesh.agent.replica._parse_prompt", parse_prompt)
+        return patch("spotmesh.agent.session._parse_prompt", parse_prompt)
 
 
 def _count_opening_segments(turn):

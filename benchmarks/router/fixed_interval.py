@@ -6,7 +6,7 @@ Usage: fixed_interval.py INTERVAL_S|adaptive SCRIPT [ARGUMENT...]
 import runpy
 import sys
 
-from spotmesh.agent.replica import Outbox
+from spotmesh.agent.streams.outbox import Outbox
 
 if __name__ == "__main__":
     _, interval, *sys.argv = sys.argv

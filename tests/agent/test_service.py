@@ -8,7 +8,8 @@ import msgspec
 import pytest
 
 from spotmesh.agent import service
-from spotmesh.agent.replica import Replica, WorkerSession
+from spotmesh.agent.replica import Replica
+from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.control import AgentReport, SettingsBackup, SlotDirective
 from spotmesh.protocol.frames import Start
 from spotmesh.protocol.load import Workload

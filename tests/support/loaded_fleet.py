@@ -9,7 +9,7 @@ import random
 
 import msgspec
 
-from spotmesh.agent.replica import WorkerSession
+from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.frames import Start
 from spotmesh.protocol.load import Workload
 from spotmesh.router.balancing.cells import CellPlan

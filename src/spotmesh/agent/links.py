@@ -4,7 +4,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from spotmesh.agent.replica import Replica, WorkerSession
+from spotmesh.agent.replica import Replica
+from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.control import AgentReport, SlotDirective
 from spotmesh.protocol.frames import Abandon, Attach, Cancel, Detach, RequestRevocation, RouterMessage, Start
 from spotmesh.protocol.ledger import CheckpointBackup

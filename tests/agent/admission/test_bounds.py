@@ -6,7 +6,8 @@ import random
 import pytest
 
 from spotmesh.agent.admission.credit import CreditPool
-from spotmesh.agent.replica import Replica, WorkerSession
+from spotmesh.agent.replica import Replica
+from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.frames import Cut, Start
 from spotmesh.protocol.load import Workload
 from tests.support.data_plane import FakeMachine, create_config

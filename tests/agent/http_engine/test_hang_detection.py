@@ -10,8 +10,9 @@ from aiohttp import web
 
 from spotmesh.agent import probe
 from spotmesh.agent.http_engine.engine import HttpEngine
-from spotmesh.agent.replica import Replica, WorkerSession
+from spotmesh.agent.replica import Replica
 from spotmesh.agent.service import Agent
+from spotmesh.agent.session import WorkerSession
 from spotmesh.config.engine import EngineConfig
 from spotmesh.protocol.control import HUNG_SPEED
 from spotmesh.protocol.frames import Start

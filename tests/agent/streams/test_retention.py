@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from spotmesh.agent.replica import WorkerSession
+from spotmesh.agent.session import WorkerSession
 from spotmesh.agent.streams import retention
 from spotmesh.agent.streams.retention import IDLE_RECONNECT_GRACE_S
 from spotmesh.protocol.frames import (

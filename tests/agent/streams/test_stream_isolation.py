@@ -13,7 +13,7 @@ from spotmesh.agent.engine import TokenCounts
 from spotmesh.agent.http_engine import client
 from spotmesh.agent.http_engine.relay import StreamRelay
 from spotmesh.agent.http_engine.replies import parse_reply
-from spotmesh.agent.replica import WorkerSession
+from spotmesh.agent.session import WorkerSession
 from spotmesh.agent.streams import outbox
 from spotmesh.protocol.frames import AgentFrame, Finish, Fragment, Response
 from spotmesh.runtime import link

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from spotmesh.agent.replica import WorkerSession
+from spotmesh.agent.session import WorkerSession
 from tests.support.simulated_data_plane import count_outcomes, simulate_data_plane
 
 

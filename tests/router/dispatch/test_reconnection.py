@@ -12,7 +12,7 @@ from unittest.mock import patch
 import httpx2
 import pytest
 
-from spotmesh.agent.replica import WorkerSession
+from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
 from spotmesh.router.streams.resumable import MAX_COMMIT_RECONNECTS
