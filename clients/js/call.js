@@ -67,7 +67,7 @@ export class ResumableCall {
   #sourceUrl = null;
   #wasSourceSilent = false;
   #isAttachOnly = false;
-  /** The exchange goes to #sourceUrl, because another router has refused the cursor. */
+  /** The exchange goes to #sourceUrl, which has asked for it, or whose cursor another has refused. */
   #isRecheck = false;
   #skipsBackoff = false;
   /** Of the cursor, since the last progress. Excludes attach-only exchanges. */
@@ -112,15 +112,15 @@ export class ResumableCall {
   /** Returns whether another exchange follows. */
   endExchange(now) {
     const { reply, hasEnded, canReconnect, cursor } = this.response;
+    if (this.response.needsAcknowledgment) {
+      this.#prepareAcknowledgment();
+      return true;
+    }
     if (!hasEnded || ROUTER_FAULT_STATUSES.includes(reply?.status)) this.#routers.recordFailure(this.routerUrl, now);
     else this.#routers.recordSuccess(this.routerUrl);
     const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
     if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
-    if (this.#hasProgress && !hasEnded) {
-      this.#triedUrls = [];
-      this.#deadline = Infinity;
-      this.#refusalCount = 0;
-    }
+    if (this.#hasProgress && !hasEnded) this.#recordProgress();
     this.#updateSource(isSilent);
     const isRefused = cursor !== "" && CURSOR_REFUSAL_STATUSES.includes(reply?.status);
     if (!(isRefused && this.#isAttachOnly)) {
@@ -138,12 +138,28 @@ export class ResumableCall {
     return !hasEnded && (cursor !== "" || this.#triedUrls.length <= this.#routers.size);
   }
 
+  #recordProgress() {
+    this.#triedUrls = [];
+    this.#deadline = Infinity;
+    this.#refusalCount = 0;
+  }
+
+  #prepareAcknowledgment() {
+    this.#routers.recordSuccess(this.routerUrl);
+    this.#recordProgress();
+    this.#sourceUrl = this.routerUrl;
+    this.#wasSourceSilent = false;
+    this.#isRecheck = this.#wasCut = true;
+  }
+
   /** A cut may be the connection's fault alone, so it does not rule out the router. */
   #updateSource(isSilent) {
     const { cursor, hasEnded, hasNewCursor } = this.response;
     const isSource = this.routerUrl === this.#sourceUrl;
     const isCut = cursor !== "" && this.#readAt < Infinity && !hasEnded;
-    if (isCut && (isSource || this.#hasProgress || hasNewCursor)) {
+    if (this.response.isRedirected) {
+      this.#sourceUrl = null;
+    } else if (isCut && (isSource || this.#hasProgress || hasNewCursor)) {
       this.#sourceUrl = this.routerUrl;
       this.#wasSourceSilent = isSilent;
     } else if (isSource && (hasEnded || this.#isRecheck)) {

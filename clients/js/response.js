@@ -3,12 +3,17 @@
 const ATTACH_ONLY_SUFFIX = ".attach";
 const BLOCK_END = "\n\n";
 const CURSOR_PREFIX = ": spotmesh-cursor ";
+const RENEWAL_PREFIX = ": spotmesh-renew ";
 const CHECKPOINT_PREFIX = ":+";
 const REPLY_PREFIX = ": spotmesh-reply ";
 const REPLY_BODY_PREFIX = "\n: ";
 const END_COMMENT = ": spotmesh-end";
 const ERROR_COMMENT = ": spotmesh-error";
+const REDIRECT_COMMENT = ": spotmesh-redirect";
+const ACKNOWLEDGE_COMMENT = ": spotmesh-acknowledge";
 const KEEP_ALIVE_COMMENT = ": keep-alive";
+/** Each router tries several replicas, and the request may be what makes them fail. */
+const MAX_REDIRECTS = 2;
 
 const encoder = new TextEncoder();
 
@@ -20,6 +25,11 @@ export class ResumableResponse {
   hasErrorEvent = false;
   /** `{ status, headers, body }`, if the current exchange ended with a whole HTTP response. */
   reply = null;
+  /** The current exchange's router asks for another exchange with itself. */
+  needsAcknowledgment = false;
+  /** It asks for an exchange with another router. */
+  isRedirected = false;
+  #redirectCount = 0;
   #requestBody;
   #offset = 0;
   #transcript = "";
@@ -48,6 +58,7 @@ export class ResumableResponse {
   /** Returns the Spotmesh-Resume header and the body of the next request. */
   beginExchange(isAttachOnly) {
     this.reply = null;
+    this.needsAcknowledgment = this.isRedirected = false;
     this.#initialPosition = [this.cursor, this.#offset];
     this.#decoder = new TextDecoder();
     this.#partialBlock = [];
@@ -91,9 +102,16 @@ export class ResumableResponse {
     } else if (block.startsWith(CURSOR_PREFIX)) {
       this.cursor = block.slice(CURSOR_PREFIX.length);
       this.#offset = 0;
-    } else if (block === END_COMMENT || block === ERROR_COMMENT) {
+    } else if (block.startsWith(RENEWAL_PREFIX)) {
+      this.cursor = block.slice(RENEWAL_PREFIX.length);
+    } else if (block === ACKNOWLEDGE_COMMENT) {
+      this.needsAcknowledgment = true;
+    } else if (block === REDIRECT_COMMENT && this.#redirectCount < MAX_REDIRECTS) {
+      this.isRedirected = true;
+      this.#redirectCount++;
+    } else if ([END_COMMENT, ERROR_COMMENT, REDIRECT_COMMENT].includes(block)) {
       this.isComplete = block === END_COMMENT;
-      this.hasErrorEvent = block === ERROR_COMMENT;
+      this.hasErrorEvent = block !== END_COMMENT;
       return this.#takeEvents();
     } else if (block.startsWith(REPLY_PREFIX)) {
       const headEnd = block.indexOf(REPLY_BODY_PREFIX);

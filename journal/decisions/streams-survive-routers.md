@@ -50,7 +50,8 @@ My first key came from the cluster token. Replicas hold that token, and a cursor
 A reconnect bypasses overload refusals. To bound that, a worker keeps one stream per cursor, and a continuation is charged to the resume budget.
 At first any unknown handle led to a continuation. A client could then have cancelled, and replayed one cursor on every worker for an hour, ahead of all new requests.
 An agent now remembers for 30 s how each unfinished answer ended, and allows one continuation, only if the service lost the answer.
-The cost is a 410 if the connection breaks again within the round trip that delivers the next cursor.
+That refusal lost answers whose next cursor never arrived, and a dead replica's cursors could still be replayed for an hour.
+[Both are fixed](../bugs/router/cursor-replay.md): a continuation that may be a replay now goes through admission.
 
 ## Noticing silence in 2 s
 
@@ -74,8 +75,8 @@ went from 1.27 to 1.30 to 1.10 to 1.19, but the method changed in between, so pa
 ## The model check
 
 `tests/router/streams/reconnect_model.py` has two callers, moves, continuations, late commits and unbounded delays. A timeout has no value in it: a client may leave a live router at any step,
-and a worker may take a live replica for lost. So the 1.75 s affects no safety property. CI checks small bounds, and that twelve broken variants are caught.
-Five are new: a continuation that keeps its token, revokes a commit or keeps its offset, a client that passes an event before its checkpoint, and one that still reads a silent exchange.
+and a worker may take a live replica for lost. So the 1.75 s affects no safety property. CI checks small bounds, and that fourteen broken variants are caught.
+Two commit a new handle without [an acknowledgment](../bugs/router/checks-4-lost-cursor.md). Five concern continuations and silence: a continuation that keeps its token, revokes a commit or keeps its offset, a client that passes an event before its checkpoint, and one that still reads a silent exchange.
 
 ## Limits
 
@@ -83,5 +84,5 @@ Five are new: a continuation that keeps its token, revokes a commit or keeps its
 - A dead worker's claims vanish, so a duplicate can start and win. The original then ends with 409.
 - A reattached stream ignores its claim's verdict, because the commit may be its own. A duplicate whose router died before that verdict is therefore refused only at its end.
 - After commit timeouts at two routers, neither gets consent, so the ID may stay unconfirmed.
-- A dead replica's cursors can be replayed until they expire. Only the resume budget and one stream per worker bound that.
+- A dead replica's cursors bypass admission for up to 60 s. Only the resume budget and one stream per worker bound that.
 - A continuation that lands on an agent of 0.3.0 is not validated, and is billed as a move.

@@ -147,6 +147,12 @@ class ManualClient:
         return self.response.reply.status, json.loads(self.response.reply.body)["error"]["code"]
 
     async def run_exchange(self, router, should_leave=lambda: False):
+        """Include the further exchange with which router has a moved answer acknowledged."""
+        await self.run_single_exchange(router, should_leave)
+        if self.response.needs_acknowledgment:
+            await self.run_single_exchange(router, should_leave)
+
+    async def run_single_exchange(self, router, should_leave=lambda: False):
         header, body = self.response.begin_exchange()
         headers = self.headers | {"Spotmesh-Resume": header}
         with contextlib.suppress(httpx2.TransportError):

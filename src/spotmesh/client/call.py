@@ -58,7 +58,7 @@ class ResumableCall:
         """The router that last reached the answer's replica, until it replies or fails a recheck."""
         self._was_source_silent = self._is_attach_only = False
         self._is_recheck = False
-        """The exchange goes to _source_url, because another router has refused the cursor."""
+        """The exchange goes to _source_url, which has asked for it, or whose cursor another has refused."""
         self._skips_backoff = False
         self._refusal_count = 0
         """Of the cursor, since the last progress. Excludes attach-only exchanges."""
@@ -93,6 +93,9 @@ class ResumableCall:
     def end_exchange(self, now: float) -> bool:
         """Return whether another exchange follows. Pass any other response to response.set_reply() first."""
         response, reply = self.response, self.response.reply
+        if response.needs_acknowledgment:
+            self._prepare_acknowledgment()
+            return True
         if not response.has_ended or (reply and reply.status in ROUTER_FAULT_STATUSES):
             self._routers.record_failure(self.router_url, now)
         else:
@@ -101,8 +104,7 @@ class ResumableCall:
         if is_silent := now - self._read_at > self._silence_timeout_s / 2:
             self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
         if self._has_progress and not response.has_ended:
-            self._tried_urls.clear()
-            self._deadline, self._refusal_count = math.inf, 0
+            self._record_progress()
         self._update_source(is_silent)
         is_refused = bool(response.cursor and reply and reply.status in CURSOR_REFUSAL_STATUSES)
         if not (is_refused and self._is_attach_only):
@@ -121,12 +123,24 @@ class ResumableCall:
             bool(response.cursor) or len(self._tried_urls) <= len(self._routers)
         )
 
+    def _record_progress(self) -> None:
+        self._tried_urls.clear()
+        self._deadline, self._refusal_count = math.inf, 0
+
+    def _prepare_acknowledgment(self) -> None:
+        self._routers.record_success(self.router_url)
+        self._record_progress()
+        self._source_url, self._was_source_silent = self.router_url, False
+        self._is_recheck = self._was_cut = True
+
     def _update_source(self, is_silent: bool) -> None:
         """A cut may be the connection's fault alone, so it does not rule out the router."""
         response, is_source = self.response, self.router_url == self._source_url
         has_responded = self._read_at < math.inf
         is_cut = bool(response.cursor) and has_responded and not response.has_ended
-        if is_cut and (is_source or self._has_progress or response.has_new_cursor):
+        if response.is_redirected:
+            self._source_url = None
+        elif is_cut and (is_source or self._has_progress or response.has_new_cursor):
             self._source_url, self._was_source_silent = self.router_url, is_silent
         elif is_source and (response.has_ended or self._is_recheck):
             self._source_url = None

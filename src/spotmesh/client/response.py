@@ -4,6 +4,7 @@ import json
 from typing import NamedTuple
 
 from spotmesh.protocol.envelope import (
+    ACKNOWLEDGE_COMMENT,
     ATTACH_ONLY_SUFFIX,
     BLOCK_END,
     CANCEL_SUFFIX,
@@ -13,9 +14,14 @@ from spotmesh.protocol.envelope import (
     ERROR_COMMENT,
     KEEP_ALIVE_COMMENT,
     NEW_RESPONSE,
+    REDIRECT_COMMENT,
+    RENEWAL_PREFIX,
     REPLY_BODY_PREFIX,
     REPLY_PREFIX,
 )
+
+MAX_REDIRECTS = 2
+"""Each router tries several replicas, and the request may be what makes them fail."""
 
 
 class Reply(NamedTuple):
@@ -40,6 +46,9 @@ class ResumableResponse:
         self.has_error_event = False
         self.reply: Reply | None = None
         """The current exchange ended with it."""
+        self.needs_acknowledgment = self.is_redirected = False
+        """The current exchange's router asks for another exchange: with itself, or with another router."""
+        self._redirect_count = 0
         self._request_body = request_body
         self._transcript = bytearray()
         self._attach_number = 0
@@ -49,7 +58,7 @@ class ResumableResponse:
 
     @property
     def has_ended(self) -> bool:
-        """Whether the current exchange has ended, as opposed to being open or cut."""
+        """Whether the current exchange has ended with a result for the caller."""
         return self.is_complete or self.has_error_event or self.reply is not None
 
     @property
@@ -63,6 +72,7 @@ class ResumableResponse:
     def begin_exchange(self, *, is_attach_only: bool = False) -> tuple[str, bytes]:
         """Return the Spotmesh-Resume header and the body of the next request."""
         self.reply, self._initial_position = None, (self.cursor, self.offset)
+        self.needs_acknowledgment = self.is_redirected = False
         self._partial_block.clear()
         self._pending_events.clear()
         if not self.cursor:
@@ -104,8 +114,14 @@ class ResumableResponse:
             return self._take_events()
         elif block.startswith(CURSOR_PREFIX):
             self.cursor, self.offset = block[len(CURSOR_PREFIX) :].decode(), 0
-        elif block in (END_COMMENT, ERROR_COMMENT):
-            self.is_complete, self.has_error_event = block == END_COMMENT, block == ERROR_COMMENT
+        elif block.startswith(RENEWAL_PREFIX):
+            self.cursor = block[len(RENEWAL_PREFIX) :].decode()
+        elif block == ACKNOWLEDGE_COMMENT:
+            self.needs_acknowledgment = True
+        elif block == REDIRECT_COMMENT and self._redirect_count < MAX_REDIRECTS:
+            self.is_redirected, self._redirect_count = True, self._redirect_count + 1
+        elif block in (END_COMMENT, ERROR_COMMENT, REDIRECT_COMMENT):
+            self.is_complete, self.has_error_event = block == END_COMMENT, block != END_COMMENT
             return self._take_events()
         elif block.startswith(REPLY_PREFIX):
             head, _, body = block[len(REPLY_PREFIX) :].partition(REPLY_BODY_PREFIX)

@@ -20,13 +20,15 @@ CutCause = Literal[
     "engine_failure",
     "not_resumable",
     "not_retained",
+    "continued",
     "expired",
     "superseded",
 ]
 """`unavailable`: the engine did not take the request. `engine_failure`: it did, and then failed or died.
 
-`not_retained` and `expired` refuse an Attach, and only the first allows a continuation. `superseded`: the
-client has reconnected elsewhere, or has cancelled. Only a stream with a handle gets these three.
+An Attach is refused with `not_retained` if the service lost the answer, with `continued` if an earlier Attach
+has learned that, and otherwise with `expired`, which allows no continuation. `superseded`: the client has
+reconnected elsewhere, or has cancelled. Only a stream with a handle gets these four.
 """
 STATUS_INTERVAL_S = 0.2
 """An idle agent repeats its Status after this time, so silence on a link is a failure."""
@@ -60,6 +62,8 @@ class Start(Message, tag=0):
     """Random per Start. If set, the agent frames the output as records, and retains it for an Attach."""
     client_transcript_size: int | None = None
     """Set if the client asked for the resume. It supplied this many bytes of transcript."""
+    needs_acknowledgment: bool = False
+    """The worker will not commit this stream's Finish. Only the Finish that follows an Attach counts."""
 
 
 class Cancel(Message, tag=1):

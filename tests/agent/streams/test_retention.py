@@ -29,7 +29,7 @@ class Worker:
         self.plane, self.frames = plane, []
         self.session = WorkerSession(plane.replicas[0], self.frames.append)
 
-    def start_answer(self, handle, token_count, **fields):
+    def start_answer(self, handle, token_count, needs_acknowledgment=False, **fields):
         body = {
             "model": "m",
             "messages": [{"role": "user", "content": "a"}],
@@ -40,7 +40,7 @@ class Worker:
         start = Start(
             stream_id, "id", "chat", json.dumps(body | fields).encode(), Workload(1, "committed"), "c", 0
         )
-        start.handle = handle
+        start.handle, start.needs_acknowledgment = handle, needs_acknowledgment
         self.session.start_stream(start)
 
     def attach_answer(self, handle, attach_number=1, offset=0, is_recent=False):
@@ -146,6 +146,14 @@ def test_consent_goes_only_to_the_sole_holder_of_the_finish(plane):
     assert other_worker.attach_answer(b"sole").cause == "not_retained"
 
 
+def test_worker_that_awaits_an_acknowledgment_does_not_count_as_a_holder_of_the_finish(plane):
+    worker, other_worker = Worker(plane), Worker(plane)
+    worker.start_answer(b"a", 5, needs_acknowledgment=True)
+    plane.loop.run_for(1)
+    other_worker.attach_answer(b"a")
+    assert other_worker.request_consent(b"a", 1)
+
+
 def test_hidden_reasoning_reaches_no_client_through_the_transcript(plane):
     worker = Worker(plane)
     worker.start_answer(b"a", 20, reasoning_effort="low", include_reasoning=False)
@@ -154,7 +162,7 @@ def test_hidden_reasoning_reaches_no_client_through_the_transcript(plane):
     assert b"reasoning" in attached.transcript and b"reasoning" not in attached.output
 
 
-def test_cursor_allows_one_continuation_and_only_of_an_answer_that_the_service_lost(plane):
+def test_cursor_allows_one_first_continuation_and_only_of_an_answer_that_the_service_lost(plane):
     worker, replica = Worker(plane), plane.replicas[0]
     for handle in (b"cancelled", b"lost", b"lost long ago"):
         worker.start_answer(handle, 2000)
@@ -165,7 +173,7 @@ def test_cursor_allows_one_continuation_and_only_of_an_answer_that_the_service_l
     def list_causes(handle, is_recent):
         return [worker.attach_answer(handle, number, is_recent=is_recent).cause for number in (1, 2)]
 
-    assert list_causes(b"lost", False) == list_causes(b"never arrived", True) == ["not_retained", "expired"]
+    assert list_causes(b"lost", False) == list_causes(b"never arrived", True) == ["not_retained", "continued"]
     assert list_causes(b"cancelled", True) == ["expired"] * 2
     plane.loop.run_for(RETENTION_S)
     assert list_causes(b"lost long ago", False) == ["expired"] * 2

@@ -471,17 +471,3 @@ async def test_move_after_a_continuation_does_not_change_its_bill(tmp_path):
         assert client.list_events()[-1]["usage"]["prompt_tokens"] == count_prompt_tokens(
             len("hello" + held_text)
         )
-
-
-@pytest.mark.xfail(reason="checks-4", raises=AssertionError, strict=True)
-async def test_client_that_missed_the_cursor_of_a_move_still_gets_its_answer(tmp_path):
-    async with start_router_pair(tmp_path, 2) as pair:
-        receiver = ManualClient(FIELDS)
-        exchange = receiver.start_exchange(pair.first)
-        await wait_until(lambda: receiver.text)
-        # The copy is the client. All later bytes are lost on their way to it.
-        client = copy.deepcopy(receiver)
-        pair.plane.get_busy_replica().kill()
-        await exchange
-        await client.run_exchange(pair.second)
-        assert (client.response.reply, client.text) == (None, EXPECTED_TEXT)

@@ -1,31 +1,32 @@
 """Decides whether a client may continue an answer that this replica no longer retains. Performs no I/O.
 
-A continuation bypasses admission. So while its replica runs, a cursor yields at most one, and only for an
-answer that the service has lost.
+Only an answer that the service has lost may be continued. A cursor's first continuation bypasses admission,
+so the replica tells it from later ones.
 """
 
 from collections import OrderedDict
 
-from spotmesh.protocol.frames import RETENTION_S, Attach
+from spotmesh.protocol.frames import RETENTION_S, Attach, CutCause
 
 
 class Endings:
     def __init__(self) -> None:
-        self._entries: OrderedDict[bytes, tuple[float, bool]] = OrderedDict()
-        """By handle, in order of expiry: the deadline, and whether the client may continue."""
+        self._entries: OrderedDict[bytes, tuple[float, CutCause]] = OrderedDict()
+        """By handle, in order of expiry: the deadline, and the reply to the next Attach."""
 
-    def record_ending(self, handle: bytes, now: float, *, may_continue: bool) -> None:
+    def record_ending(self, handle: bytes, now: float, cause: CutCause) -> None:
         self._remove_expired(now)
         self._entries.pop(handle, None)
-        self._entries[handle] = (now + RETENTION_S, may_continue)
+        self._entries[handle] = (now + RETENTION_S, cause)
 
-    def take_permission(self, attach: Attach, now: float) -> bool:
+    def take_cause(self, attach: Attach, now: float) -> CutCause:
         self._remove_expired(now)
         # An unknown handle of a recent cursor belongs to a Start that was rejected, or never arrived.
-        _, may_continue = self._entries.get(attach.handle, (now, attach.is_recent))
-        if may_continue:
-            self.record_ending(attach.handle, now, may_continue=False)
-        return may_continue
+        unknown_cause: CutCause = "not_retained" if attach.is_recent else "expired"
+        _, cause = self._entries.get(attach.handle, (now, unknown_cause))
+        if cause == "not_retained":
+            self.record_ending(attach.handle, now, "continued")
+        return cause
 
     def _remove_expired(self, now: float) -> None:
         while self._entries and next(iter(self._entries.values()))[0] <= now:

@@ -39,7 +39,7 @@ class _Answer:
     stream_id: int
     attach_number: int = 0
     finish_holder_count: int = 0
-    """The workers that may have received its Finish."""
+    """The workers that may have received its Finish, and may commit it."""
     is_replayable: bool = True
     busy_deadline: float = math.inf
     """It applies while the replica is busy."""
@@ -99,9 +99,8 @@ class AnswerStore:
             if answer is not None and not answer.is_replayable:
                 self._stop_generation(answer)
                 answer = None
-            may_continue = answer is None and self._endings.take_permission(attach, self._get_time())
-            cut = Cut(attach.stream_id, "not_retained" if may_continue else "expired")
-            table.outbox.add_message(cut, is_urgent=True)
+            cause = self._endings.take_cause(attach, self._get_time()) if answer is None else "expired"
+            table.outbox.add_message(Cut(attach.stream_id, cause), is_urgent=True)
         else:
             previous_outbox, previous_id = answer.outbox, answer.stream_id
             self._move_answer(answer, table, attach.stream_id)
@@ -127,7 +126,7 @@ class AnswerStore:
         """A finished answer stays, since its worker may need consent to a revocation."""
         if answer := self._running.get(handle):
             self._stop_generation(answer)
-        self._endings.record_ending(handle, self._get_time(), may_continue=False)
+        self._endings.record_ending(handle, self._get_time(), "expired")
 
     def answer_revocation_request(self, request: RequestRevocation, outbox: Outbox) -> None:
         """Consent only if no other worker can send the completion marker, now or later."""
@@ -143,7 +142,7 @@ class AnswerStore:
 
     def _discard_early(self, handle: bytes, answer: _Answer) -> None:
         self.size -= answer.charged_size
-        self._endings.record_ending(handle, self._get_time(), may_continue=True)
+        self._endings.record_ending(handle, self._get_time(), "not_retained")
 
     def _move_answer(self, answer: _Answer, table: StreamTable, stream_id: int) -> None:
         # The recorder keeps the output that the previous outbox has not taken.
@@ -158,7 +157,8 @@ class AnswerStore:
         if answer.recorder.finish is None or not answer.is_replayable:
             self._discard_early(generation.request.handle, answer)
             return
-        answer.finish_holder_count = int(answer.outbox is not self._outbox)
+        may_commit = answer.attach_number > 0 or not generation.request.needs_acknowledgment
+        answer.finish_holder_count = int(may_commit and answer.outbox is not self._outbox)
         self.finished_at = self._get_time()
         answer.deadline = self.finished_at + RETENTION_S
         self._finished[generation.request.handle] = answer

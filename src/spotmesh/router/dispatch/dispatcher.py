@@ -49,7 +49,9 @@ class Dispatcher:
         self.admission = Admission(config, self.bounds, self.balancer, self.overflow, self.send_queue)
         self.links: set[ReplicaLink] = set()
         self._batches = BatchQueue(self.admission.poller)
-        self.resumer = Resumer(config, self.balancer, self.overflow, self.counters, self.links, self._batches)
+        self.resumer = Resumer(
+            config, self.admission, self.balancer, self.overflow, self.counters, self.links, self._batches
+        )
         self.reconnector = Reconnector(ledger, self.resumer, self.links)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0

@@ -87,7 +87,9 @@ class Reconnector:
             self._heartbeat_at = now + HEARTBEAT_INTERVAL_S - interval_s / 2
             for link in self._links:
                 link.update_transcripts()
+            wall_time = time.time()
             for stream in self.streams:
+                stream.renew_cursor_if_due(wall_time)
                 stream.send_heartbeat_if_silent()
 
     def _continue_attach(self, stream: ResumableStream, link: ReplicaLink | None) -> None:

@@ -5,8 +5,10 @@ from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.frames import Cut
+from spotmesh.protocol.openai import ApiError
 from spotmesh.protocol.replicas import OVERFLOW_REVISION
 from spotmesh.router import errors
+from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.dispatch.attribution import FailureAttribution
@@ -32,6 +34,7 @@ class Resumer:
     def __init__(
         self,
         config: ServiceConfig,
+        admission: Admission,
         balancer: Balancer,
         overflow: OverflowLinks,
         counters: Counters,
@@ -39,6 +42,7 @@ class Resumer:
         batches: BatchQueue,
     ) -> None:
         self._config = config
+        self._admission = admission
         self._balancer = balancer
         self._overflow = overflow
         self._counters = counters
@@ -74,8 +78,8 @@ class Resumer:
             self._batches.add_job(self._move_streams(elapsed_s))
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
-        if cut.cause == "not_retained":
-            stream.is_awaiting_replica = False
+        if cut.cause in ("not_retained", "continued"):
+            stream.is_awaiting_replica, stream.needs_admission = False, cut.cause == "continued"
             self.continue_from_client(stream)
             return
         if cut.cause in ("superseded", "expired"):
@@ -100,7 +104,7 @@ class Resumer:
             if cut.cause == "unavailable":
                 failures.add_failure()
                 if failures.is_exhausted:
-                    stream.fail(errors.create_engine_refusal(cut.message))
+                    stream.fail_locally(errors.create_engine_refusal(cut.message))
                 else:
                     self._resume_stream(stream, cut.cause, is_charged=True)
             elif self._attribution.is_cause_of_engine_failure(stream, failures, link, cut):
@@ -112,7 +116,7 @@ class Resumer:
         """Resume a reconnected stream whose answer no reachable replica retains."""
         stream.failures = FailureHistory()
         if self._is_isolated():
-            stream.fail(errors.NO_REPLICAS)
+            stream.fail_locally(errors.NO_REPLICAS)
         else:
             self._resume_stream(stream, "not_retained", is_charged=True)
 
@@ -126,11 +130,20 @@ class Resumer:
         cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
         if link.health.silent_s > SILENCE_EVACUATION_S and self._is_isolated() and stream.release_client():
             return
-        if not self._move_stream(stream, link, cause) and duration_s >= self._config.limits.stall_timeout_s:
+        if self._move_stream(stream, link, cause) or duration_s < self._config.limits.stall_timeout_s:
+            return
+        if stream.is_resumable or cause == "link_silent":
+            stream.fail_locally(errors.STREAM_STALLED)
+        else:
             stream.fail(errors.STREAM_STALLED)
 
     def _is_isolated(self) -> bool:
-        return all(link.is_overflow or link.health.silent_s > SILENCE_TIMEOUT_S for link in self._links)
+        """Return whether this worker hears from no replica whose engine runs."""
+        return not any(
+            (link.is_ready or link.is_draining) and link.health.silent_s <= SILENCE_TIMEOUT_S
+            for link in self._links
+            if not link.is_overflow
+        )
 
     def _move_streams(self, elapsed_s: float) -> Iterator[None]:
         yield from self._retry_queued_resumes(elapsed_s)
@@ -254,8 +267,11 @@ class Resumer:
             stream.fail(errors.REPLICA_UNREACHABLE)
             return
         stream.prepare_resume()
-        if not stream.is_resumable or (stream.failures and stream.failures.is_exhausted):
+        if not stream.is_resumable:
             stream.fail(errors.REPLICA_FAILED)
+            return
+        if error := self._find_resume_error(stream):
+            stream.fail_locally(error)
             return
         self._counters.totals["handovers" if cause == "handover" else "resumes"] += 1
         stream.log_event("resumed", cause)
@@ -263,8 +279,17 @@ class Resumer:
             return
         if self._balancer.should_evict(stream):
             stream.evict()
-        else:
+        elif not (stream.has_first_token and self._is_isolated() and stream.release_client()):
             self._queue[stream] = is_charged
+
+    def _find_resume_error(self, stream: Stream) -> ApiError | None:
+        if stream.failures and stream.failures.is_exhausted:
+            return errors.REPLICA_FAILED
+        if stream.needs_admission:
+            stream.needs_admission = False
+            decision = self._admission.choose_link(stream.request, stream.tenant, None)
+            return decision if isinstance(decision, ApiError) else None
+        return None
 
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
         if is_charged and self._budget < 1:
@@ -316,7 +341,7 @@ class Resumer:
             if stream not in self._queue:
                 continue
             if stream.failures.queued_s >= self._config.limits.stall_timeout_s:
-                stream.fail(errors.REPLICA_FAILED)
+                stream.fail_locally(errors.REPLICA_FAILED)
                 yield
                 continue
             stream.failures.queued_s += interval_s
@@ -339,4 +364,4 @@ class Resumer:
                 self._refuse_stream(stream)
             elif is_late and (not has_room or (is_charged and self._budget < 1)):
                 # A prefill queue, in contrast, drains by itself, and a client's retry would wait for it too.
-                stream.fail(errors.REPLICA_FAILED)
+                stream.fail_locally(errors.REPLICA_FAILED)

@@ -131,6 +131,7 @@ class ReplicaLink(Link[AgentFrame]):
                 accepts_fragments=True,
                 handle=stream.handle,
                 client_transcript_size=stream.client_transcript_size,
+                needs_acknowledgment=stream.needs_acknowledgment,
             )
         )
 

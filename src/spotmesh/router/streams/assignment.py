@@ -39,6 +39,8 @@ class Assignment:
         "is_resume",
         "link",
         "lost_region",
+        "needs_acknowledgment",
+        "needs_admission",
         "revision",
         "served_at",
         "slot_id",
@@ -50,13 +52,16 @@ class Assignment:
         self.attached_at = time.monotonic()
         self.transcript = bytearray()
         """The stream's link appends to it in batches, and at the latest when the stream leaves."""
-        self.handle = b""
         self.is_attach_only = False
         """The client forbids a resume while is_awaiting_replica."""
         self.is_awaiting_replica = False
         """The replica that the client's cursor names has not replied, so it may still retain the answer."""
+        self.needs_admission = False
+        """The client's cursor may be a replayed one, so a continuation is admitted like a new request."""
+        self.handle = b""
+        self.needs_acknowledgment = False
         self.client_transcript_size: int | None = None
-        """Both are for Start. Only a ResumableStream sets them."""
+        """These three are for Start. Only a ResumableStream sets them."""
         self.link: StreamLink | None = None
         self.failed_link: StreamLink | None = None
         self.failures: FailureHistory | None = None

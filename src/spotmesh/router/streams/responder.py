@@ -6,12 +6,7 @@ from spotmesh.protocol import envelope
 from spotmesh.protocol.frames import format_chunk
 from spotmesh.protocol.openai import ApiError
 from spotmesh.router.http.connection import HttpConnection
-from spotmesh.router.http.responses import (
-    EMPTY_COMMENT_CHUNK,
-    LAST_CHUNK,
-    STREAM_HEAD,
-    format_error_headers,
-)
+from spotmesh.router.http.responses import LAST_CHUNK, STREAM_HEAD, format_error_headers
 
 _ENVELOPE_HEADER = b"%b: 1\r\n" % envelope.RESUME_HEADER.encode()
 _NEWLINES_TO_SPACES = bytes.maketrans(b"\r\n", b"  ")
@@ -69,14 +64,17 @@ class EnvelopeResponder(Responder):
         if chunks:
             self._connection.write(chunks)
 
-    def send_heartbeat(self) -> None:
-        self.write_chunks(EMPTY_COMMENT_CHUNK)
-
     def end_stream(self, marker: bytes) -> int:
         return super().end_stream(marker + envelope.END_COMMENT + envelope.BLOCK_END)
 
     def abort_stream(self, error_event: bytes) -> None:
         super().abort_stream(error_event + envelope.ERROR_COMMENT + envelope.BLOCK_END)
+
+    def redirect_stream(self, error_event: bytes) -> None:
+        super().abort_stream(error_event + envelope.REDIRECT_COMMENT + envelope.BLOCK_END)
+
+    def request_acknowledgment(self) -> None:
+        super().end_stream(envelope.ACKNOWLEDGE_COMMENT + envelope.BLOCK_END)
 
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
         if not self._has_envelope and status != 200:

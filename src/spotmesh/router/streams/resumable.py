@@ -1,14 +1,18 @@
 """A stream whose client can reconnect to any router (docs/resume-protocol.md).
 
 Each Start has its own handle, which names one sequence of bytes and yields the commit token. So every worker
-that delivers those bytes commits the same token, and the ledger grants it again.
+that delivers those bytes commits the same token, and the ledger grants it again. A commit is useless to a
+client that lacks the handle's cursor. So a handle that replaces another is committed only after the client
+has presented its cursor.
 """
 
 import secrets
 import time
 from typing import Protocol
 
-from spotmesh.protocol.envelope import BLOCK_END, CURSOR_PREFIX
+from msgspec.structs import replace
+
+from spotmesh.protocol.envelope import BLOCK_END, CURSOR_PREFIX, RENEWAL_PREFIX
 from spotmesh.protocol.frames import (
     RETENTION_S,
     Attach,
@@ -23,12 +27,22 @@ from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.http.connection import HttpConnection
-from spotmesh.router.streams.cursor import HANDLE_BYTES, Cursor, CursorCodec, Reconnect
+from spotmesh.router.http.responses import EMPTY_COMMENT_CHUNK
+from spotmesh.router.streams.cursor import (
+    CURSOR_RENEWAL_S,
+    HANDLE_BYTES,
+    MAX_CURRENT_AGE_S,
+    Cursor,
+    CursorCodec,
+    Reconnect,
+)
 from spotmesh.router.streams.responder import EnvelopeResponder
 from spotmesh.router.streams.stream import State, Stream, StreamLink, StreamOwner
 
 MAX_COMMIT_RECONNECTS = 2
 """A client takes heartbeats for progress, so it would otherwise follow commit timeouts forever."""
+CONTINUATION_CLAIM_TIMEOUT_S = 2.5
+"""With a continuation's output, the client loses the cursor of an earlier answer that may be committed."""
 
 
 class ResumeRegistry(Protocol):
@@ -45,9 +59,9 @@ class ResumableStream(Stream):
     __slots__ = (
         "_binding",
         "_codec",
+        "_cursor",
         "_heartbeat_transcript_size",
         "_registry",
-        "_replica",
         "attach_number",
         "reconnect",
     )
@@ -74,7 +88,8 @@ class ResumableStream(Stream):
         self._codec = codec
         self._binding = binding
         """Empty once a replica that retains nothing has had the stream: the client's transcript has a gap."""
-        self._replica: ReplicaEntry | None = None
+        self._cursor: Cursor | None = None
+        """The latest that was sent or presented."""
         self._heartbeat_transcript_size = -1
 
     def restore_position(self, reconnect: Reconnect) -> None:
@@ -86,6 +101,7 @@ class ResumableStream(Stream):
             self._has_output = self._has_client_output = bool(reconnect.transcript or reconnect.offset)
         self.is_resume, self._ttft_s, self.client_transcript_size = True, 0.0, len(self.transcript)
         self.is_attach_only, self.is_awaiting_replica = reconnect.is_attach_only, True
+        self._cursor, self.needs_admission = cursor, reconnect.age_s > MAX_CURRENT_AGE_S
         self._registry.streams_by_handle[cursor.handle] = self
 
     def claim(self, key: RequestKey) -> None:
@@ -98,16 +114,17 @@ class ResumableStream(Stream):
     def attach(self, link: StreamLink, stream_id: int) -> None:
         super().attach(link, stream_id)
         self._unregister_handle()
-        self.handle, self.attach_number, self._replica, text = b"", 0, link.entry, b""
+        self.handle, self.attach_number, text = b"", 0, b""
         if not link.retains_answers:
             self._binding = b""
+        self.needs_acknowledgment = bool(self._binding and self._cursor and self._attempt)
         if self._binding:
             self.handle = secrets.token_bytes(HANDLE_BYTES)
             self._registry.streams_by_handle[self.handle] = self
-            cursor = Cursor(
+            self._cursor = Cursor(
                 self.handle, link.entry, link.revision, self.completion_id, self.created, int(time.time())
             )
-            text = self._codec.encode_cursor(cursor, self._binding)
+            text = self._codec.encode_cursor(self._cursor, self._binding)
         chunk = format_chunk(CURSOR_PREFIX + text + BLOCK_END)
         if self._held_output:
             self._held_output += chunk
@@ -120,13 +137,12 @@ class ResumableStream(Stream):
         assert self.reconnect is not None
         super().attach(link, stream_id)
         self.handle, self.attach_number = self.reconnect.cursor.handle, self.reconnect.attach_number
-        self._replica = link.entry
         is_recent = self.reconnect.age_s < RETENTION_S
         return Attach(stream_id, self.handle, self.reconnect.offset, self.attach_number, is_recent)
 
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
-        self.is_awaiting_replica = False
+        self.is_awaiting_replica = self.needs_admission = False
         self._owner.counters.totals["replays"] += 1
         if self._attempt:
             # The claim only deters duplicates. An earlier exchange of this response may hold the commit.
@@ -138,11 +154,27 @@ class ResumableStream(Stream):
         is_silent = len(self.transcript) == self._heartbeat_transcript_size or not self._has_head
         self._heartbeat_transcript_size = len(self.transcript)
         if is_silent and not self._connection.unsent:
-            self._responder.send_heartbeat()
-            if self._connection.unsent and self.link is not None:
-                self.link.discard_sender(self)
+            self._write_comment(EMPTY_COMMENT_CHUNK)
+
+    def renew_cursor_if_due(self, wall_time: float) -> None:
+        """Only a running answer gets a renewal, so a cursor's age shows whether it is a replayed one."""
+        cursor = self._cursor
+        if cursor is None or wall_time < cursor.issued_at + CURSOR_RENEWAL_S:
+            return
+        is_running = (
+            self.handle and self.link is not None and not (self.attach_number and self.is_awaiting_replica)
+        )
+        if is_running and not self._held_output:
+            self._cursor = replace(cursor, issued_at=int(wall_time))
+            text = self._codec.encode_cursor(self._cursor, self._binding)
+            self._write_comment(format_chunk(RENEWAL_PREFIX + text + BLOCK_END))
 
     def commit(self, finish: Finish) -> None:
+        if self.needs_acknowledgment:
+            self._move_to(State.COMMITTING)
+            if not self._wait_for_claim():
+                self._stop_holding()
+            return
         if self._attempt and self.handle:
             key = self._attempt.key
             self._attempt.share_token(derive_token(self.handle), lambda: self._request_revocation(key))
@@ -166,6 +198,15 @@ class ResumableStream(Stream):
             )
         super().fail(error)
 
+    def fail_locally(self, error: ApiError) -> None:
+        if self.state is State.ENDED or not (self._binding and self._has_head):
+            self.fail(error)
+            return
+        if self.link is not None:
+            self.link.cancel_stream(self, may_reconnect=True)
+        self._end_with_error(error)
+        self._responder.redirect_stream(error.format_event(self.request.endpoint))
+
     def release_client(self) -> bool:
         if self._binding:
             self.cut_exchange()
@@ -176,10 +217,24 @@ class ResumableStream(Stream):
             self._handle_hang_up()
             self._connection.abort_response(b"")
 
+    def _write_comment(self, chunk: bytes) -> None:
+        self._responder.write_chunks(chunk)
+        if self._connection.unsent and self.link is not None:
+            self.link.discard_sender(self)
+
+    def _get_claim_timeout_s(self) -> float:
+        return CONTINUATION_CLAIM_TIMEOUT_S if self.reconnect else super()._get_claim_timeout_s()
+
+    def _stop_holding(self) -> None:
+        super()._stop_holding()
+        if self.needs_acknowledgment and self.state is State.COMMITTING:
+            self._end("acknowledgments")
+            self._responder.request_acknowledgment()
+
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
         if self.reconnect is None:
             super()._handle_claim_verdict(verdict)
-        elif verdict in (Verdict.COMPLETED, Verdict.EXPIRED):
+        elif verdict in (Verdict.COMPLETED, Verdict.UNCONFIRMED, Verdict.EXPIRED):
             self.fail(errors.VERDICT_ERRORS[verdict])
         else:
             # The worker that the client has left may still hold the claim.
@@ -198,9 +253,9 @@ class ResumableStream(Stream):
         super()._handle_hang_up()
 
     def _request_revocation(self, key: RequestKey) -> None:
-        assert self._replica is not None
+        assert self._cursor is not None
         request = RequestRevocation(self.handle, self.attach_number)
-        self._registry.request_revocation(self._replica, request, key)
+        self._registry.request_revocation(self._cursor.replica, request, key)
 
     def _unregister_handle(self) -> None:
         """The presented cursor stays registered, so that it has only one continuation per worker."""

@@ -245,6 +245,10 @@ class Stream(Assignment):
         else:
             self._responder.send_error(error, self.request.endpoint)
 
+    def fail_locally(self, error: ApiError) -> None:
+        """Fail because of the replicas that this router reaches. Another router may reach better ones."""
+        self.fail(error)
+
     def release_client(self) -> bool:
         """End this exchange as a cut if the client can continue at another router. Return whether it can."""
         return False
@@ -291,13 +295,22 @@ class Stream(Assignment):
 
     def _begin_response(self) -> None:
         """Send the head and the first output, unless the claim is still worth waiting for."""
-        wait_s = self.admitted_at + CLAIM_TIMEOUT_S - time.monotonic()
-        if not self._is_claim_pending or wait_s <= 0:
+        if not self._wait_for_claim():
             self._send_head()
         elif self.state is State.WAITING:
             self._move_to(State.HOLDING)
-            if self._claim_timer is None:
-                self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_holding)
+
+    def _get_claim_timeout_s(self) -> float:
+        return CLAIM_TIMEOUT_S
+
+    def _wait_for_claim(self) -> bool:
+        """Return whether _stop_holding() is still to come, at the claim's verdict or its timeout."""
+        if not self._is_claim_pending:
+            return False
+        wait_s = self.admitted_at + self._get_claim_timeout_s() - time.monotonic()
+        if wait_s > 0 and self._claim_timer is None:
+            self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_holding)
+        return wait_s > 0
 
     def _stop_holding(self) -> None:
         self._is_claim_pending = False
