@@ -8,6 +8,7 @@ has presented its cursor.
 
 import secrets
 import time
+from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -176,8 +177,13 @@ class ResumableStream(Stream):
                 self._stop_holding()
             return
         if self._attempt and self.handle:
-            key = self._attempt.key
-            self._attempt.share_token(derive_token(self.handle), lambda: self._request_revocation(key))
+            assert self._cursor is not None
+            request = RequestRevocation(self.handle, self.attach_number)
+            # A callback that held this stream would form a cycle, which workers rarely collect.
+            revoke = partial(
+                self._registry.request_revocation, self._cursor.replica, request, self._attempt.key
+            )
+            self._attempt.share_token(derive_token(self.handle), revoke)
         super().commit(finish)
 
     def fail(self, error: ApiError) -> None:
@@ -251,11 +257,6 @@ class ResumableStream(Stream):
         if self.handle and self.link is not None:
             self.link.cancel_stream(self, may_reconnect=True)
         super()._handle_hang_up()
-
-    def _request_revocation(self, key: RequestKey) -> None:
-        assert self._cursor is not None
-        request = RequestRevocation(self.handle, self.attach_number)
-        self._registry.request_revocation(self._cursor.replica, request, key)
 
     def _unregister_handle(self) -> None:
         """The presented cursor stays registered, so that it has only one continuation per worker."""
