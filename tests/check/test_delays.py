@@ -154,4 +154,6 @@ def test_time_of_roles_and_hosts(run):
     assert host.delays == {"worker": 1}
     console = Console(width=200, record=True)
     print_time_tables(report, console)
-    assert "| worker 1" in console.export_text()
+    text = console.export_text()
+    assert "| worker 1" in text
+    assert "| time to first token" in text

@@ -194,6 +194,13 @@ def test_launch_ahead_of_a_notice_counts_only_within_its_wave(run):
     assert (delays_s.count, delays_s.p50, delays_s.max) == (3, 0.5, 3.0)
 
 
+def test_load_times_are_of_new_machines_that_became_ready(run):
+    for index, ready_s in enumerate([130, 150, None], start=2):
+        run.add_machine(f"west-{index}", 100, ready_s)
+    times_s = run.check().launch_to_ready_s
+    assert (times_s.count, times_s.p50, times_s.max) == (2, 30, 50)
+
+
 def test_router_cpu_counts_from_time_0_and_across_restarts(run):
     run.add_process_sample(150, "router-east", cpu_s=11.0, memory_bytes=200)
     run.add_process_sample(350, "router-east", cpu_s=5.0, memory_bytes=300, pid=2)

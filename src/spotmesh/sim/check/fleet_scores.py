@@ -99,6 +99,13 @@ def score_launches(run: Run, machines: list[Machine]) -> ReportFields:
             for item in machines
         ),
         "replacement_launch_s": summarize_values(delays_s),
+        "launch_to_ready_s": summarize_values(
+            [
+                item.ready_intervals[0][0] - item.launch_s
+                for item in machines
+                if item.launch_s >= 0 and item.ready_intervals
+            ]
+        ),
         "stockout_launch_calls_per_minute": _count_stockout_calls(run),
     }
 

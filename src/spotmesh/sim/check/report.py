@@ -259,6 +259,8 @@ class Report(msgspec.Struct, kw_only=True):
     replacement_launch_s: Distribution
     """From the nth notice of a wave to the nth launch since the wave began, or 0 if that came first."""
 
+    launch_to_ready_s: Distribution
+    """Of the machines that were launched after time 0 and became ready."""
     router_cpu_s: float
     generator_cpu_s: float
     busiest_generator_cpu_share: float

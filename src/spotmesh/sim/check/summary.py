@@ -1,6 +1,7 @@
 """The report for a terminal."""
 
 from collections import Counter
+from collections.abc import Mapping
 from itertools import groupby
 
 import msgspec
@@ -51,7 +52,13 @@ def print_report(report: Report, console: Console | None = None) -> None:
 def print_time_tables(report: Report, console: Console | None = None) -> None:
     """Print where the time went, as Markdown tables."""
     console = console or Console(width=200)
-    for title, rows in ("phase", report.phases), ("role", report.roles), ("host", report.hosts):
+    tables: dict[str, Mapping[str, msgspec.Struct]] = {
+        "phase": report.phases,
+        "seconds": _list_distributions(report),
+        "role": report.roles,
+        "host": report.hosts,
+    }
+    for title, rows in tables.items():
         if not rows:
             continue
         table = Table(title, *next(iter(rows.values())).__struct_fields__, box=box.MARKDOWN)
@@ -99,17 +106,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
             f"busiest generator {report.busiest_generator_cpu_share:.0%}",
         ),
     ]
-    distributions = {
-        "time to first token": report.ttft_s,
-        "longest token gap": report.token_gap_s,
-        "time to refusal": report.refusal_s,
-        **{f"resume gap, {kind}": gaps for kind, gaps in report.resume_gap_s.items()},
-        **{f"resume delay, {kind}": delays for kind, delays in report.resume_delay_s.items()},
-        "reconnect gap": report.reconnect_gap_s,
-        "notice to launch": report.replacement_launch_s,
-        "schedule lag": report.schedule_lag_s,
-    }
-    figures += [(name, _format_distribution(value)) for name, value in distributions.items() if value.count]
+    figures += [(name, _format_distribution(value)) for name, value in _list_distributions(report).items()]
     figures.append(("gaps over 250 ms", f"{report.long_gap_share:.2%} of the streams"))
     figures += [
         (f"causes: {kind.replace('_', ' ')}", _format_counts(causes))
@@ -154,6 +151,21 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
     if report.wrong_usage_responses:
         figures.append(("wrong usage", f"{report.wrong_usage_responses:,} responses"))
     return figures
+
+
+def _list_distributions(report: Report) -> dict[str, Distribution]:
+    distributions = {
+        "time to first token": report.ttft_s,
+        "longest token gap": report.token_gap_s,
+        "time to refusal": report.refusal_s,
+        **{f"resume gap, {kind}": gaps for kind, gaps in report.resume_gap_s.items()},
+        **{f"resume delay, {kind}": delays for kind, delays in report.resume_delay_s.items()},
+        "reconnect gap": report.reconnect_gap_s,
+        "notice to launch": report.replacement_launch_s,
+        "launch to ready": report.launch_to_ready_s,
+        "schedule lag": report.schedule_lag_s,
+    }
+    return {name: values for name, values in distributions.items() if values.count}
 
 
 def _list_episodes(report: Report) -> list[tuple[str, str]]:
