@@ -6,8 +6,9 @@ import random
 import numpy as np
 import pytest
 
-from spotmesh.ledger import client as client_module
-from spotmesh.ledger import log as log_module
+from spotmesh.ledger import selection as selection_module
+from spotmesh.ledger import shard_client as shard_client_module
+from spotmesh.ledger import verdicts as verdicts_module
 from spotmesh.ledger.format import NEEDS_CONFIRMATION, build_records, get_batch_key
 from spotmesh.protocol.ledger import Request, Verdict, derive_token, make_revocation
 from tests.ledger.deployment import wait_until_settled
@@ -25,7 +26,7 @@ async def client(deployment):
 
 @pytest.fixture
 def no_confirmation_timeout(monkeypatch):
-    monkeypatch.setattr(log_module, "CONFIRMATION_TIMEOUT_MS", 0)
+    monkeypatch.setattr(verdicts_module, "CONFIRMATION_TIMEOUT_MS", 0)
 
 
 async def commit_without_confirmation(client, token):
@@ -65,8 +66,8 @@ async def test_commit_whose_grant_a_partition_dropped_is_not_reported_as_complet
 async def test_duplicate_of_a_recent_commit_waits_for_its_outcome(
     deployment, client, monkeypatch, call, expected
 ):
-    monkeypatch.setattr(log_module, "CONFIRMATION_TIMEOUT_MS", 10**9)
-    monkeypatch.setattr(client_module, "COMMIT_TIMEOUT_TICKS", 10**6)
+    monkeypatch.setattr(verdicts_module, "CONFIRMATION_TIMEOUT_MS", 10**9)
+    monkeypatch.setattr(shard_client_module, "COMMIT_TIMEOUT_TICKS", 10**6)
     other_client = await deployment.start_client()
     await commit_without_confirmation(client, 1)
     duplicate = asyncio.create_task(complete_id(other_client, b"id"))
@@ -97,12 +98,12 @@ async def test_worker_without_confirmations_completes_ids_and_gets_known_verdict
 ):
     """As in 0.3.0."""
     await commit_without_confirmation(client, 1)
-    send = client_module._ServerLink.send
+    send = selection_module.ServerLink.send
 
     def send_first_fields(link, request):
         send(link, Request(request.checkpoint, request.is_selected, [], request.claims, request.commits))
 
-    monkeypatch.setattr(client_module._ServerLink, "send", send_first_fields)
+    monkeypatch.setattr(selection_module.ServerLink, "send", send_first_fields)
     assert await complete_id(client, b"id") is Verdict.IN_PROGRESS
     assert [await complete_id(client, b"old") for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
 
@@ -127,12 +128,12 @@ async def test_claim_refuses_a_completed_id_whose_commit_still_waits_for_the_sto
 
 
 async def test_commits_share_the_timeout_of_an_outage_of_all_servers(deployment, client, monkeypatch):
-    monkeypatch.setattr(client_module, "PAUSE_S", 10**6)
+    monkeypatch.setattr(selection_module, "PAUSE_S", 10**6)
     outages, verdicts, shard = [], [], client._shards[0]
     client.on_outage = lambda: outages.append(client.is_available)
     await deployment.stop("s0-0", client)
     assert outages[-1:] == [False]
-    for _ in range(client_module.COMMIT_TIMEOUT_TICKS - 2):
+    for _ in range(shard_client_module.COMMIT_TIMEOUT_TICKS - 2):
         shard.advance_tick()
     client.commit(KEY, 1, verdicts.append)
     for _ in range(2):

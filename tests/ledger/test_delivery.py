@@ -4,8 +4,8 @@ from functools import partial
 from unittest.mock import Mock
 
 from spotmesh.config.ledger import LedgerConfig
-from spotmesh.ledger.client import COMMIT_TIMEOUT_TICKS, _ShardClient
 from spotmesh.ledger.delivery import MIN_BATCH_SIZE
+from spotmesh.ledger.shard_client import COMMIT_TIMEOUT_TICKS, ShardClient
 from spotmesh.protocol.ledger import Checkpoint, Verdict, Verdicts, make_revocation
 from tests.support.data_plane import wait_until
 
@@ -14,7 +14,7 @@ COMMIT_COUNT = 4 * MIN_BATCH_SIZE
 
 def grant_many_commits():
     """Return a client that has just received every verdict, and the list of delivered ones."""
-    client, delivered = _ShardClient(Mock(LedgerConfig, shards=[Mock(servers={})]), 0), []
+    client, delivered = ShardClient(Mock(LedgerConfig, shards=[Mock(servers={})]), 0), []
 
     def record_verdict(token, verdict):
         time.sleep(0.001)

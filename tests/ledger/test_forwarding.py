@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from spotmesh.ledger import client as client_module
 from spotmesh.ledger import forwarding as forwarding_module
+from spotmesh.ledger import shard_client as shard_client_module
 from spotmesh.ledger.format import FORWARDED_KEY_PREFIX
 from spotmesh.ledger.forwarding import ForwardedCommits
 from spotmesh.protocol.ledger import Verdict
@@ -19,7 +19,7 @@ from tests.support.store_members import wait_until
 
 @pytest.fixture(autouse=True)
 def no_commit_timeout(monkeypatch):
-    monkeypatch.setattr(client_module, "COMMIT_TIMEOUT_TICKS", 900)
+    monkeypatch.setattr(shard_client_module, "COMMIT_TIMEOUT_TICKS", 900)
 
 
 async def start_cut_off_client(deployment, unreachable_name):

@@ -14,7 +14,7 @@ import types
 import pytest
 
 from experiments.ledger_without_compare import UnconditionalStore
-from spotmesh.ledger import log as log_module
+from spotmesh.ledger import log_reader as log_reader_module
 from spotmesh.ledger.format import TOKEN, TRIMS_RECORDED_KEY, decode_batch
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import Checkpoint, Verdict
@@ -213,7 +213,7 @@ class Simulation:
 
 @pytest.fixture(autouse=True)
 def use_short_pages(monkeypatch):
-    monkeypatch.setattr(log_module, "TAIL_BATCH_COUNT", 3)
+    monkeypatch.setattr(log_reader_module, "TAIL_BATCH_COUNT", 3)
 
 
 @pytest.mark.parametrize("block", range(4))

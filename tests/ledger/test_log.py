@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from spotmesh.config.base import ConfigError
 from spotmesh.ledger.format import HEAD_KEY, TRIMS_RECORDED_KEY, LogFormatError, get_batch_key
 from spotmesh.ledger.recovery import recover_log
+from spotmesh.ledger.verdicts import judge_records
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
 from spotmesh.store.base import StoreFullError, StoreUnavailableError
 from tests.support.ledger_model import LogFixture, format_uuid7, make_records, run_now
@@ -72,7 +73,7 @@ def test_no_id_is_lost_early_when_clocks_jump_and_writers_change(steps):
         cold_log = shard.start_log()
         run_now(cold_log.catch_up())
         recent = [(key, 999) for key, time_s in commit_times_s.items() if shard.time.elapsed_s - time_s < 100]
-        assert set(cold_log.get_verdicts(make_records(recent))) == {Verdict.COMPLETED}
+        assert set(judge_records(cold_log, make_records(recent))) == {Verdict.COMPLETED}
 
 
 def test_wall_clock_that_jumped_ahead_does_not_raise_the_watermark(shard):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from spotmesh.cli.ledger import recover_shard
 from spotmesh.config.router import RouterConfig
 from spotmesh.config.store import SqliteConfig
-from spotmesh.ledger import client as client_module
+from spotmesh.ledger import selection as selection_module
 from spotmesh.ledger import server as server_module
 from spotmesh.ledger import service as service_module
 from spotmesh.ledger import witness as witness_module
@@ -175,13 +175,13 @@ async def test_control_store_protects_a_lost_uuid7_from_a_recovery_whose_clocks_
 async def test_workers_of_a_slow_router_do_not_outvote_another_router(
     deployment, monkeypatch, slow_worker_count
 ):
-    skew_ms, send = -3 * 3600_000, client_module._ServerLink.send
+    skew_ms, send = -3 * 3600_000, selection_module.ServerLink.send
 
     def send_with_skew(link, request):
         request.wall_time_ms += skew_ms if link._shard.router_name == "slow" else 0
         send(link, request)
 
-    monkeypatch.setattr(client_module._ServerLink, "send", send_with_skew)
+    monkeypatch.setattr(selection_module.ServerLink, "send", send_with_skew)
     clock = Clock(lambda: time.time() + skew_ms / 1000)
     monkeypatch.setattr(server_module, "RequestLog", partial(RequestLog, clock=clock))
     monkeypatch.setattr(service_module, "RECOVERY_DELAY_S", 3600)

@@ -1,12 +1,10 @@
 """Revocations under the faults of test_interleavings.py, with late and repeated messages and rollbacks.
 
-A worker abandons an attempt at any time before it has sent the marker. Some servers ignore revocations, as
-those of ce442ee do.
+A worker abandons an attempt at any time before it has sent the marker.
 """
 
 import collections
 
-import numpy as np
 import pytest
 
 from spotmesh.ledger import format as format_module
@@ -24,7 +22,6 @@ class RevokingSimulation(Simulation):
         super().__init__(seed, may_fill=seed % 4 == 0)
         self.may_roll_back, self.backup = may_roll_back, {}
         self.revocations, self.completed_tokens = {}, set()
-        self.is_mixed = seed % 2 == 0
 
     def _advance_world(self):
         super()._advance_world()
@@ -46,8 +43,6 @@ class RevokingSimulation(Simulation):
 
     async def _commit(self, log, tokens):
         rng = self.rng
-        if self.is_mixed and log is self.servers[0].log:
-            log._find_revoked = lambda records, *_: np.zeros(len(records), np.bool_)
         messages = [(make_key(self.attempts[token]).encoded, token) for token in tokens]
         messages += [message for message in self.revocations.values() if rng.random() < 0.4]
         rng.shuffle(messages)

@@ -12,9 +12,10 @@ from spotmesh.config.base import ConfigError
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.router import RouterConfig
 from spotmesh.config.store import SqliteConfig
-from spotmesh.ledger import client as client_module
+from spotmesh.ledger import selection as selection_module
 from spotmesh.ledger import server as server_module
 from spotmesh.ledger import service as service_module
+from spotmesh.ledger import shard_client as shard_client_module
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.ledger.clocks import Clock
 from spotmesh.ledger.format import get_batch_key
@@ -51,8 +52,8 @@ async def client(deployment):
 
 @pytest.fixture
 def short_timeouts(monkeypatch):
-    monkeypatch.setattr(client_module, "UNAVAILABLE_AFTER_TICKS", 5)
-    monkeypatch.setattr(client_module, "COMMIT_TIMEOUT_TICKS", 15)
+    monkeypatch.setattr(selection_module, "UNAVAILABLE_AFTER_TICKS", 5)
+    monkeypatch.setattr(shard_client_module, "COMMIT_TIMEOUT_TICKS", 15)
 
 
 async def test_claim_reports_an_id_in_progress_and_then_completed(deployment, client):
@@ -99,9 +100,9 @@ async def test_claim_survives_a_failover(deployment, client):
 async def test_shard_is_unavailable_at_once_if_all_its_servers_have_gone(
     deployment, client, monkeypatch, has_worker_paused
 ):
-    monkeypatch.setattr(client_module, "UNAVAILABLE_AFTER_TICKS", 10**6)
-    monkeypatch.setattr(client_module, "LINK_TIMEOUT_TICKS", 10**6 if has_worker_paused else -1)
-    monkeypatch.setattr(client_module, "PAUSE_S", 0.01 if has_worker_paused else 10**6)
+    monkeypatch.setattr(selection_module, "UNAVAILABLE_AFTER_TICKS", 10**6)
+    monkeypatch.setattr(selection_module, "LINK_TIMEOUT_TICKS", 10**6 if has_worker_paused else -1)
+    monkeypatch.setattr(selection_module, "PAUSE_S", 0.01 if has_worker_paused else 10**6)
     await asyncio.sleep(0.3)
     await deployment.stop("s0-0")
     await wait_until(lambda: asyncio.sleep(0, not any(client._shards[0].links.values())))
@@ -152,7 +153,7 @@ async def test_idle_ledger_whose_store_reads_but_does_not_write_stays_unavailabl
     deployment, client, monkeypatch, fault, expected_reason
 ):
     # A full store must not wait for the timeout.
-    monkeypatch.setattr(client_module, "UNAVAILABLE_AFTER_TICKS", 10**6 if fault == "is_full" else 20)
+    monkeypatch.setattr(selection_module, "UNAVAILABLE_AFTER_TICKS", 10**6 if fault == "is_full" else 20)
     deployment.start_servers("s0-1")
     await deployment.wait_for_text("s0-1", "/status", '"worker_count": 1')
     setattr(deployment.stores[0], fault, True)

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from spotmesh.ledger import client as client_module
-from spotmesh.ledger import log as log_module
+from spotmesh.ledger import shard_client as shard_client_module
+from spotmesh.ledger import verdicts as verdicts_module
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.streams import stream as stream_module
 from tests.support.data_plane import format_request, start_data_plane, wait_until
@@ -12,7 +12,7 @@ REQUEST = format_request({"prompt": "a", "max_tokens": 3}, headers="Idempotency-
 
 
 async def test_retry_is_retryable_until_the_first_marker_leaves_its_router(tmp_path, monkeypatch):
-    monkeypatch.setattr(log_module, "CONFIRMATION_TIMEOUT_MS", 0)
+    monkeypatch.setattr(verdicts_module, "CONFIRMATION_TIMEOUT_MS", 0)
     end_response, sends = HttpConnection.end_response, {}
 
     def end_on_a_full_socket(connection, data):
@@ -35,7 +35,7 @@ async def test_retry_is_retryable_until_the_first_marker_leaves_its_router(tmp_p
 
 async def test_request_admitted_just_before_all_ledgers_are_lost_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(stream_module, "REFUSAL_TIMEOUT_S", 10**6)
-    monkeypatch.setattr(client_module, "COMMIT_TIMEOUT_TICKS", 10**6)
+    monkeypatch.setattr(shard_client_module, "COMMIT_TIMEOUT_TICKS", 10**6)
     async with start_data_plane(tmp_path) as plane:
         dispatcher = plane.worker.dispatcher
         await wait_until(lambda: dispatcher.ledger.is_available)

@@ -8,9 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotmesh.ledger.format import NEEDS_CONFIRMATION, TOKEN, Records, build_records
-from spotmesh.ledger.log import PendingCommits, PendingConfirmations, RequestLog, join_tokens
+from spotmesh.ledger.log import RequestLog, join_tokens
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import SUSPICION_TICKS
+from spotmesh.ledger.verdicts import PendingCommits, PendingConfirmations, judge_records
 from spotmesh.protocol.ledger import REVOCATION_BIT, Verdict
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE, _PENDING = map(
@@ -90,7 +91,7 @@ class OpenAttempts:
         return AttemptBatch([(session, session.unanswered_claims) for session in sessions])
 
     def judge_batch(self, batch: AttemptBatch) -> NDArray[np.uint8]:
-        return self._log.get_verdicts(batch.records, self.list_pending_commits(), self.list_confirmations())
+        return judge_records(self._log, batch.records, self.list_pending_commits(), self.list_confirmations())
 
     def answer_commits(self, batch: AttemptBatch, verdicts: NDArray[np.uint8]) -> None:
         """A commit whose verdict is UNAVAILABLE or PENDING stays open."""

@@ -15,13 +15,9 @@ from spotmesh.ledger.format import (
     encode_header,
     get_batch_key,
 )
-from spotmesh.ledger.log import (
-    MAX_WATERMARK_LEAD_MS,
-    check_layout,
-    compute_loss_watermark_ms,
-    delete_batches,
-    halt_head,
-)
+from spotmesh.ledger.log import delete_batches
+from spotmesh.ledger.log_reader import check_layout
+from spotmesh.ledger.log_view import MAX_WATERMARK_LEAD_MS, compute_loss_watermark_ms, halt_head
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
 
 PENDING_TTL_S = 3.0

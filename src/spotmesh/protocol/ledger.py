@@ -3,8 +3,7 @@
 An *attempt* is one try to answer a request ID. Its *token* is a number that no other attempt has.
 
 A *revocation* states that an attempt will never send its completion marker, so that another may complete the
-ID. It is committed like an ID, under a key and token that derive from the attempt's. Releases up to ce442ee
-store it as an unrelated ID, and keep refusing the revoked one.
+ID. It is committed like an ID, under a key and token that derive from the attempt's.
 
 A *confirmation* states that a granted attempt's marker has left the router.
 
@@ -149,7 +148,7 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     stalled_ms: int = 0
     """For how long the worker has seen a server stalled at checkpoint. A full store cannot record that."""
     router_name: str = ""
-    """The workers of one router share a clock. Empty up to ce442ee."""
+    """The workers of one router share a clock."""
     is_cold: bool = False
     """The worker has never seen an active server, so checkpoint may come from a rolled-back store."""
     sends_confirmations: bool = False

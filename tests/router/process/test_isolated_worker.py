@@ -54,7 +54,7 @@ async def test_worker_without_replicas_fails_every_connection_until_one_returns(
 
 
 async def test_worker_without_the_ledger_refuses_only_ids_and_tells_the_load_balancer(tmp_path, monkeypatch):
-    monkeypatch.setattr("spotmesh.ledger.client.UNAVAILABLE_AFTER_TICKS", math.inf)
+    monkeypatch.setattr("spotmesh.ledger.selection.UNAVAILABLE_AFTER_TICKS", math.inf)
     async with start_data_plane(tmp_path) as plane:
         await wait_until(plane.worker.dispatcher.ledger.is_responsive)
         assert await fetch_status(plane, b"/readyz?ledger") == 200
