@@ -76,8 +76,12 @@ class ParsingServer:
     """With is_vllm. repetition_penalty counts only output, and /v1/messages reports an abort as end_turn."""
     abort_count: int | None = None
     """The server shuts down after this many tokens, and aborts all later requests."""
+    reports_raw_responses: bool = True
+    """With is_vllm, it honours enable_response_messages."""
+    has_abort_endpoints: bool = False
     requests: list = field(default_factory=list)
     _last_text: str = ""
+    _last_ids: list = field(default_factory=list)
     _ids_by_token: dict = field(default_factory=dict)
 
     @property
@@ -117,6 +121,10 @@ class ParsingServer:
             answer = format_typed_answer(path, events, fields.get("stream"), reports_limit=self.is_vllm)
             if path == "/v1/responses" and fields.get("stream"):
                 answer[-1]["response"] |= self.default_penalties
+            if fields.get("enable_response_messages") and self.reports_raw_responses and self.is_vllm:
+                response = answer[-1]["response"] if fields.get("stream") else answer
+                response["input_messages"] = [{"tokens": self._encode_prompt(chat_fields)}]
+                response["output_messages"] = [{"tokens": self._last_ids}] if self._last_ids else None
             return answer
         events = self._create_events(fields)
         if fields.get("stream"):
@@ -158,6 +166,8 @@ class ParsingServer:
             return web.json_response({"data": [{"max_model_len": self.max_model_len, "owned_by": owner}]})
         if request.path == "/props" and self.default_seed is not None:
             return web.json_response({"default_generation_settings": {"params": {"seed": self.default_seed}}})
+        if request.path == "/is_paused" and self.has_abort_endpoints:
+            return web.json_response({"is_paused": False})
         if request.path == "/server_info" and self.server_info:
             return web.json_response(self.server_info)
         if request.path not in (*self.paths, "/tokenize", "/detokenize"):
@@ -324,7 +334,7 @@ class ParsingServer:
                 and fields.get("return_token_ids")
                 and fields.get("include_reasoning") is not False
             ):
-                choice["token_ids"] = token_ids[sent_count:count]
+                choice["token_ids"] = token_ids[sent_count : count - (reason == "abort")]
             usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": count}
             details = {"prompt_tokens_details": {"cached_tokens": self.cached_count}}
             details = {} if self.cached_count is None else details
@@ -338,7 +348,7 @@ class ParsingServer:
             empty_output = {"delta": {}} if is_chat else {"text": ""}
             events.append(events[-1] | {"choices": [choice | empty_output]})
             choice["finish_reason"] = None
-        self._last_text = text
+        self._last_text, self._last_ids = text, token_ids[: count - (reason == "abort")]
         if self.is_vllm and fields.get("return_token_ids"):
             events[0]["prompt_token_ids"] = prompt_ids
         return [*events, {"choices": [], "usage": usage | details}]

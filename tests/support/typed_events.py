@@ -23,7 +23,7 @@ def convert_typed_request(fields, reasoning_label):
         "messages": [question, message] if items else [question],
         "continue_final_message": bool(items),
         "max_tokens": fields.get("max_tokens") or fields.get("max_output_tokens"),
-        "stop": fields.get("stop_sequences"),
+        "stop": fields.get("stop_sequences") or fields.get("stop"),
         "stream": fields.get("stream"),
     }
 

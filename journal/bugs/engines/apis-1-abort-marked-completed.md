@@ -17,4 +17,8 @@ generated a token. A shutdown aborts all requests in one step, so no token follo
 **Test.** `tests/http_engine/test_endings.py`, and `tests/http_engine/test_fidelity.py`, `test_answer_that_a_shutdown_aborts_is_never_complete`.
 
 **Cost.** Except on llama.cpp, the end of these answers waits for one short request, or about 0.5 s. A whole answer
-that ends during a shutdown is also cut. An abort without a shutdown, as by vLLM's development endpoints, is not detected.
+that ends during a shutdown is also cut. An abort without a shutdown, as by vLLM's development endpoints, was not detected.
+
+## After 0.3.0
+
+[The answer's last token](hidden-aborts.md) now shows any abort. This check remains for servers that report no token IDs.

@@ -9,3 +9,4 @@ The skipped probes had a second effect: with an endpoint such as llama.cpp, a re
 If the endpoint refuses that request, the agent counts tokens itself, so that a key without `/v1/responses` still becomes ready.
 
 **Tests.** `tests/agent/overflow/test_engine.py`. Its four cases of `/v1/responses` failed before. The tester's script now gets 12 of 12.
+The refused probe has `test_endpoint_that_refuses_the_probe_of_responses_is_ready_and_hides_no_truncation`.

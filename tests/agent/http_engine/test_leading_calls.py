@@ -9,6 +9,7 @@ from tests.agent.http_engine.fidelity import (
     open_server,
     run_attempts,
 )
+from tests.support.parsing_server import QUESTION
 
 TOOLS = [{"type": "function", "function": {"name": "run"}}]
 SCRIPTS = ["So items[0] is first", "So items[len(x)] is past it"]
@@ -56,7 +57,7 @@ async def test_continuation_that_begins_with_a_declared_call_is_not_replayed(end
     async with open_server(is_vllm=True, script='So it is\n<call>run {"a": 1}</call>') as (server, engine):
         server.cut_counts = [8]
         check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))
-    assert len(server.requests) == 2
+    assert sum(QUESTION in str(fields) for fields in server.requests) == 2
 
 
 async def test_text_that_spells_a_declared_call_after_the_cut_stays_text():

@@ -21,6 +21,12 @@ class EngineTraits:
     """The grammar of response_format starts after the continued content, not at its beginning."""
     continues_token_ids: bool = False
     """It reports token IDs, and accepts them in place of the rendered messages."""
+    reports_token_ids: bool = False
+    """A chat's choices have them under return_token_ids."""
+    reports_raw_responses: bool = False
+    """Under enable_response_messages, a response has its output's tokens, or its Harmony messages."""
+    has_abort_endpoints: bool = False
+    """Its API can abort an answer and go on serving (vLLM's development mode)."""
     delays_text_for_stop: bool = False
     """With `stop`, its text lags its tokens by a number of characters, so events end inside tokens."""
     includes_stop_text: bool = False

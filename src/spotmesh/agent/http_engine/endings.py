@@ -1,19 +1,29 @@
-"""Checks of an ending that the server reports as a success."""
+"""Checks of an ending that the server reports as a success.
+
+vLLM reports an aborted answer as `completed` on /v1/responses, and as `tool_calls` in a whole chat reply with
+a call (journal/bugs/engines/hidden-aborts.md).
+"""
 
 import asyncio
 import contextlib
 import re
 import time
 from collections import defaultdict
+from dataclasses import replace
+
+import msgspec
 
 from spotmesh.agent.answer.deltas import JsonObject, is_json
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
-from spotmesh.agent.http_engine.probe_requests import QUESTION, try_probe
+from spotmesh.agent.http_engine.probe_requests import QUESTION, list_forcing_fields, try_probe
+from spotmesh.protocol.resumability import get_stop_strings
 
 METRICS_INTERVAL_S = 0.25
+MAX_TOKENS_PER_STEP = 16
+"""Under speculative decoding, tokens of the same step follow a stop string."""
 _find_token_counts = re.compile(rb"^vllm:generation_tokens_total(\{.*\}) (\S+)", re.MULTILINE).findall
 
 
@@ -28,36 +38,71 @@ class CallArguments:
         return not all(is_json("".join(parts) or "{}") for parts in self._parts_by_index.values())
 
 
-async def confirm_ending(client: ServerClient, choice: JsonObject, token_limit: float) -> bool:
-    """Raise EngineError if the tokens of choice show an abort. Return False if they cannot tell.
+async def probe_ending_evidence(client: ServerClient, traits: EngineTraits) -> EngineTraits:
+    """Return traits with what a whole chat reply shows of its ending, and whether aborts are possible."""
+    if traits.has_timings:
+        return traits
+    result = await try_probe(client, {"messages": [QUESTION], "return_token_ids": True})
+    traits = replace(traits, reports_token_ids=any(choice.token_ids for choice in result.choices))
+    with contextlib.suppress(EngineError, RequestRejectedError, msgspec.DecodeError, UnicodeDecodeError):
+        # This read-only endpoint is enabled together with /pause and /abort_requests.
+        match msgspec.json.decode(await client.fetch_body("/is_paused")):
+            case {"is_paused": bool()}:
+                return replace(traits, has_abort_endpoints=True)
+    return traits
 
-    vLLM reports `tool_calls` for any whole reply with a call, also if it was aborted before its next call.
+
+async def confirm_by_tokens(client: ServerClient, token_ids: list[int], fields: JsonObject) -> bool:
+    """Raise EngineError if token_ids show an abort. Return False if they cannot tell.
+
+    token_ids is an answer to the request with these fields, and has not reached its token limit.
     """
-    if not (token_ids := choice.get("token_ids")):
-        return False
+    if not token_ids:
+        raise EngineError("the server ended the answer before its first token")
     last_id = token_ids[-1]
-    if (
-        choice.get("stop_reason") is not None
-        or len(token_ids) >= token_limit
-        or last_id in client.end_token_ids
-    ):
+    if last_id in (fields.get("stop_token_ids") or ()):
         return True
-    # No endpoint names the end-of-turn token, so the server is made to generate this one.
-    forcing_fields = {"allowed_token_ids": [last_id], "return_token_ids": True, "max_tokens": 2}
-    choices = (await try_probe(client, {"messages": [QUESTION], **forcing_fields})).choices
-    generated_ids = [token_id for each in choices for token_id in each.token_ids or ()]
-    if generated_ids == [last_id, last_id]:
-        raise EngineError("the server ended a reply with a tool call before its end-of-turn token")
-    if generated_ids == [last_id]:
-        client.end_token_ids.add(last_id)
-    return last_id in client.end_token_ids
+    if last_id in client.end_token_ids and not fields.get("ignore_eos"):
+        return True
+    if stop_strings := get_stop_strings("chat", fields.get):
+        tail_size = max(len(stop.encode()) for stop in stop_strings) + MAX_TOKENS_PER_STEP
+        try:
+            tail = await client.fetch_token_text(token_ids[-tail_size:])
+        except RequestRejectedError:
+            return False
+        if any(stop in tail for stop in stop_strings):
+            return True
+    is_end_token = not fields.get("ignore_eos") and await _detect_end_token(client, last_id)
+    if is_end_token is False:
+        raise EngineError("the server ended the answer before its end-of-turn token")
+    return bool(is_end_token)
 
 
-async def rule_out_abort(client: ServerClient, generation: Generation, traits: EngineTraits) -> None:
-    """Raise EngineError unless the server still generates. Call after an ending that may hide an abort.
+async def _detect_end_token(client: ServerClient, token_id: int) -> bool | None:
+    """No endpoint names those tokens, so the server is made to generate this one. None if it refuses."""
+    fields = {"messages": [QUESTION], "return_token_ids": True, "max_tokens": 2}
+    for forcing_fields in list_forcing_fields(token_id):
+        choices = (await try_probe(client, fields | forcing_fields)).choices
+        generated_ids = [each for choice in choices for each in choice.token_ids or ()]
+        if generated_ids == [token_id]:
+            client.end_token_ids.add(token_id)
+            return True
+        if generated_ids[:1] == [token_id]:
+            return False
+    return None
 
-    During its shutdown, vLLM aborts running and new requests. A streamed chat shows that as its
-    finish_reason, but /v1/responses reports `completed`, and a whole reply with a call reports `tool_calls`.
+
+async def confirm_unproven_ending(client: ServerClient, generation: Generation, traits: EngineTraits) -> None:
+    """Raise EngineError unless an abort is impossible. Call after a success that no token confirms."""
+    if traits.has_abort_endpoints:
+        raise EngineError("the reply may hide an abort: start the server without VLLM_SERVER_DEV_MODE")
+    await rule_out_shutdown(client, generation, traits)
+
+
+async def rule_out_shutdown(client: ServerClient, generation: Generation, traits: EngineTraits) -> None:
+    """Raise EngineError unless the server still generates.
+
+    During its shutdown, vLLM aborts running and new requests. A streamed chat shows that.
     """
     # llama.cpp has no such abort, and the request could evict a conversation from its slot.
     if traits.has_timings:

@@ -25,6 +25,7 @@ from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, parse_answer_reque
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.kv_monitor import KvMonitor
 from spotmesh.agent.http_engine.messages.generation import MessagesGeneration
@@ -165,7 +166,8 @@ class HttpEngine:
 
     async def _probe_resumption(self) -> None:
         client = self._client
-        self.traits = await probe_response_traits(client, await probe_server(client))
+        traits = await probe_ending_evidence(client, await probe_server(client))
+        self.traits = await probe_response_traits(client, traits)
         self.response_shapes = await probe_shapes(client, self.traits)
         self.resumable_typed_endpoints = ["messages"] if self.can_resume else []
         if await probe_resumability(client, self.response_shapes):

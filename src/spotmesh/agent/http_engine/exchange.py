@@ -33,7 +33,7 @@ from spotmesh.agent.answer.verifier import (
 )
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
-from spotmesh.agent.http_engine.endings import confirm_ending, rule_out_abort
+from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending, rule_out_shutdown
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
@@ -233,7 +233,7 @@ class Exchange:
         await self._read_stream(fields, relay)
         token_id = relay.get_stop_token_id()
         if relay.has_invalid_call():
-            await rule_out_abort(self._client, self._generation, self._traits)
+            await rule_out_shutdown(self._client, self._generation, self._traits)
             if is_continuation:
                 raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
         relay.finish_answer("" if token_id is None else await self._client.fetch_token_text([token_id]))
@@ -247,22 +247,28 @@ class Exchange:
             return
         generation.expect_silence()
         fields = self._request.fields
-        adds_token_ids = (
-            self._traits.continues_token_ids and fields.get("tools") and not fields.get("return_token_ids")
-        )
-        body = await self._client.fetch_body(
-            self._path, fields | {"return_token_ids": True} if adds_token_ids else fields
-        )
+        options: JsonObject = {}
+        if self._request.is_chat and fields.get("tools") and self._traits.reports_token_ids:
+            # vLLM omits the token IDs together with the reasoning.
+            options = {"include_reasoning": True} if self._request.omits_reasoning else {}
+            options["return_token_ids"] = True
+        body = await self._client.fetch_body(self._path, fields | options)
         reply, counts = await run_step(lambda: relay.parse_whole_reply(body))
-        free_count = (self._max_model_len or math.inf) - counts.prompt_tokens
-        token_limit = min(self._request.get_token_limit() or math.inf, free_count)
         call_choices = [choice for choice in reply["choices"] if choice["finish_reason"] == "tool_calls"]
-        if not all([await confirm_ending(self._client, choice, token_limit) for choice in call_choices]):
-            await rule_out_abort(self._client, generation, self._traits)
-        if adds_token_ids:
-            reply["prompt_token_ids"] = None
-            reply["choices"] = [choice | {"token_ids": None} for choice in reply["choices"]]
+        if not all([await self._confirm_choice(choice, counts.prompt_tokens) for choice in call_choices]):
+            await confirm_unproven_ending(self._client, generation, self._traits)
+        if options:
+            relay.remove_unrequested_fields(reply)
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
+
+    async def _confirm_choice(self, choice: JsonObject, prompt_token_count: int) -> bool:
+        if (token_ids := choice.get("token_ids")) is None:
+            return False
+        free_count = (self._max_model_len or math.inf) - prompt_token_count
+        token_limit = min(self._request.get_token_limit() or math.inf, free_count)
+        if choice.get("stop_reason") is not None or len(token_ids) >= token_limit:
+            return True
+        return await confirm_by_tokens(self._client, token_ids, self._request.fields)
 
     async def _read_stream(self, fields: JsonObject, relay: StreamRelay | OpaqueRelay) -> None:
         try:

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from spotmesh.agent.answer.billing import correct_cached_tokens
-from spotmesh.agent.answer.deltas import JsonObject, list_arguments
+from spotmesh.agent.answer.deltas import REASONING_LABELS, JsonObject, list_arguments
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResumableError, ReplyTooLargeError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
 from spotmesh.agent.answer.raw_output import RawOutput
@@ -95,6 +95,22 @@ class OpaqueRelay:
             raise EngineError("the reply lacks a finish_reason")
         correct_cached_tokens(fields.get("usage"), self._generation.request)
         return fields | self._identity, _get_token_counts(reply.usage)
+
+    def remove_unrequested_fields(self, reply: JsonObject) -> None:
+        """Undo return_token_ids and include_reasoning in a whole chat reply, as far as the agent set them."""
+        has_token_ids, omits_reasoning = (
+            self._request.fields.get("return_token_ids"),
+            self._request.omits_reasoning,
+        )
+        if not has_token_ids:
+            reply["prompt_token_ids"] = None
+        for choice in reply["choices"]:
+            if omits_reasoning or not has_token_ids:
+                choice["token_ids"] = None
+            if omits_reasoning:
+                # Log probabilities would spell the reasoning.
+                choice["logprobs"], message = None, choice.get("message") or {}
+                message.update(dict.fromkeys(message.keys() & REASONING_LABELS))
 
     def _is_withheld(self, choice: Choice) -> bool:
         return (

@@ -12,13 +12,13 @@ from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
-from spotmesh.agent.http_engine.penalty_probe import MAX_BIAS
 from spotmesh.agent.http_engine.probe_requests import (
     NO_THINKING,
     PREFIX,
     QUESTION,
     build_continued_chat,
     ignore_refusal,
+    list_forcing_fields,
     try_probe,
 )
 from spotmesh.agent.http_engine.replies import parse_reply
@@ -68,12 +68,12 @@ async def _probe_leading_text(
 
 
 async def _list_forcing_fields(client: ServerClient, text: str) -> list[JsonObject]:
-    """Under speculative decoding, vLLM refuses logit_bias but not allowed_token_ids. `regex` is SGLang's."""
+    """`regex` is SGLang's."""
     by_token: list[JsonObject] = []
     with ignore_refusal():
         # Some tokenizers put a space before the first token.
         for token_id in (await fetch_token_ids(client, "a" + text))[-1:]:
-            by_token = [{"logit_bias": {str(token_id): MAX_BIAS}}, {"allowed_token_ids": [token_id]}]
+            by_token = list_forcing_fields(token_id)
     # SGLang's parsers hold all text that ends in the start of their tag, as `<<<` does.
     suffix = " a" if text in CALL_OPENERS else ""
     return [*by_token, {"regex": f"({re.escape(text)}{suffix})+"}, {}]

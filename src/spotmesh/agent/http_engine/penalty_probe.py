@@ -10,14 +10,13 @@ repeat one token, whose margin over the next best is then smaller than without a
 import statistics
 
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
-from spotmesh.agent.http_engine.probe_requests import ignore_refusal
+from spotmesh.agent.http_engine.probe_requests import MAX_BIAS, ignore_refusal
 from spotmesh.agent.http_engine.replies import parse_reply
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
 
 OTHER_TEXT = " four"
 PROMPT = "one two three"
 """Shorter than a block of the prefix cache, so that every request computes the same logits."""
-MAX_BIAS = 100.0
 MAX_LOGIT_DIFFERENCE = 32.0
 LOGIT_TOLERANCE = 0.25
 """With these biases, a penalty of 1.01 moves a logit by more than twice as much."""

@@ -13,6 +13,7 @@ from spotmesh.agent.http_engine.replies import Choice, parse_reply
 COMMON_FIELDS = {"max_tokens": 1, "temperature": 0, "stream": True, "stream_options": {"include_usage": True}}
 QUESTION = {"role": "user", "content": "Count."}
 PREFIX = "one two three"
+MAX_BIAS = 100.0
 NO_THINKING = {"chat_template_kwargs": {"enable_thinking": False}}
 """Qwen3's template puts an empty reasoning block before a continued message. With this, it always does."""
 
@@ -66,6 +67,11 @@ async def try_probe(client: ServerClient, fields: JsonObject) -> ProbeResult:
     with ignore_refusal():
         return await run_probe(client, fields)
     return ProbeResult()
+
+
+def list_forcing_fields(token_id: int) -> list[JsonObject]:
+    """Under speculative decoding, vLLM refuses logit_bias but not allowed_token_ids."""
+    return [{"logit_bias": {str(token_id): MAX_BIAS}}, {"allowed_token_ids": [token_id]}]
 
 
 def build_continued_chat(content: str, reasoning: str = "") -> JsonObject:

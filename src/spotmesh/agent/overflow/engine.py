@@ -18,6 +18,7 @@ from spotmesh.agent.answer.errors import (
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.engine import HttpEngine
 from spotmesh.agent.http_engine.probe import SHORT_ANSWER_FIELDS, generate_plain_answer
 from spotmesh.agent.http_engine.probe_requests import try_probe
@@ -75,7 +76,7 @@ class HostedEngine(HttpEngine):
         self.response_shapes = RESPONSE_SHAPES
 
     async def wait_until_ready(self) -> None:
-        """Three requests for a few tokens each replace the probes of an engine of the fleet."""
+        """Up to five requests for a few tokens each replace the probes of an engine of the fleet."""
         client = self._client
         assert isinstance(client, _HostedClient)
         while True:
@@ -87,7 +88,8 @@ class HostedEngine(HttpEngine):
                     limit = {"max_tokens": SHORT_ANSWER_FIELDS["max_tokens"]}
                     counted = await try_probe(client, fields | limit | extensions)
                     client.accepts_extensions = bool(counted.choices)
-                    hides_truncation = await self._detect_hidden_truncation()
+                    traits = await probe_ending_evidence(client, TRAITS) if counted.choices else TRAITS
+                    traits = await self._probe_responses(traits)
             except (EngineError, RequestRejectedError, TimeoutError) as error:
                 if (cause := str(error) or type(error).__name__) != self.last_error:
                     logger.warning("the overflow endpoint is not usable: %s", cause)
@@ -96,17 +98,17 @@ class HostedEngine(HttpEngine):
             else:
                 self.last_error = None
                 lacks_counts = counted.has_uncounted_output or not client.accepts_extensions
-                self.traits = replace(
-                    TRAITS, lacks_running_counts=lacks_counts, hides_truncation=hides_truncation
-                )
+                self.traits = replace(traits, lacks_running_counts=lacks_counts)
                 return
 
-    async def _detect_hidden_truncation(self) -> bool:
+    async def _probe_responses(self, traits: EngineTraits) -> EngineTraits:
         try:
-            return (await probe_response_traits(self._client, TRAITS)).hides_truncation
+            probed = await probe_response_traits(self._client, traits)
         except EngineUnavailableError:
             # The key may lack only /v1/responses. Counting tokens is safe with any endpoint.
-            return True
+            return replace(traits, hides_truncation=True)
+        # The replica that continues an answer applies its own penalties.
+        return replace(probed, default_penalties={})
 
     async def _watch_health(self) -> str:
         """Polls would use up the endpoint's rate limit, and one failed connection must not cut the others.

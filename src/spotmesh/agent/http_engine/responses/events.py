@@ -13,6 +13,7 @@ LIMIT_FIELD = "max_output_tokens"
 LAST_EVENT_TYPES = frozenset({"response.completed", "response.incomplete"})
 FIXED_FIELDS = {"store": False}
 """Set in every request."""
+RAW_MESSAGES_FIELD = "enable_response_messages"
 
 _PART_TYPES: dict[Kind, str] = {"reasoning": "reasoning_text", "text": "output_text"}
 _KINDS_BY_DELTA_TYPE = {f"response.{part_type}.delta": kind for kind, part_type in _PART_TYPES.items()}
@@ -75,6 +76,10 @@ class ResponseEvents:
         """The non-zero penalties that the server reports for this answer."""
         self.max_output_tokens = self.max_total_tokens = math.inf
         """An answer that reaches either is truncated, whatever the server reports."""
+        self.raw_messages: list[JsonObject] | None = None
+        """The output as the server reports it under RAW_MESSAGES_FIELD."""
+        self.hides_raw_messages = False
+        """The agent asked for them, and the client did not."""
         self._indexes_by_id: dict[str, int] = {}
         self._item_count = 0
         self._text_indexes: set[int] = set()
@@ -121,6 +126,10 @@ class ResponseEvents:
             message = str((reply.get("error") or {}).get("message") or "")
             raise EngineError(f"the server ended the answer with status {status!r:.40}", message)
         reply.update(self.identity)
+        if reply.get("input_messages"):
+            self.raw_messages = [dict(message) for message in reply.get("output_messages") or ()]
+        if self.hides_raw_messages:
+            reply.update(input_messages=None, output_messages=None)
         self.penalties = {name: reply[name] for name in PENALTY_FIELDS if reply.get(name)}
         usage = reply.get("usage") or {}
         cached_tokens = (usage.get("input_tokens_details") or {}).get("cached_tokens")
@@ -130,6 +139,10 @@ class ResponseEvents:
             None if cached_tokens is None else int(cached_tokens),
         )
         input_count, output_count, _ = self.counts
+        is_empty_raw_reply = self.raw_messages is not None and not reply.get("output")
+        if status == "incomplete" and is_empty_raw_reply and output_count < (reply.get(LIMIT_FIELD) or 0):
+            # With a Harmony model, vLLM reports an abort before the first message as the token limit.
+            raise EngineError(f"the server ended an empty answer before its {LIMIT_FIELD}")
         if status == "completed" and output_count >= min(
             self.max_output_tokens, self.max_total_tokens - input_count
         ):

@@ -26,7 +26,7 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ServerClient
-from spotmesh.agent.http_engine.endings import rule_out_abort
+from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.responses.blocks import Block
 from spotmesh.agent.http_engine.responses.continuation import Prefix, build_continuation, decode_prefix
@@ -34,6 +34,7 @@ from spotmesh.agent.http_engine.responses.events import (
     FIXED_FIELDS,
     LIMIT_FIELD,
     PATH,
+    RAW_MESSAGES_FIELD,
     ResponseEvents,
     get_prompt_items,
 )
@@ -89,6 +90,8 @@ class ResponseExchange:
         identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
         self._response = ResponseEvents(identity)
         fields |= FIXED_FIELDS
+        self._options = {RAW_MESSAGES_FIELD: True} if traits.reports_raw_responses else {}
+        self._response.hides_raw_messages = bool(self._options) and not fields.get(RAW_MESSAGES_FIELD)
         for name in CHOICE_COUNT_FIELDS:
             # This API has one answer, but llama.cpp would interleave the events of several.
             fields.pop(name, None)
@@ -105,12 +108,11 @@ class ResponseExchange:
         generation, response = self._generation, self._response
         generation.expect_silence()
         self._set_limits(self._fields)
-        body = await self._client.fetch_body(PATH, self._fields)
+        body = await self._client.fetch_body(PATH, self._fields | self._options)
         with convert_malformed_reply():
             response.read_reply(reply := await run_step(lambda: decode_reply(body)))
             correct_cached_tokens(reply.get("usage"), generation.request)
-        if not response.is_truncated:
-            await rule_out_abort(self._client, generation, self._traits)
+        await self._confirm_ending()
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), response.counts)
 
     async def _relay_stream(self, shapes: Set[Shape], withheld: Collection[str]) -> None:
@@ -155,7 +157,10 @@ class ResponseExchange:
         )
         try:
             await self._client.read_events(
-                PATH, fields | {"stream": True}, relay.handle_event, generation.record_activity
+                PATH,
+                fields | self._options | {"stream": True},
+                relay.handle_event,
+                generation.record_activity,
             )
         except RequestRejectedError as error:
             if relay.has_output:
@@ -168,11 +173,25 @@ class ResponseExchange:
                 await self._check_rejection(fields)
             raise
         has_invalid_call = not response.is_truncated and relay.arguments.has_invalid_json()
-        if not response.is_truncated:
-            await rule_out_abort(self._client, generation, self._traits)
+        await self._confirm_ending()
         if has_invalid_call and prefix.blocks:
             raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
         relay.finish_answer()
+
+    async def _confirm_ending(self) -> None:
+        """Raise EngineError if the server may have aborted the answer."""
+        if self._response.is_truncated:
+            return
+        match self._response.raw_messages:
+            case None:
+                is_confirmed = False
+            case [*_, {"tokens": list(token_ids)}] | ([] as token_ids):
+                is_confirmed = await confirm_by_tokens(self._client, token_ids, self._fields)
+            case _:
+                # With a Harmony model, an abort has the status `cancelled`.
+                is_confirmed = True
+        if not is_confirmed:
+            await confirm_unproven_ending(self._client, self._generation, self._traits)
 
     async def _check_rejection(self, fields: JsonObject) -> None:
         """vLLM finds some invalid requests only after their stream has begun, and reports a failure."""

@@ -15,6 +15,7 @@ from spotmesh.agent.http_engine.responses.events import (
     LAST_EVENT_TYPES,
     LIMIT_FIELD,
     PATH,
+    RAW_MESSAGES_FIELD,
     ResponseEvents,
 )
 from spotmesh.agent.http_engine.responses.relay import Shape, convert_malformed_reply, decode_event
@@ -28,6 +29,7 @@ class ProbeResult:
     texts: dict[Kind, str] = field(default_factory=dict)
     is_truncated: bool = False
     penalties: dict[str, float] = field(default_factory=dict)
+    has_raw_messages: bool = False
 
 
 async def generate_one_token(client: ServerClient, fields: JsonObject) -> ProbeResult:
@@ -40,7 +42,13 @@ async def generate_one_token(client: ServerClient, fields: JsonObject) -> ProbeR
         return event is not None and event["type"] in LAST_EVENT_TYPES
 
     await client.read_events(PATH, fields | {"stream": True, LIMIT_FIELD: 1}, handle_event)
-    return ProbeResult(response.counts.prompt_tokens, texts, response.is_truncated, response.penalties)
+    return ProbeResult(
+        response.counts.prompt_tokens,
+        texts,
+        response.is_truncated,
+        response.penalties,
+        response.raw_messages is not None,
+    )
 
 
 async def _generate(
@@ -65,7 +73,11 @@ async def probe_response_traits(client: ServerClient, traits: EngineTraits) -> E
     """Return traits with what only the final event of /v1/responses shows."""
     result = await _generate(client, [])
     hides_truncation = bool(result.prompt_token_count) and not result.is_truncated
-    return replace(traits, hides_truncation=hides_truncation, default_penalties=result.penalties)
+    traits = replace(traits, hides_truncation=hides_truncation, default_penalties=result.penalties)
+    if not (result.prompt_token_count and traits.reports_token_ids):
+        return traits
+    raw = await _generate(client, [], {RAW_MESSAGES_FIELD: True})
+    return replace(traits, reports_raw_responses=raw.has_raw_messages)
 
 
 async def probe_resumability(client: ServerClient, shapes: frozenset[Shape]) -> bool:
