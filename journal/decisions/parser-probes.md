@@ -45,8 +45,23 @@ parser lets it through.
 | Detokenize the first tokens before delivering them | It needs token IDs, and a request in the middle of the relay. Not built. |
 | **Accept a continuation whose first token proves itself** | Chosen. A newline that arrives was not stripped. A space and a word in a single token had none, since no token holds a newline and a word. Anything else is replayed. |
 
-That check needs running token counts, so `/v1/responses` is never continued on such a server. A continuation that begins with a call is refused at the call's first
+A continuation that begins with a call is refused at the call's first
 event, before any of it is delivered.
+
+## `/v1/responses` on such a server
+
+That check needs running token counts, which this API lacks. So at first we never continued it there. That also hit servers with an ordinary parser that merely cannot be
+forced to write a newline, and the reproduction of apis-5, which had passed on 0.3.0, failed.
+
+| Option | Verdict |
+| --- | --- |
+| Other evidence in the probe | None exists if the model writes no newline. `echo` and `/v1/completions` bypass the parser, and accepting `tools` says nothing about it. |
+| Compare the first text with a request for one token | Not conclusive: a sampled continuation may be a stripped newline and then the same word. |
+| Compare `output_tokens` with the events at the end | The wrong text has been delivered by then, and a second cut loses the count. |
+| **Generate the continuation as a chat** | Chosen. The chat's first token proves itself as above, and its `prompt_tokens` must equal the response's `input_tokens`. |
+
+Only text, instructions and sampling fields are translated, by an allowlist. Any other response stays sealed on such a server. The final event is built from the request for
+one token that already counts the prefix, so the path adds no request. Servers that pass the probe still continue on `/v1/responses` itself.
 
 ## The other two differences
 

@@ -1,10 +1,12 @@
 """A parser that depends on the start of its input gives the uncut answer or an error, after any cuts."""
 
 import itertools
+import json
 
 import pytest
 from aiohttp import web
 
+from spotmesh.agent.http_engine.responses.chat_continuation import translate_to_chat
 from tests.agent.http_engine.fidelity import (
     build_body,
     check_answer,
@@ -75,6 +77,57 @@ async def test_sampled_stream_continues_only_if_its_first_token_arrives_whole(
         assert resumed.text == script
     else:
         assert get_early_bytes(resumed) == get_early_bytes(cut)
+
+
+@pytest.mark.parametrize("limit", [None, 4, 6])
+@pytest.mark.parametrize("options", [UNFORCEABLE, {"strips_newlines": True}])
+async def test_response_continues_although_no_probe_shows_that_its_parser_keeps_whitespace(options, limit):
+    body = build_body("responses", limit=limit, temperature=1, user="a", tools=[])
+    async with open_server(is_vllm=True, script="So it is and was at all times", **options) as (
+        server,
+        engine,
+    ):
+        assert engine.traits.may_strip_whitespace and "responses" in engine.resumable_typed_endpoints
+        for server.cut_counts in map(list, itertools.product(range(12), range(4))):
+            check_answer(server, "responses", body, await run_attempts(engine, "responses", body))
+
+
+@pytest.mark.parametrize("group_size", [1, 2])
+async def test_response_never_loses_the_newline_that_begins_its_continuation(group_size):
+    body, outcomes = build_body("responses"), set()
+    async with open_server(is_vllm=True, group_sizes=[group_size], **PARSERS["newline"]) as (server, engine):
+        for server.cut_counts in map(list, itertools.product(range(10), (1, 2, 3, 99))):
+            generation = await run_attempts(engine, "responses", body)
+            outcomes.add(generation.outcome.result())
+            lines = get_early_bytes(generation).splitlines()
+            deltas = [json.loads(line[6:]).get("delta", "") for line in lines if line.startswith(b"data: ")]
+            assert server.script.startswith("".join(deltas))
+            if generation.outcome.result() == "finished":
+                check_answer(server, "responses", body, generation)
+    assert outcomes == {"finished", "not_resumable"}
+
+
+async def test_response_is_not_continued_by_a_chat_with_another_prompt():
+    # This server ignores instructions on /v1/responses.
+    body = build_body("responses", instructions="Be brief.")
+    async with open_server(is_vllm=True, script="So it is and was", **UNFORCEABLE) as (server, engine):
+        server.cut_counts = [5]
+        assert (await run_attempts(engine, "responses", body)).outcome.result() == "not_resumable"
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"tools": TOOLS},
+        {"reasoning": {"effort": "low"}},
+        {"input": [{"role": "user", "content": [{"type": "input_image"}]}]},
+        {"input": [{"type": "function_call_output", "output": "a"}]},
+    ],
+)
+def test_response_with_more_than_text_has_no_equivalent_chat(fields):
+    assert translate_to_chat(build_body("responses")) and not translate_to_chat(
+        build_body("responses", **fields)
+    )
 
 
 @pytest.mark.parametrize("group_size", [1, 2, 3, 4])

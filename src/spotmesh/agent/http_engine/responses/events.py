@@ -76,6 +76,8 @@ class ResponseEvents:
         """The non-zero penalties that the server reports for this answer."""
         self.max_output_tokens = self.max_total_tokens = math.inf
         """An answer that reaches either is truncated, whatever the server reports."""
+        self.reply: JsonObject = {}
+        """The final response."""
         self.raw_messages: list[JsonObject] | None = None
         """The output as the server reports it under RAW_MESSAGES_FIELD."""
         self.hides_raw_messages = False
@@ -125,6 +127,7 @@ class ResponseEvents:
         if (status := reply.get("status")) not in ("completed", "incomplete"):
             message = str((reply.get("error") or {}).get("message") or "")
             raise EngineError(f"the server ended the answer with status {status!r:.40}", message)
+        self.reply = reply
         reply.update(self.identity)
         if reply.get("input_messages"):
             self.raw_messages = [dict(message) for message in reply.get("output_messages") or ()]

@@ -25,10 +25,11 @@ from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_sta
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
-from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
 from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.responses.blocks import Block
+from spotmesh.agent.http_engine.responses.chat_continuation import ChatTranslator, translate_to_chat
 from spotmesh.agent.http_engine.responses.continuation import Prefix, build_continuation, decode_prefix
 from spotmesh.agent.http_engine.responses.events import (
     FIXED_FIELDS,
@@ -64,8 +65,7 @@ def can_continue(fields: JsonObject, traits: EngineTraits) -> bool:
         or last_item.get("type") == "reasoning"
         or (get_stop_strings("responses", fields.get) and traits.delays_text_for_stop)
         or loses_sampler_state(fields, traits)
-        # No event has a token count, which could show that nothing was stripped.
-        or traits.may_strip_whitespace
+        or (traits.may_strip_whitespace and (traits.lacks_running_counts or not translate_to_chat(fields)))
         or returns_raw_reasoning(fields, traits)
         or get_output_penalty(fields, traits, "frequency_penalty")
     )
@@ -89,6 +89,8 @@ class ResponseExchange:
         self._fields = fields = decode_client_fields(start)
         identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
         self._response = ResponseEvents(identity)
+        self._counted_replies: list[JsonObject] = []
+        """The responses of one token that counted a continuation's baseline, and then its prompt."""
         fields |= FIXED_FIELDS
         self._options = {RAW_MESSAGES_FIELD: True} if traits.reports_raw_responses else {}
         self._response.hides_raw_messages = bool(self._options) and not fields.get(RAW_MESSAGES_FIELD)
@@ -156,6 +158,9 @@ class ResponseExchange:
             opening=opening,
         )
         try:
+            if opening and self._traits.may_strip_whitespace and not prefix.is_at_limit:
+                await self._continue_as_chat(fields, relay, opening)
+                return
             await self._client.read_events(
                 PATH,
                 fields | self._options | {"stream": True},
@@ -176,6 +181,18 @@ class ResponseExchange:
         await self._confirm_ending()
         if has_invalid_call and prefix.blocks:
             raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
+        relay.finish_answer()
+
+    async def _continue_as_chat(
+        self, fields: JsonObject, relay: ResponseRelay, opening: ContinuationOpening
+    ) -> None:
+        if not (chat_fields := translate_to_chat(fields)) or len(self._counted_replies) < 2:
+            raise NotResumableError(f"the continuation has no equivalent on {CHAT_PATH}")
+        translator = ChatTranslator(self._counted_replies[-1], opening, relay.handle_decoded_event)
+        await self._client.read_payloads(
+            CHAT_PATH, chat_fields, translator.handle_payload, self._generation.record_activity
+        )
+        translator.finish_answer(fields.get(LIMIT_FIELD))
         relay.finish_answer()
 
     async def _confirm_ending(self) -> None:
@@ -233,11 +250,12 @@ class ResponseExchange:
 
     async def _fetch_prompt_count(self, prefix: Prefix) -> int:
         fields = build_continuation(self._fields, prefix) if prefix.blocks else self._fields
-        token_count = (await generate_one_token(self._client, fields)).prompt_token_count
+        result = await generate_one_token(self._client, fields)
         self._generation.record_activity()
-        if not token_count:
+        if not result.prompt_token_count:
             raise NotResumableError("the engine reported no token count for the prompt")
-        return token_count
+        self._counted_replies.append(result.reply)
+        return result.prompt_token_count
 
     def _get_token_limit(self, fields: JsonObject) -> float:
         limits = (fields.get(name) for name in (LIMIT_FIELD, "max_tokens", "n_predict"))

@@ -30,6 +30,7 @@ class ProbeResult:
     is_truncated: bool = False
     penalties: dict[str, float] = field(default_factory=dict)
     has_raw_messages: bool = False
+    reply: JsonObject = field(default_factory=dict)
 
 
 async def generate_one_token(client: ServerClient, fields: JsonObject) -> ProbeResult:
@@ -48,6 +49,7 @@ async def generate_one_token(client: ServerClient, fields: JsonObject) -> ProbeR
         response.is_truncated,
         response.penalties,
         response.raw_messages is not None,
+        response.reply,
     )
 
 
@@ -91,7 +93,7 @@ async def probe_shapes(client: ServerClient, traits: EngineTraits) -> frozenset[
     """The endpoint uses the chat template, so it continues at most what the chat endpoint does."""
     if (
         not traits.continues_messages
-        or traits.may_strip_whitespace
+        or (traits.may_strip_whitespace and traits.lacks_running_counts)
         or not (plain := await _generate(client, [])).prompt_token_count
     ):
         return frozenset()
@@ -105,6 +107,9 @@ async def probe_shapes(client: ServerClient, traits: EngineTraits) -> frozenset[
     if added_count not in PREFIX_TOKEN_COUNTS or not continued.prompt_token_count:
         return frozenset()
     shapes: set[Shape] = {("text",)}
+    if traits.may_strip_whitespace:
+        # The chat endpoint continues for it, and only text is translated.
+        return frozenset(shapes)
     if traits.continues_reasoning:
         inside = await _generate(client, [reasoning])
         longer = await _generate(client, [Block("reasoning", f"{PREFIX} {PREFIX}", reasoning.id)])

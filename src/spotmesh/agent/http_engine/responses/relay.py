@@ -105,6 +105,10 @@ class ResponseRelay:
             if (event := decode_event(server_event)) is None:
                 self._generation.record_activity()
                 return False
+        return self.handle_decoded_event(event)
+
+    def handle_decoded_event(self, event: JsonObject) -> bool:
+        with convert_malformed_reply():
             role = self._response.read_event(event)
             if self._opening and isinstance(role, Text):
                 self._opening.add_text(role.text)
