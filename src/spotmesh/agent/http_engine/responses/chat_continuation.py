@@ -96,7 +96,11 @@ class ChatTranslator:
             raise EngineError(f"the server ended the continuation with finish_reason {self._finish_reason!r}")
         is_truncated = self._finish_reason == "length"
         status = "incomplete" if is_truncated else "completed"
-        response = self._counted_reply | {"status": status, "output": [], LIMIT_FIELD: token_limit}
+        response: JsonObject = self._counted_reply | {
+            "status": status,
+            "output": [],
+            LIMIT_FIELD: token_limit,
+        }
         response["incomplete_details"] = {"reason": LIMIT_FIELD} if is_truncated else None
         response["usage"] = response["usage"] | {"output_tokens": self._token_count}
         self._add_event({"type": f"response.{status}", "response": response})

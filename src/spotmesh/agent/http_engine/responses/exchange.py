@@ -202,7 +202,9 @@ class ResponseExchange:
         match self._response.raw_messages:
             case None:
                 is_confirmed = False
-            case [*_, {"tokens": list(token_ids)}] | ([] as token_ids):
+            case []:
+                is_confirmed = await confirm_by_tokens(self._client, [], self._fields)
+            case [*_, {"tokens": list(token_ids)}]:
                 is_confirmed = await confirm_by_tokens(self._client, token_ids, self._fields)
             case _:
                 # With a Harmony model, an abort has the status `cancelled`.
