@@ -29,6 +29,7 @@ class DelayLimit(CapacityModel):
 
     def __init__(self, token_interval_s):
         super().__init__(token_interval_s)
+        self._unchanged_tick_count = 0
         self._delays_s = deque([0.0], maxlen=DELAY_TICK_COUNT)
 
     def update(self, costs, demand_count, backlog_s, is_refusing):

@@ -5,8 +5,10 @@ from collections import deque
 
 import pytest
 
+from spotmesh.config.router import SIZED_STREAMS_PER_WORKER
 from spotmesh.router.admission import cost_meter
 from spotmesh.router.admission.cost_meter import CostMeter, Costs
+from spotmesh.router.admission.load_history import LoadHistory
 from spotmesh.router.admission.worker_capacity import RATED_REQUESTS_PER_S, CapacityModel
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S
 from spotmesh.router.scheduling.send_queue import SendTimes
@@ -18,14 +20,17 @@ MAX_GAP_S = 0.25
 STREAM_DURATION_S = 8
 SEND_CPU_S, REQUEST_CPU_S, REFUSAL_CPU_S = 12e-6, 300e-6, 40e-6
 PEAK_RATE = 390
+SIZED_RATE = SIZED_STREAMS_PER_WORKER / STREAM_DURATION_S
 SATURATING_RATE = 1 / (REQUEST_CPU_S + STREAM_DURATION_S / SMOOTH_INTERVAL_S * SEND_CPU_S)
 
 
 class SimulatedWorker:
     def __init__(self, monkeypatch, smooth_interval_s=SMOOTH_INTERVAL_S):
-        self._now, self._cpu_s = 0.0, 0.0
+        self._now, self._cpu_s, self._wait_s = 0.0, 0.0, 0.0
+        self.contention = 1.0
+        self.history = LoadHistory()
         monkeypatch.setattr(cost_meter, "time", self)
-        monkeypatch.setattr(cost_meter, "_read_run_queue_wait_s", lambda: 0.0)
+        monkeypatch.setattr(cost_meter, "_read_run_queue_wait_s", lambda: self._wait_s)
         self.model, self._meter = CapacityModel(TOKEN_INTERVAL_S), CostMeter()
         self.model.smooth_interval_s = smooth_interval_s
         self.stream_count = 0.0
@@ -57,10 +62,12 @@ class SimulatedWorker:
             send_cpu_s = round_cpu_s * TICK_S / gap_s
             self._now += TICK_S + stall_s
             self._cpu_s += request_cpu_s + send_cpu_s
+            self._wait_s += (request_cpu_s + send_cpu_s) * (self.contention - 1)
             sends = SendTimes(send_cpu_s, send_cpu_s * gap_s, send_cpu_s, send_cpu_s / cpu_share + stall_s)
             costs = self._meter.measure_costs(self.stream_count, admitted_count, sends)
             backlog_s = stall_s + (round_s if round_s > self.model.flush_interval_s else 0.0)
             self.model.update(costs, own_share * self.stream_count, backlog_s, excess_count > 0)
+            self.history.record_tick(self.model, excess_count > 0, stall_s)
         return refused_count / (rate * duration_s)
 
 
@@ -93,7 +100,7 @@ def test_surge_is_refused_before_it_lengthens_gaps_and_leaves_nothing_behind(wor
     assert worker.run(30, PEAK_RATE) == 0
 
 
-@pytest.mark.parametrize("slowness", [{"cpu_share": 0.3}, {"cpu_share": 0.2}, {"cost_factor": 4}])
+@pytest.mark.parametrize("slowness", [{"cpu_share": 0.25}, {"cpu_share": 0.2}, {"cost_factor": 4}])
 def test_slow_worker_lengthens_its_flush_interval_and_refuses_nothing(worker, slowness):
     worker.run(30, PEAK_RATE)
     assert worker.run(300, PEAK_RATE, **slowness) == 0
@@ -229,3 +236,43 @@ def test_surge_below_the_rated_load_keeps_streams_smooth(worker):
 def test_worker_with_room_leaves_100_ms_of_a_gap_for_stalls(worker, cost_factor):
     worker.run(60, PEAK_RATE, cost_factor=cost_factor)
     assert max(worker.gaps_s) + TOKEN_INTERVAL_S + POLL_INTERVAL_S <= MAX_GAP_S - 0.1
+
+
+@pytest.mark.parametrize(
+    "slowness", [{}, {"cost_factor": 1.55}, {"cost_factor": 1.8}, {"cost_factor": 1.2, "cpu_share": 0.5}]
+)
+def test_worker_at_its_sized_load_leaves_150_ms_of_a_gap_for_stalls(worker, slowness):
+    worker.run(60, SIZED_RATE, **slowness)
+    assert max(worker.gaps_s) + POLL_INTERVAL_S <= MAX_GAP_S - 0.15
+
+
+@pytest.mark.parametrize(("rate", "cost_factor"), [(SIZED_RATE, 1), (SIZED_RATE, 1.8), (PEAK_RATE, 1)])
+def test_worker_with_a_third_of_its_cpu_time_keeps_streams_smooth_if_it_can(worker, rate, cost_factor):
+    worker.run(30, rate, cost_factor=cost_factor)
+    assert worker.run(60, rate, cost_factor=cost_factor, cpu_share=1 / 3) == 0
+    assert max(worker.gaps_s) <= MAX_GAP_S
+
+
+def test_worker_that_shares_its_cpu_merges_more_sends(worker):
+    worker.run(30, SIZED_RATE)
+    interval_s, worker.contention = worker.model.flush_interval_s, 2.5
+    worker.run(1, SIZED_RATE)
+    assert interval_s < worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
+
+
+def test_weight_falls_within_half_a_second_and_recovers_gradually(worker):
+    """A balancer's poll takes the other half."""
+    worker.run(30, SIZED_RATE, cost_factor=1.3)
+    assert worker.history.get_weight() == 1
+    worker.run(0.5, SIZED_RATE, cost_factor=1.3, cpu_share=1 / 3)
+    assert worker.history.get_weight() < 0.4
+    worker.run(0.5, SIZED_RATE, cost_factor=1.3)
+    assert worker.history.get_weight() < 0.6
+    worker.run(10, SIZED_RATE, cost_factor=1.3)
+    assert worker.history.get_weight() == 1
+
+
+def test_single_stall_leaves_the_weight(worker):
+    worker.run(30, SIZED_RATE)
+    worker.run(TICK_S, SIZED_RATE, stall_s=0.15)
+    assert worker.history.get_weight() == 1

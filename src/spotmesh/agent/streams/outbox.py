@@ -63,6 +63,8 @@ class Outbox:
         self._messages: list[StreamMessage] = []
         self._is_urgent_frame_scheduled = False
         self._status_sent_at = 0.0
+        self._flush_due_at = math.inf
+        """Of the flush that is scheduled, or was scheduled last."""
 
     def add_output(self, stream_id: int, source: OutputSource) -> None:
         self.sources[stream_id] = source
@@ -107,12 +109,17 @@ class Outbox:
             self.schedule_status()
 
     def schedule_flush(self) -> None:
-        self.flush_handle = self._loop.call_later(self.get_flush_delay_s(time.monotonic()), self.flush)
+        now = time.monotonic()
+        delay_s = self.get_flush_delay_s(now)
+        self._flush_due_at, self.flush_handle = now + delay_s, self._loop.call_later(delay_s, self.flush)
 
     def get_flush_delay_s(self, now: float) -> float:
-        # All outboxes of a process flush at the same instants, since a wake-up costs more than a frame.
+        """Output that has missed an instant goes at once, so that no wait for a flush adds to a stall."""
         interval_s = self.flush_interval_s
-        return -(now + _get_flush_phase_s()) % interval_s if interval_s else 0.0
+        if not interval_s or now > self._flush_due_at + interval_s:
+            return 0.0
+        # All outboxes of a process flush at the same instants, since a wake-up costs more than a frame.
+        return -(now + _get_flush_phase_s()) % interval_s
 
     def set_paused(self, is_paused: bool) -> None:
         """Fragments wait while the link's write buffer is full, so that they delay no other frame."""

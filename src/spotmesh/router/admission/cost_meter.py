@@ -29,6 +29,8 @@ class Costs(NamedTuple):
     """All other CPU time, in cores: requests, refusals, frames and timers."""
     slowdown: float
     """Elapsed time over CPU time: above 1 while a hypervisor, a quota or other processes withhold the CPU."""
+    contention: float = 1.0
+    """The factor of slowdown that is due to other processes of this machine, in whose run queue it waits."""
 
 
 class _Sample(NamedTuple):
@@ -74,7 +76,7 @@ class CostMeter:
         total = _Sample(*map(sum, zip(*self._samples, strict=True)))
         # The median ignores a single stall, which no reaction could undo. The wait for a CPU after a wake-up
         # precedes the work, so only the scheduler's count includes it.
-        slowdown = max(statistics.median(self._slowdowns), 1 + total.wait_s / (total.cpu_s or 1.0))
+        contention = 1 + total.wait_s / (total.cpu_s or 1.0)
         growth = WINDOW_TICK_COUNT * stream_count / max(1, total.stream_count)
         return Costs(
             duration_s=total.duration_s,
@@ -83,5 +85,6 @@ class CostMeter:
             admission_rate=total.admitted_count / total.duration_s,
             round_cpu_s=growth * total.interval_cpu_s2 / total.duration_s,
             request_cpu_share=(total.cpu_s - total.send_cpu_s) / total.duration_s,
-            slowdown=slowdown,
+            slowdown=max(statistics.median(self._slowdowns), contention),
+            contention=contention,
         )

@@ -9,13 +9,9 @@ from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
-from spotmesh.router.admission.cost_meter import (
-    MEAN_TICK_COUNT,
-    TICK_INTERVAL_S,
-    WINDOW_TICK_COUNT,
-    CostMeter,
-)
+from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S, WINDOW_TICK_COUNT, CostMeter
 from spotmesh.router.admission.fair_share import LoadShedder
+from spotmesh.router.admission.load_history import LoadHistory
 from spotmesh.router.admission.refusal_history import RefusalHistory
 from spotmesh.router.admission.token_bucket import AdmissionCredit
 from spotmesh.router.admission.worker_capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
@@ -60,7 +56,8 @@ class Admission:
         self._meter = CostMeter()
         self._max_backlog_s = MAX_BACKLOG_TTFT_SHARE * config.ttft_target_s
         self._late_send_tick_count = 0
-        self._mean_load = self._recent_read_wait_s = 0.0
+        self._history = LoadHistory()
+        self._recent_read_wait_s = 0.0
         self._is_at_limit = False
         """The worker refuses requests, or is about to."""
 
@@ -89,12 +86,11 @@ class Admission:
         return result
 
     def get_weight(self) -> float:
-        """Return 1 while the worker has room. A balancer that follows it settles near a load of 1."""
-        return (BUSY_LOAD / max(BUSY_LOAD, self._mean_load)) ** 2
+        return self._history.get_weight()
 
     def get_handoff_load(self) -> float:
         """Return the load that siblings compare. It falls slowly, so one low sample attracts no handoffs."""
-        return max(self.capacity.load, self._mean_load, self._is_at_limit / BUSY_LOAD**2)
+        return max(self.capacity.load, self._history.mean_load, self._is_at_limit / BUSY_LOAD**2)
 
     def get_pressure(self) -> float:
         worker_pressure = self._credit.get_pressure(time.monotonic())
@@ -127,7 +123,7 @@ class Admission:
         is_late = read_wait_s > self._max_backlog_s / 2 or self._is_missing_deadlines(now)
         self._is_at_limit = is_late or self._credit.get_pressure(now) > 0
         self.accepts_handoffs = not self._is_at_limit and max(loop_lag_s, read_wait_s) < TICK_INTERVAL_S
-        self._update_mean_load(loop_lag_s)
+        self._history.record_tick(self.capacity, self._is_at_limit, loop_lag_s)
 
         stream_utilization, prefill_occupancy = self._balancer.get_utilization()
         self.shedder.update_fleet(
@@ -176,17 +172,6 @@ class Admission:
 
     def _get_shedding_error(self, tenant: Tenant) -> ApiError:
         return errors.OVER_FAIR_SHARE if self.shedder.has_competitor(tenant) else errors.OVER_CAPACITY
-
-    def _update_mean_load(self, loop_lag_s: float) -> None:
-        """Average over several of a balancer's polls, or the weight oscillates with the traffic.
-
-        A timer that is half a tick late counts as full load, since stops between sends escape the cost model.
-        """
-        load = max(self.capacity.load, self._is_at_limit, 2 * loop_lag_s / TICK_INTERVAL_S)
-        # Balancers take whole percents, so a higher load would only delay the recovery.
-        load = min(load, 10 * BUSY_LOAD)
-        decay = math.exp(-(1 + loop_lag_s / TICK_INTERVAL_S) / MEAN_TICK_COUNT)
-        self._mean_load = load + (self._mean_load - load) * decay
 
     def _is_missing_deadlines(self, now: float) -> bool:
         """Only a backlog that lasts counts. After a single stall, the worker catches up."""

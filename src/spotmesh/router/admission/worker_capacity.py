@@ -17,6 +17,8 @@ from collections import deque
 
 from spotmesh.router.admission.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_S, WINDOW_TICK_COUNT, Costs
 from spotmesh.router.admission.fair_share import HISTORY_WINDOW_S
+from spotmesh.router.scheduling.client_poller import TIME_SLICE_S
+from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S
 
 MAX_UTILIZATION = 0.8
 """The rest of the core absorbs bursts of requests and variations of the machine's speed."""
@@ -24,12 +26,14 @@ BUSY_LOAD = 0.75
 """Below this a worker has room: its demand may grow by a third before it reaches its limit."""
 MAX_FLUSH_INTERVAL_S = 1.0
 """Of a slow worker. It delays an answer's end by half of the 2 s that a good request may lose."""
-TARGET_TOKEN_GAP_S = 0.135
-"""The flush interval plus a token interval. With a poll's delay, it leaves 100 of 250 ms for stalls."""
+MAX_TOKEN_GAP_S = 0.25
+TOLERATED_STALL_S = 0.15
+"""Of any one process on a token's path, while its worker has no more than the load that it is sized for."""
+STALL_SAFE_INTERVAL_S = MAX_TOKEN_GAP_S - TOLERATED_STALL_S - POLL_INTERVAL_S
 _HALF_RESERVE = (1 - MAX_UTILIZATION) / 2
 RATED_STREAMS = 3000
-"""The least baseline, and the load that docs/scaling.md sizes a worker for. A worker that starts on a slow
-machine has no history by which to tell this load from a surge."""
+"""The least baseline: about twice the load that a worker is sized for, as after the loss of a neighbor. A
+worker that starts on a slow machine has no history by which to tell this load from a surge."""
 RATED_REQUESTS_PER_S = 500
 """The rate of that load, with its room. Up to it, only measured delays refuse a request."""
 
@@ -40,6 +44,8 @@ class CapacityModel:
         """The longest interval of a worker that keeps up. If it is 0, so is flush_interval_s."""
         self.flush_interval_s = 0.0
         self.load = 0.0
+        self.stall_safe_load = 0.0
+        """Like load, at STALL_SAFE_INTERVAL_S."""
         self.max_admission_rate = math.inf
         self.is_surge = False
         """The open streams exceed the baseline by more than a worker with room could take."""
@@ -53,7 +59,7 @@ class CapacityModel:
         self._steady_tick_count = 0
         """Since the last surge or steep rise of the open streams, with which one begins."""
         self._saturated_tick_count = 0
-        self._unchanged_tick_count = 0
+        self._required_intervals_s: deque[float] = deque(maxlen=WINDOW_TICK_COUNT)
 
     @property
     def min_admission_rate(self) -> float:
@@ -67,14 +73,14 @@ class CapacityModel:
     def update(self, costs: Costs, demand_count: float, backlog_s: float, is_refusing: bool) -> None:
         """demand_count is the open streams, without those that the worker took over from siblings."""
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
+        self.stall_safe_load = self._predict_utilization(costs, STALL_SAFE_INTERVAL_S) / MAX_UTILIZATION
         self._saturated_tick_count = (self._saturated_tick_count + 1) * (self.load * MAX_UTILIZATION > 1)
         is_limiting = is_refusing and self.max_admission_rate < math.inf
         self._update_baseline(demand_count, is_refusing)
         self._update_steadiness(demand_count, is_limiting)
         self._update_admission_rate(costs, is_limiting)
-        interval_s = self._choose_flush_interval_s(costs, backlog_s) if self.smooth_interval_s else 0.0
-        self._unchanged_tick_count = (self._unchanged_tick_count + 1) * (interval_s == self.flush_interval_s)
-        self.flush_interval_s = interval_s
+        if self.smooth_interval_s:
+            self.flush_interval_s = self._choose_flush_interval_s(costs, backlog_s)
 
     def _update_baseline(self, stream_count: float, is_refusing: bool) -> None:
         if is_refusing:
@@ -116,55 +122,60 @@ class CapacityModel:
         send_cpu_share = costs.round_cpu_s / max(interval_s, self._token_interval_s)
         return costs.slowdown * (costs.request_cpu_share + send_cpu_share)
 
-    def _find_interval_s(self, costs: Costs, utilization: float) -> float:
-        """Return the shortest interval with at most this utilization, in whole token intervals."""
-        if self._predict_utilization(costs, 0.0) <= utilization:
-            return 0.0
-        if self._predict_utilization(costs, MAX_FLUSH_INTERVAL_S) >= utilization:
-            return MAX_FLUSH_INTERVAL_S
-        interval_s = costs.round_cpu_s / (utilization / costs.slowdown - costs.request_cpu_share)
-        return math.ceil(interval_s / self._token_interval_s) * self._token_interval_s
+    def _round_up_interval_s(self, interval_s: float) -> float:
+        """Return whole token intervals. A single one would merge nothing, so it becomes 0."""
+        step_count = math.ceil(interval_s / self._token_interval_s)
+        return step_count * self._token_interval_s if step_count > 1 else 0.0
 
-    def _find_long_interval_s(self, costs: Costs, backlog_s: float) -> float:
-        """Return 0 unless gaps are long anyway. From then on, keep a long interval until there is room."""
+    def _find_smooth_interval_s(self, costs: Costs, round_s: float) -> float:
+        """An interval adds to every stall, so it exceeds STALL_SAFE_INTERVAL_S only if the sends need that.
+
+        Withheld time lengthens it only to round_s, the gap that the send queue's own merging would cause.
+        Contention counts in full, since fewer flushes leave CPU time to the agents and clients that cause it.
+        """
+        step_s = self._token_interval_s
+        # Below half of the full load, no send is worth saving.
+        useful_s = _compute_round_s(costs, MAX_UTILIZATION / 2 / costs.slowdown)
+        # A round of sends should end a time slice before the next begins.
+        unsaturated_s = _compute_round_s(costs, 1 / costs.contention, idle_s=TIME_SLICE_S)
+        # Subtracting a step rounds down.
+        interval_s = max(STALL_SAFE_INTERVAL_S - step_s, unsaturated_s, round_s - step_s)
+        return min(self.smooth_interval_s, self._round_up_interval_s(min(useful_s, interval_s)))
+
+    def _find_long_interval_s(self, costs: Costs, round_s: float, backlog_s: float) -> float:
+        """Return 0 unless gaps exceed MAX_TOKEN_GAP_S anyway. A long interval then protects the deadlines."""
         current_s, step_s = self.flush_interval_s, self._token_interval_s
         if current_s > self.smooth_interval_s:
-            is_needed = self.load > 1
+            is_needed = round_s > self.smooth_interval_s
         else:
             # A worker that has most of its core may only be working off a burst, such as reconnects.
             is_saturated = self._saturated_tick_count > (0 if costs.slowdown > 2 else MEAN_TICK_COUNT)
-            is_needed = is_saturated and backlog_s > self.smooth_interval_s / 2
+            is_needed = is_saturated and min(round_s, backlog_s) > MAX_TOKEN_GAP_S
         if not (is_needed and self._is_demand_steady):
             return 0.0
         # Once the sends take this little, a longer interval would cost gaps and save nothing.
-        useful_s = math.ceil(costs.slowdown * costs.round_cpu_s / _HALF_RESERVE / step_s) * step_s
+        useful_s = costs.slowdown * costs.round_cpu_s / _HALF_RESERVE
         delayed_s = current_s + backlog_s // step_s * step_s
-        return min(useful_s, delayed_s, self._find_interval_s(costs, MAX_UTILIZATION))
+        interval_s = min(useful_s, _compute_round_s(costs, MAX_UTILIZATION / costs.slowdown))
+        return min(MAX_FLUSH_INTERVAL_S, delayed_s, self._round_up_interval_s(interval_s))
 
     def _choose_flush_interval_s(self, costs: Costs, backlog_s: float) -> float:
-        """Lengthen the interval at once, and shorten it in steps, as the effect of each is measured."""
-        current_s, smooth_s, step_s = self.flush_interval_s, self.smooth_interval_s, self._token_interval_s
-        # Sends are merged from half of the full load, since agents and clients also pay for each one.
-        # The last smooth steps leave less of a gap for stalls, so they wait for a higher utilization.
-        last_step_s = (max(1, min(round(smooth_s / step_s), int(TARGET_TOKEN_GAP_S / step_s))) - 1) * step_s
+        """Lengthen the interval at once, and shorten it when a whole window has not required it."""
+        round_s = _compute_round_s(costs, 1 / costs.slowdown)
         required_s = max(
-            min(last_step_s, self._find_interval_s(costs, MAX_UTILIZATION / 2)),
-            min(smooth_s, self._find_interval_s(costs, MAX_UTILIZATION + _HALF_RESERVE)),
-            self._find_long_interval_s(costs, backlog_s),
+            self._find_smooth_interval_s(costs, round_s),
+            self._find_long_interval_s(costs, round_s, backlog_s),
         )
         if costs.last_tick_s > MAX_FLUSH_INTERVAL_S / 2:
             # Frames may arrive faster than they are read. The costs would then be known too late to act.
-            required_s = max(required_s, smooth_s, min(MAX_FLUSH_INTERVAL_S, 2 * current_s))
-        if required_s >= current_s:
-            return required_s
-        if current_s > smooth_s:
-            if self._unchanged_tick_count < WINDOW_TICK_COUNT:
-                return current_s
-            return max(required_s, smooth_s, current_s / 2 if self.load > BUSY_LOAD else 0.0)
-        # Frames also cost more at a shorter interval, so assume that every cost grows with their rate.
-        utilization = self._predict_utilization(costs, current_s) * (1 + step_s / current_s)
-        is_last_step = current_s > last_step_s
-        max_utilization = MAX_UTILIZATION + _HALF_RESERVE if is_last_step else MAX_UTILIZATION / 2
-        if utilization < max_utilization and self._unchanged_tick_count >= MEAN_TICK_COUNT:
-            return max(required_s, (round(current_s / step_s) - 1) * step_s)
-        return current_s
+            doubled_s = min(MAX_FLUSH_INTERVAL_S, 2 * self.flush_interval_s)
+            required_s = max(required_s, self.smooth_interval_s, doubled_s)
+        self._required_intervals_s.append(required_s)
+        return max(self._required_intervals_s)
+
+
+def _compute_round_s(costs: Costs, cpu_share: float, idle_s: float = 0.0) -> float:
+    """Return the time for one send to every stream, and idle_s, in what requests leave of cpu_share."""
+    send_share = cpu_share - costs.request_cpu_share
+    round_s = (costs.round_cpu_s + idle_s) / send_share if send_share > 0 else math.inf
+    return min(round_s, MAX_FLUSH_INTERVAL_S)

@@ -1,0 +1,170 @@
+"""Withholds CPU time from one hop after another, and prints what clients saw in each phase.
+
+A scenario's own faults exempt the streams that they touch. These stops do not, like a hypervisor's.
+Needs 2 cores and one per worker. docs/performance.md has the results.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import psutil
+
+from benchmarks.slow_worker import BASE_SCENARIO_FILE, REPLICAS_PER_WORKER
+from spotmesh.sim.cluster.throttler import send_signal
+from spotmesh.sim.cluster.worker_faults import list_workers
+from spotmesh.sim.records.history import RECORD_FIELDS
+
+PHASE_S = 12
+MAX_GAP_S = 0.25
+
+
+class Phase(NamedTuple):
+    role: str = ""
+    stop_s: float = 0.0
+    run_s: float = PHASE_S
+    """The mean of an exponential distribution, after min_run_s."""
+    min_run_s: float = 0.0
+    is_stop_fixed: bool = False
+
+
+PHASES = {
+    "cold": Phase(),
+    "quiet": Phase(),
+    "worker-150ms": Phase("worker", 0.15, 0.3, 1.0, is_stop_fixed=True),
+    "agent-150ms": Phase("replica", 0.15, 0.3, 1.0, is_stop_fixed=True),
+    "half-in-bursts": Phase("worker", 0.05, 0.05, is_stop_fixed=True),
+    "half": Phase("worker", 0.005, 0.005),
+    "third": Phase("worker", 0.005, 0.0025),
+    "fifth": Phase("worker", 0.005, 0.00125),
+}
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.stalls", description=__doc__)
+    parser.add_argument("run_directory", type=Path, help="must not exist")
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES)[:-1])
+    parser.add_argument("--workers", type=int, default=1, help="per router")
+    parser.add_argument("--routers", type=int, choices=(1, 2, 3), default=1, help="only the first is stopped")
+    parser.add_argument("--requests-per-s", type=float, default=200, help="per worker")
+    parser.add_argument("--traffic", type=json.loads, default={}, help="JSON with keys of `traffic`")
+    parser.add_argument("--source", type=Path, help="the src directory of another commit")
+    return parser.parse_args()
+
+
+def build_scenario(arguments):
+    rate = arguments.routers * arguments.workers * arguments.requests_per_s
+    return {
+        "extends": str(BASE_SCENARIO_FILE),
+        "name": "stalls",
+        "duration_s": PHASE_S * len(arguments.phases),
+        "service": {"max_replicas": REPLICAS_PER_WORKER, "min_regions": 1},
+        "regions": dict.fromkeys(["gcp-virginia", "azure-virginia"][arguments.routers - 1 :]),
+        "traffic": {"requests_per_s": [[0, rate]], "max_output_tokens": 600, **arguments.traffic},
+    }
+
+
+def start_run(arguments, output_directory):
+    scenario_file = arguments.run_directory / "scenario.yaml"
+    scenario_file.write_text(json.dumps(build_scenario(arguments)))
+    command = [
+        *(sys.executable, "-m", "spotmesh", "run", scenario_file, "--run-dir", output_directory),
+        *("--policy", "on-demand", "--set", "policy.extra_replicas=10000", "--set", "harness.pin_cpus=true"),
+        *("--set", "harness.tls=true", "--set", f"routers.*.worker_count={arguments.workers}"),
+    ]
+    environment = os.environ | ({"PYTHONPATH": str(arguments.source)} if arguments.source else {})
+    return subprocess.Popen(command, env=environment, stdout=sys.stderr)
+
+
+def list_pids(manifest, run_pid):
+    markets = [psutil.Process(each["pid"]) for each in manifest["processes"] if each["role"] == "market"]
+    children = psutil.Process(run_pid).children(recursive=True)
+    return {
+        "worker": list_workers(manifest["routers"][0]["pids"][0]),
+        "replica": [child.pid for market in markets for child in market.children(recursive=True)],
+        "generator": [each.pid for each in children if "spotmesh.sim.traffic" in each.cmdline()],
+    }
+
+
+def read_cpu_s(pids):
+    return Counter(
+        {role: sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids[role]) for role in pids}
+    )
+
+
+def play_phase(phase, pids, end_time, rng):
+    """Times are absolute, so that late wake-ups do not add up."""
+    due_time = time.time()
+    while (due_time := due_time + phase.min_run_s + rng.expovariate(1 / phase.run_s)) < end_time - 0.3:
+        stop_s = phase.stop_s * (1 if phase.is_stop_fixed else rng.expovariate(1))
+        for signal_number, signal_time in (signal.SIGSTOP, due_time), (signal.SIGCONT, due_time + stop_s):
+            time.sleep(max(0.0, signal_time - time.time()))
+            for pid in pids:
+                send_signal(pid, signal_number)
+        due_time += stop_s
+    time.sleep(max(0.0, end_time - time.time()))
+
+
+def summarize_phase(attempts, start_s):
+    """A stream's longest gap counts in the phase in which it ended."""
+
+    def is_in_phase(times_s):
+        return (start_s <= times_s) & (times_s < start_s + PHASE_S)
+
+    def format_ms(values_s):
+        return [round(1000 * each) for each in np.nanpercentile(values_s, [50, 99, 100]).tolist()]
+
+    due = attempts[is_in_phase(attempts["due_s"])]
+    # Slow readers, whose gaps are their own, pause for 5 s.
+    is_measured = is_in_phase(attempts["due_s"] + attempts["max_gap_end_s"]) & (attempts["max_gap_s"] < 4)
+    gaps_s = attempts["max_gap_s"][is_measured & (attempts["received_tokens"] > 0)]
+    is_first_router = due["router_index"] == 0
+    is_served = due["status"] == 200
+    seconds = (due["due_s"] - start_s).astype(int)
+    return {
+        "long_gap_share": round(float(np.mean(gaps_s > MAX_GAP_S)), 4),
+        "gap_ms": format_ms(gaps_s),
+        "ttft_ms": format_ms(due["first_content_s"]),
+        "refusals": int(np.isin(due["status"], (429, 503)).sum()),
+        "first_router_percent": [
+            round(100 * float(is_first_router[is_served & (seconds == each)].mean())) for each in (0, 1, 2, 9)
+        ],
+    }
+
+
+def main():
+    arguments = parse_arguments()
+    arguments.run_directory.mkdir(parents=True)
+    output_directory, rng, core_counts = arguments.run_directory / "run", random.Random(1), []
+    with start_run(arguments, output_directory) as process:
+        while not (manifest_file := output_directory / "cluster.json").exists():
+            if process.poll() is not None:
+                sys.exit(f"spotmesh run exited with code {process.returncode} before time 0")
+            time.sleep(0.1)
+        manifest = json.loads(manifest_file.read_text())
+        pids = list_pids(manifest, process.pid)
+        for index, phase in enumerate(map(PHASES.get, arguments.phases), 1):
+            earlier_cpu_s = read_cpu_s(pids)
+            play_phase(phase, pids.get(phase.role, []), manifest["start_time"] + index * PHASE_S, rng)
+            cpu_s = read_cpu_s(pids) - earlier_cpu_s
+            core_counts.append({role: round(value / PHASE_S, 2) for role, value in cpu_s.items()})
+    paths = (output_directory / "clients").glob("*.bin")
+    attempts = np.concatenate([np.fromfile(path, RECORD_FIELDS) for path in paths])
+    for index, name in enumerate(arguments.phases):
+        figures = summarize_phase(attempts, index * PHASE_S)
+        print(json.dumps({"phase": name, **figures, "cores": core_counts[index]}))
+    report = json.loads((output_directory / "report.json").read_text())
+    print(json.dumps({field: report[field] for field in ("valid", "requests", "bad_by_cause")}))
+
+
+if __name__ == "__main__":
+    main()
