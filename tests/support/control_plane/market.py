@@ -101,6 +101,9 @@ class FakeMarket:
         self._token_parameters = {}
         self._machines_by_token = {}
 
+    def create_client(self, controller):
+        return MarketClient(self, self._region, controller)
+
     def list_existing_machines(self):
         return [machine for machine in self.machines if machine.is_running]
 

@@ -27,7 +27,7 @@ from spotmesh.protocol.status import SettingsChange
 from spotmesh.providers.base import ProviderError
 from tests.support.control_plane.checker import InvariantChecker
 from tests.support.control_plane.loop import Process, SimulatedLoop
-from tests.support.control_plane.market import FakeMarket, MarketClient
+from tests.support.control_plane.market import FakeMarket
 from tests.support.control_plane.store import FakeStore, StoreClient
 
 START_TIME = 1_000_000.0
@@ -66,9 +66,7 @@ class SimulatedController(Process):
         """Any of `store`, `agents`, `routers`, `controllers`, or a region, router or controller name."""
         self._world = world
         self.store = world.wrap_store(StoreClient(world.store, self))
-        providers = {
-            region: MarketClient(world.markets[region], region, self) for region in world.config.regions
-        }
+        providers = {region: world.markets[region].create_client(self) for region in world.config.regions}
         self.observer = world.observer_class(
             world.config,
             self.store,
