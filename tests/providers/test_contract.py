@@ -36,7 +36,7 @@ REVISION = "Release_7."
 @pytest.fixture(
     params=[
         pytest.param(name, marks=[pytest.mark.external] if name in EXTERNAL_PROVIDER_NAMES else [])
-        for name in PROVIDER_NAMES
+        for name in [*PROVIDER_NAMES, "asynchronous_market"]
     ]
 )
 async def cloud(request, tmp_path, monkeypatch):

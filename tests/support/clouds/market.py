@@ -7,10 +7,10 @@ from tests.support.market import run_market
 
 class MarketCloud:
     zone = "a"
-    lists_terminated_machines = True
     extended_offerings = ()
 
-    def __init__(self, market):
+    def __init__(self, market, lists_terminated_machines):
+        self.lists_terminated_machines = lists_terminated_machines
         self.create_provider = market.create_provider
 
     def inject_fault(self, patch, fault):
@@ -27,7 +27,11 @@ class MarketCloud:
 
 
 @contextlib.asynccontextmanager
-async def run_cloud(request, directory, monkeypatch, page_size):
+async def run_cloud(request, directory, monkeypatch, page_size, cloud_options=None):
     monkeypatch.setattr("spotmesh.sim.market.handlers.PAGE_SIZE", page_size)
-    async with run_market(directory, {"regions.east.zones": {"a": {"spot_capacity": 100}}}) as market:
-        yield MarketCloud(market)
+    options = {"lists_terminated_machines": True} | (cloud_options or {})
+    changes = {f"clouds.aws.{name}": value for name, value in options.items()}
+    async with run_market(
+        directory, changes | {"regions.east.zones": {"a": {"spot_capacity": 100}}}
+    ) as market:
+        yield MarketCloud(market, options["lists_terminated_machines"])

@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from spotmesh.protocol.slots import Offering
-from spotmesh.providers.base import Machine
+from spotmesh.providers.base import InsufficientCapacityError, Machine
 from spotmesh.providers.tags import create_identity
 
 MACHINES_PATH = "/v1/machines"
@@ -23,16 +23,26 @@ class LaunchRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     """Like user data, it reaches the machine and no listing."""
 
 
-class MachineDescription(msgspec.Struct, frozen=True):
+class MachineDescription(msgspec.Struct, frozen=True, omit_defaults=True):
     machine_id: str
     offering: Offering
     tags: dict[str, str]
     launched_at: float
     is_terminated: bool
+    is_provisioning: bool = False
+    is_stopped: bool = False
+    is_refused: bool = False
 
     def to_machine(self) -> Machine:
         identity = create_identity(self.machine_id, self.offering, self.tags)
-        return Machine(identity, self.launched_at, self.is_terminated)
+        return Machine(
+            identity,
+            self.launched_at,
+            self.is_terminated,
+            is_provisioning=self.is_provisioning,
+            is_stopped=self.is_stopped,
+            refusal=InsufficientCapacityError("stockout: no capacity") if self.is_refused else None,
+        )
 
 
 class MachinePage(msgspec.Struct, frozen=True):

@@ -21,8 +21,9 @@ from spotmesh.providers.market.api import (
     Notice,
 )
 from spotmesh.providers.tags import create_tags
+from spotmesh.sim.market.inventory import Inventory
 from spotmesh.sim.market.live import LiveMarket
-from spotmesh.sim.market.types import InvalidParameterError, MarketError, MarketMachine
+from spotmesh.sim.market.types import InvalidParameterError, MarketError, MarketMachine, StockoutError
 
 PAGE_SIZE = 50
 OTHER_TENANT_MACHINE_COUNT = 60
@@ -39,16 +40,11 @@ def _create_error_response(error: MarketError) -> web.Response:
     return _create_response(ErrorReply(error.code, str(error)), error.http_status)
 
 
-def _describe_machine(machine: MarketMachine, is_terminated: bool) -> MachineDescription:
-    return MachineDescription(
-        machine.machine_id, machine.offering, dict(machine.tags), machine.launched_at, is_terminated
-    )
-
-
 class MarketApi:
     def __init__(self, market: LiveMarket, cluster_token: bytes) -> None:
         self._market = market
         self._model = model = market.model
+        self._inventory = Inventory(model)
         self._authorization = b"Bearer " + cluster_token
         offering = Offering(model.region, next(iter(model.spec.zones)), "spot")
         self._other_tenant_machines = [
@@ -94,9 +90,9 @@ class MarketApi:
         offering = launch.offering
 
         def apply_launch(now: float) -> MachineDescription:
-            machine = self._model.launch_machine(now, launch.token, offering, launch.tags)
-            machine.slot_credential = launch.slot_credential
-            return _describe_machine(machine, machine.terminated_at is not None)
+            return self._inventory.launch_machine(
+                now, launch.token, offering, launch.tags, launch.slot_credential
+            )
 
         fields = {
             "slot_id": launch.token,
@@ -111,7 +107,7 @@ class MarketApi:
         page_token = request.query.get("page_token", "")
 
         def list_page(now: float) -> MachinePage:
-            descriptions = [_describe_machine(*entry) for entry in self._model.list_machines(now)]
+            descriptions = self._inventory.list_machines(now)
             # The token is the last ID of the previous page, so concurrent changes skip no machine.
             matches = sorted(
                 (
@@ -138,9 +134,7 @@ class MarketApi:
         machine_id = request.match_info["machine_id"]
 
         def describe_machine(now: float) -> MachinePage:
-            machine = self._model.get_machine(now, machine_id)
-            machines = [_describe_machine(machine, machine.terminated_at is not None)] if machine else []
-            return MachinePage(machines, None)
+            return MachinePage(self._inventory.get_machine(now, machine_id), None)
 
         return await self._serve_call(request, "get", describe_machine, None, {"machine_id": machine_id})
 
@@ -149,7 +143,7 @@ class MarketApi:
         machine_id = request.match_info["machine_id"]
 
         def apply_termination(now: float) -> bool:
-            self._model.terminate_machine(now, machine_id)
+            self._inventory.terminate_machine(now, machine_id)
             if any(machine_id == description.machine_id for description in self._other_tenant_machines):
                 raise InvalidParameterError(f"machine {machine_id} belongs to another tenant")
             return True
@@ -171,7 +165,11 @@ class MarketApi:
         now = self._market.get_time()
         is_reply_lost = self._model.get_outage_mode(now, zone) == "lost_reply"
         try:
-            response, result = _create_response(apply_call(now)), "ok"
+            reply = apply_call(now)
+            is_refused = isinstance(reply, MachineDescription) and self._inventory.is_refused(
+                reply.machine_id
+            )
+            response, result = _create_response(reply), StockoutError.code if is_refused else "ok"
             is_reply_lost |= operation == "launch" and self._model.draw_lost_reply()
         except MarketError as error:
             response, result = _create_error_response(error), error.code
@@ -193,7 +191,7 @@ class MarketApi:
 
     async def _get_identity(self, request: web.Request) -> web.Response:
         machine = self._find_machine(request)
-        return _create_response(_describe_machine(machine, machine.terminated_at is not None))
+        return _create_response(self._inventory.describe_machine(machine, self._market.get_time()))
 
     async def _get_notice(self, request: web.Request) -> web.Response:
         try:

@@ -90,6 +90,11 @@ class CloudSpec(Spec, frozen=True, kw_only=True):
     api_burst: PositiveCount
     list_delay_s: NonNegativeFloat = 0.0
     lost_reply_rate: Share = 0.0
+    refusal_delay_s: NonNegativeFloat | None = None
+    """A launch that finds no capacity is accepted, and refused this much later. None: the call is refused."""
+    stops_machines: bool = False
+    """A refused, reclaimed or powered-off machine exists until the API deletes it."""
+    lists_terminated_machines: bool = True
 
 
 class PoolSpec(Spec, frozen=True, kw_only=True):
