@@ -14,7 +14,6 @@ from spotmesh.config.controller import ControllerConfig
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.controller.admin.cloud_time import create_cloud_time_route
-from spotmesh.ledger import cold_start as cold_start_module
 from spotmesh.ledger import disks as disks_module
 from spotmesh.ledger.disks import DiskRecord
 from spotmesh.ledger.format import BIRTH_TIMES_KEY, HEAD_KEY, decode_header
@@ -69,16 +68,11 @@ async def test_checkpoint_of_an_agent_halts_a_restored_store(deployment):
     await deployment.wait_for_text("s0-0", "/readyz", RECOVERY_COMMAND)
 
 
-@pytest.mark.parametrize(("is_current", "expected"), [(True, Verdict.GRANTED), (False, Verdict.EXPIRED)])
-async def test_server_waits_for_the_agents_and_trusts_only_a_current_one(
-    deployment, monkeypatch, is_current, expected
-):
-    monkeypatch.setattr(cold_start_module, "MAX_WITNESS_LAG_MS", 0)
+async def test_server_waits_for_the_agents_but_fences_although_their_checkpoint_is_current(deployment):
     deployment.start_servers("s0-0")
-    client, checkpoints = await deployment.start_client(), []
-    for number in range(3):
-        assert await complete_id(client, b"%d" % number) is Verdict.GRANTED
-        checkpoints += client.list_witnessed_checkpoints()
+    client = await deployment.start_client()
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    (checkpoint,) = client.list_witnessed_checkpoints()
     await deployment.stop(*deployment.tasks)
     deployment.start_servers("s0-0")
     client = deployment.launch_client()
@@ -86,10 +80,10 @@ async def test_server_waits_for_the_agents_and_trusts_only_a_current_one(
     await deployment.wait_for_text("s0-0", "/status", '"worker_count": 1')
     await asyncio.sleep(0.5)
     assert not client.is_available
-    client.add_witnessed_checkpoint(0, checkpoints[-1 if is_current else 0])
+    client.add_witnessed_checkpoint(0, checkpoint)
     client.set_awaiting_agents(False)
     await wait_for_availability(client, True)
-    assert await complete_id(client, format_uuid7(time.time())) is expected
+    assert await complete_id(client, format_uuid7(time.time())) is Verdict.EXPIRED
 
 
 async def test_worker_that_stayed_up_saves_the_fence(deployment):

@@ -13,6 +13,7 @@ from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger import selection as selection_module
 from spotmesh.ledger import server as server_module
 from spotmesh.ledger import service as service_module
+from spotmesh.ledger import status as status_module
 from spotmesh.ledger import witness as witness_module
 from spotmesh.ledger.clocks import Clock
 from spotmesh.ledger.log import RequestLog
@@ -212,7 +213,7 @@ async def test_removed_shard_that_was_left_running_waits_for_the_recovery_of_the
     client = await deployment.start_client()
     assert await complete_id(client, request_id) is Verdict.GRANTED
     await deployment.stop("s0-0", client)
-    monkeypatch.setattr(service_module, "IN_USE_TIMEOUT_S", 0.2, raising=False)
+    monkeypatch.setattr(status_module, "IN_USE_TIMEOUT_S", 0.2)
     await deployment.wait_for_text("s1-0", "/status", '"worker_count": 0')
     await asyncio.sleep(0.3)  # Shard 0 now serves alone, and then refuses to start as one of two.
     client = deployment.launch_client()

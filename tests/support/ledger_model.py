@@ -15,6 +15,8 @@ START_WALL_S = 1_800_000_000
 class MemoryStore:
     """The part of the store interface that the log uses."""
 
+    generation = None
+
     def __init__(self):
         self.values = {}
         self.is_full = False

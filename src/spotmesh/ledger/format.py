@@ -24,6 +24,8 @@ FORWARDED_KEY_PREFIX = "ledger/relayed/"
 """Followed by a standby's name; see forwarding.py. No key may sort between the batches and HEAD_KEY."""
 BIRTH_TIMES_KEY = "ledger/store-birth-times"
 """See disks.py."""
+GENERATION_KEY_PREFIX = "ledger/store-generation/"
+"""Followed by a server's name; see cold_start.py."""
 TRUSTED_CLOCKS_KEY = "ledger/trusted-clocks"
 """The nonce of a recovery that does not wait for a cloud's time."""
 

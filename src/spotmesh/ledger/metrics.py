@@ -15,7 +15,7 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
     log = service.log
     states = GaugeMetricFamily(PREFIX + "state", "1 for the server's current state.", labels=["state"])
     for state in ServerState:
-        states.add_metric([state.value], state is service.state)
+        states.add_metric([state.value], state is service.status.state)
     yield states
     for name, description, counts in (
         ("claims", "Soft claims by verdict.", service.attempts.claim_counts),
@@ -27,7 +27,7 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
         yield family
     for name, description, count in (
         ("conflicts", "Appends whose compare failed.", log.conflict_count),
-        ("store_errors", "Store calls that failed or timed out.", service.store_error_count),
+        ("store_errors", "Store calls that failed or timed out.", service.health.error_count),
         ("takeovers", "Times that this server became the writer.", service.takeover_count),
     ):
         yield CounterMetricFamily(PREFIX + name, description, count)
@@ -45,6 +45,6 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
         ("pending_commits", "Commits that await an append.", pending_commit_count),
         ("forwarding", "1 while this standby forwards commits to the writer.", service.forwarder.is_served),
         ("worker_links", "Open links from router workers.", len(service.sessions)),
-        ("store_latency_seconds", "Moving average of an append or a poll.", service.store_latency_s),
+        ("store_latency_seconds", "Moving average of an append or a poll.", service.health.latency_s),
     ):
         yield GaugeMetricFamily(PREFIX + name, description, value)

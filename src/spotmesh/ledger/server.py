@@ -16,6 +16,7 @@ from spotmesh.ledger.cloud_clock import CloudClock
 from spotmesh.ledger.cold_start import ColdStartCheck
 from spotmesh.ledger.disks import DiskRecord
 from spotmesh.ledger.format import MAX_BATCH_RECORDS, RECORD_BYTES, LogFormatError
+from spotmesh.ledger.host_checkpoints import HostCheckpoints
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.metrics import collect_metrics
 from spotmesh.ledger.service import LedgerService
@@ -49,17 +50,23 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     witness_store = open_witness_store(config)
     witness = Witness(witness_store, log, is_required=isinstance(config.control_store, EtcdConfig))
     disks, cloud_clock = DiskRecord(store, shard.store, config.security), CloudClock(config, store, log)
-    worker_count = sum(router.worker_count for router in config.routers.values())
-    service = LedgerService(store, name, log, witness, ColdStartCheck(log, disks), cloud_clock, worker_count)
+    worker_counts = {router_name: router.worker_count for router_name, router in config.routers.items()}
+    host = HostCheckpoints(shard, name, credentials.cluster_token)
+
+    async def find_restore() -> str | None:
+        return "the store's files are copies" if await disks.has_only_copies() else None
+
+    cold_start = ColdStartCheck(store, log, name, shard.servers, worker_counts, host, find_restore)
+    service = LedgerService(store, name, log, witness, cold_start, cloud_clock, sum(worker_counts.values()))
 
     async def get_status(_: web.Request) -> web.Response:
         return web.json_response(
             {
-                "state": service.state.value,
-                "is_leader": service.state is ServerState.ACTIVE,
+                "state": service.status.state.value,
+                "is_leader": service.status.state is ServerState.ACTIVE,
                 "is_forwarding": service.forwarder.is_served,
-                "reason": service.get_unready_reason(),
-                "warning": service.get_warning(),
+                "reason": service.status.get_unready_reason(),
+                "warning": service.status.get_warning(),
                 "shard_index": shard_index,
                 "epoch": log.head.epoch,
                 "position": log.head.position,
@@ -71,13 +78,14 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
         )
 
     async with contextlib.AsyncExitStack() as stack:
+        stack.callback(host.close)
         stack.push_async_callback(store.close)
         stack.push_async_callback(witness_store.close)
         await stack.enter_async_context(
             serve_admin(
                 shard.servers[name].admin_address,
                 config.security,
-                get_unready_reason=service.get_unready_reason,
+                get_unready_reason=service.status.get_unready_reason,
                 collect_metrics=functools.partial(collect_metrics, service),
                 routes=[web.get("/status", get_status)],
             )

@@ -66,6 +66,10 @@ MAX_TRANSACTION_BYTES = 4 << 20
 class Store(Protocol):
     """Every call is linearizable, has a deadline, and raises StoreUnavailableError on failure."""
 
+    generation: int | None
+    """As of the last read or commit, or None if unknown. No commit is lost within a generation, and a store
+    that starts from any disks has a higher generation than the ones in which those were written."""
+
     async def read_range(self, start_key: str, end_key: str, limit: int = 0) -> RangeResult:
         """Return keys in [start_key, end_key) in order; a limit of 0 returns all."""
 

@@ -32,6 +32,7 @@ from spotmesh.store.base import (
     validate_transaction,
 )
 from spotmesh.store.etcd_endpoint import Endpoint, Route, find_route, load_channel_credentials
+from spotmesh.store.member.messages import TERMS_PER_GENERATION
 
 CALL_TIMEOUT_S = 4.0
 PAGE_TIMEOUT_S = 8.0
@@ -86,6 +87,7 @@ class EtcdStore:
     def __init__(self, addresses: Sequence[str], tls: MutualTlsConfig, burst_bytes: int = 0) -> None:
         # Each of gRPC's 16 threads would keep the memory of the largest message that it has handled.
         limit_malloc_arenas()
+        self.generation: int | None = None
         self._burst_bytes = burst_bytes
         self._warm_up_tasks: list[asyncio.Task[None]] = []
         self._addresses = addresses
@@ -105,6 +107,7 @@ class EtcdStore:
             page = await self._call(
                 lambda endpoint: endpoint.kv.Range(request, metadata=_REQUIRE_LEADER), PAGE_TIMEOUT_S
             )
+            self._record_generation(page.header)
             entries += [Entry(item.key.decode(), item.value, item.mod_revision) for item in page.kvs]
             request.revision = request.revision or page.header.revision
             if not page.more or len(entries) == limit:
@@ -120,6 +123,7 @@ class EtcdStore:
             is_idempotent=False,
             request_bytes=request.ByteSize(),
         )
+        self._record_generation(response.header)
         return response.header.revision if response.succeeded else None
 
     async def watch_range(
@@ -198,6 +202,10 @@ class EtcdStore:
                 asyncio.create_task(endpoint.keep_window_open(self._burst_bytes)) for endpoint in endpoints
             ]
         return endpoints
+
+    def _record_generation(self, header: Any) -> None:
+        """An etcd that no supervisor started stays in generation 0."""
+        self.generation = header.raft_term // TERMS_PER_GENERATION or None
 
     def _describe_missing_leader(self) -> str:
         return f"no etcd member with a leader is reachable at {', '.join(self._addresses)}"

@@ -78,6 +78,8 @@ class _DatabaseThread:
 
 
 class SqliteStore:
+    generation: int | None = None
+
     def __init__(self, database_file: str, change_log_bytes: int = CHANGE_LOG_BYTES) -> None:
         # Reads have their own connection, so that they do not wait behind an fsync or the write lock.
         self._reader = _DatabaseThread(database_file, change_log_bytes, self._disconnect_threads)

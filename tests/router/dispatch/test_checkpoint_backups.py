@@ -7,6 +7,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.ledger import host_checkpoints
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router.directory import DirectoryUpdate
@@ -44,7 +45,8 @@ def wait_for_agents_without_timeout(monkeypatch):
 
 
 @pytest.mark.parametrize("is_emptied", [False, True])
-async def test_agent_halts_a_ledger_whose_stores_were_all_rolled_back(tmp_path, is_emptied):
+async def test_agent_halts_a_ledger_whose_stores_were_all_rolled_back(tmp_path, monkeypatch, is_emptied):
+    monkeypatch.setattr(host_checkpoints, "SHARED_MEMORY_DIRECTORY", tmp_path / "missing")
     async with start_data_plane(tmp_path) as plane:
         await stop_router_and_ledger(plane)
         backups = {path: path.read_bytes() for path in tmp_path.glob("*.db*")}
@@ -62,7 +64,7 @@ async def test_agent_halts_a_ledger_whose_stores_were_all_rolled_back(tmp_path, 
 
 
 @pytest.mark.parametrize("is_forged", [False, True])
-async def test_only_an_authentic_backup_vouches_for_a_store_that_was_moved(tmp_path, is_forged):
+async def test_neither_a_forged_backup_nor_a_current_copy_of_the_store_halts_the_ledger(tmp_path, is_forged):
     async with start_data_plane(tmp_path) as plane:
         assert MARKER in await send_request(plane, "id")
         await stop_router_and_ledger(plane)
@@ -74,4 +76,4 @@ async def test_only_an_authentic_backup_vouches_for_a_store_that_was_moved(tmp_p
         await start_router_and_ledger(plane)
         await wait_until(lambda: plane.worker.dispatcher.ledger.is_available)
         reply = await send_request(plane, format_uuid7(time.time()).decode())
-        assert (b"request_id_expired" if is_forged else MARKER) in reply
+        assert MARKER in reply

@@ -1,0 +1,120 @@
+"""The state that a server reports to its workers and to operators."""
+
+import logging
+import math
+import time
+from collections.abc import Collection, Iterable
+
+from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.recovery import can_reset_watermark
+from spotmesh.ledger.session import Session
+from spotmesh.ledger.store_health import StoreHealth
+from spotmesh.protocol.ledger import (
+    MAX_ID_LEAD_MS,
+    RECOVERY_COMMAND,
+    ClockState,
+    ServerState,
+    Status,
+)
+
+IN_USE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
+"""After this long without a worker of its layout, another layout may have completed the shard's UUIDv7 IDs.
+Until then, the recovery that starts that layout refuses them."""
+
+logger = logging.getLogger(__name__)
+
+
+class StatusReporter:
+    def __init__(self, log: RequestLog, health: StoreHealth, sessions: Collection[Session]) -> None:
+        self.state = ServerState.LOADING
+        self._log = log
+        self._health = health
+        self._sessions = sessions
+        self._reason = "loading the log"
+        self._is_blocked = self._is_in_use = self._is_forwarding = False
+        self._last_use_time = -math.inf
+        self._clock_state = ClockState.CURRENT
+
+    def get_unready_reason(self) -> str | None:
+        if not self._reason and self._log.is_watermark_ahead():
+            now_ms = self._log.wall_clocks.get_median_ms()
+            advice = (
+                f"run `{RECOVERY_COMMAND}`"
+                if can_reset_watermark(self._log.head, now_ms)
+                else "wait that long"
+            )
+            return (
+                f"the watermark is {(self._log.get_watermark_ms() - now_ms) // 1000} s ahead of the clocks, "
+                f"so current UUIDv7 IDs are refused; correct the clocks, or {advice} if they are right"
+            )
+        if not self._reason and self._clock_state is ClockState.DISPUTED:
+            return (
+                f"routers and a client's UUIDv7 are {self._log.wall_clocks.get_lag_ms() // 1000} s ahead "
+                "of this server, which refuses such IDs; correct the server's clock or the routers'"
+            )
+        return self._reason or None
+
+    def get_warning(self) -> str | None:
+        clocks = self._log.wall_clocks
+        lag_ms = clocks.get_times_ms()[0] - clocks.get_earliest_ms()
+        if lag_ms <= MAX_ID_LEAD_MS:
+            return None
+        return (
+            f"half or more of the routers are {lag_ms // 1000} s behind this server, so it keeps "
+            "UUIDv7 IDs that much longer; correct the routers' clocks or the server's"
+        )
+
+    def update_state(self, obstacle: str | None, is_trusted: bool, is_forwarding: bool) -> None:
+        """Send a Status to every worker if a field has changed. obstacle is what prevents an append."""
+        state, reason, is_blocked = self._compute_state(obstacle, is_trusted)
+        if is_changed := (state, reason) != (self.state, self._reason):
+            message = f"the ledger is {state.value} at position {self._log.head.position}"
+            logger.info("%s", f"{message}: {reason}" if reason else message)
+            self.state, self._reason, self._is_blocked = state, reason, is_blocked
+        flags = (self._log.get_clock_state(), self._check_use(), is_forwarding)
+        if is_changed or flags != (self._clock_state, self._is_in_use, self._is_forwarding):
+            self._clock_state, self._is_in_use, self._is_forwarding = flags
+            self.send_status(self._sessions)
+
+    def send_status(self, sessions: Iterable[Session]) -> None:
+        head = self._log.head
+        status = Status(
+            self.state,
+            head.get_checkpoint(),
+            head.shard_index,
+            head.shard_count,
+            self._reason,
+            self._is_blocked,
+            self._clock_state,
+            self._is_in_use,
+            stores_confirmations=True,
+            is_forwarding=self._is_forwarding,
+        )
+        for session in sessions:
+            session.send(status)
+
+    def _compute_state(self, obstacle: str | None, is_trusted: bool) -> tuple[ServerState, str, bool]:
+        """Return the state, Status.reason and Status.is_blocked."""
+        log, health = self._log, self._health
+        if log.halt_reason:
+            return ServerState.HALTED, log.halt_reason, True
+        if not log.is_loaded:
+            return ServerState.LOADING, health.last_error or "loading the log", False
+        if obstacle:
+            return ServerState.STALLED, obstacle, True
+        if health.is_full:
+            return ServerState.STALLED, health.last_error, True
+        if health.is_stalled():
+            return ServerState.STALLED, health.last_error or "the store is not answering", False
+        if log.is_writer and not is_trusted:
+            return ServerState.STALLED, "checking the store after its restart", False
+        return ServerState.ACTIVE if log.is_writer else ServerState.STANDBY, "", False
+
+    def _check_use(self) -> bool:
+        """Return Status.is_in_use. Only a worker with this server's layout sends checkpoints."""
+        now = time.monotonic()
+        if now - max(self._last_use_time, self._log.commit_time_s) >= IN_USE_TIMEOUT_S:
+            return False
+        if any(session.checkpoints for session in self._sessions):
+            self._last_use_time = now
+        return True
