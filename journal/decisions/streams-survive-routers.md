@@ -83,6 +83,7 @@ Two commit a new handle without [an acknowledgment](../bugs/router/checks-4-lost
 - A client that presents its cursor twice reads the marker twice. No server can prevent that.
 - A dead worker's claims vanish, so a duplicate can start and win. The original then ends with 409.
 - A reattached stream ignores its claim's verdict, because the commit may be its own. A duplicate whose router died before that verdict is therefore refused only at its end.
-- After commit timeouts at two routers, neither gets consent, so the ID may stay unconfirmed.
+- Consent needs a request from every worker that got the Finish, within the 30 s of retention. At first it went only to a sole holder, so commit timeouts at two routers left the ID unconfirmed for good.
+  That remains if a holder dies, because it may have sent the marker.
 - A dead replica's cursors bypass admission for up to 60 s. Only the resume budget and one stream per worker bound that.
 - A continuation that lands on an agent of 0.3.0 is not validated, and is billed as a move.

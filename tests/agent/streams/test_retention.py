@@ -132,7 +132,7 @@ def test_memory_cap_evicts_finished_answers_before_running_ones(plane):
     assert worker.list_messages()[-1].completion_tokens == 2000
 
 
-def test_consent_goes_only_to_the_sole_holder_of_the_finish(plane):
+def test_consent_goes_only_to_the_last_holder_of_the_finish(plane):
     worker, other_worker = Worker(plane), Worker(plane)
     for handle in (b"sole", b"shared", b"moved"):
         worker.start_answer(handle, 50)
@@ -140,7 +140,8 @@ def test_consent_goes_only_to_the_sole_holder_of_the_finish(plane):
     other_worker.attach_answer(b"moved")
     plane.loop.run_for(1)
     other_worker.attach_answer(b"shared")
-    assert not (worker.request_consent(b"shared", 0) or other_worker.request_consent(b"shared", 1))
+    assert not (other_worker.request_consent(b"shared", 1) or other_worker.request_consent(b"shared", 1))
+    assert worker.request_consent(b"shared", 0)
     assert not worker.request_consent(b"moved", 0) and other_worker.request_consent(b"moved", 1)
     assert worker.request_consent(b"sole", 0)
     assert other_worker.attach_answer(b"sole").cause == "not_retained"

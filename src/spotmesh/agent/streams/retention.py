@@ -38,8 +38,8 @@ class _Answer:
     outbox: Outbox
     stream_id: int
     attach_number: int = 0
-    finish_holder_count: int = 0
-    """The workers that may have received its Finish, and may commit it."""
+    finish_holders: tuple[int, ...] = ()
+    """The attach numbers of the workers that may have received its Finish, and may still send the marker."""
     is_replayable: bool = True
     busy_deadline: float = math.inf
     """It applies while the replica is busy."""
@@ -107,7 +107,7 @@ class AnswerStore:
             previous_outbox.add_message(Cut(previous_id, "superseded"), is_urgent=True)
             answer.attach_number = attach.attach_number
             if answer.generation is None:
-                answer.finish_holder_count += 1
+                answer.finish_holders += (attach.attach_number,)
             else:
                 answer.busy_deadline = answer.deadline = math.inf
             table.outbox.send_messages(answer.recorder.build_replay(attach.stream_id, attach.offset))
@@ -129,9 +129,12 @@ class AnswerStore:
         self._endings.record_ending(handle, self._get_time(), "expired")
 
     def answer_revocation_request(self, request: RequestRevocation, outbox: Outbox) -> None:
-        """Consent only if no other worker can send the completion marker, now or later."""
+        """A worker that asks will never send the completion marker. The last holder to ask gets consent."""
         answer = self._finished.get(request.handle)
-        if answer and answer.attach_number == request.attach_number and answer.finish_holder_count == 1:
+        if answer is None or request.attach_number not in answer.finish_holders:
+            return
+        answer.finish_holders = tuple(item for item in answer.finish_holders if item != request.attach_number)
+        if not answer.finish_holders:
             self._discard_early(request.handle, self._finished.pop(request.handle))
             outbox.add_message(RevocationConsent(0, request.handle), is_urgent=True)
 
@@ -158,7 +161,8 @@ class AnswerStore:
             self._discard_early(generation.request.handle, answer)
             return
         may_commit = answer.attach_number > 0 or not generation.request.needs_acknowledgment
-        answer.finish_holder_count = int(may_commit and answer.outbox is not self._outbox)
+        if may_commit and answer.outbox is not self._outbox:
+            answer.finish_holders = (answer.attach_number,)
         self.finished_at = self._get_time()
         answer.deadline = self.finished_at + RETENTION_S
         self._finished[generation.request.handle] = answer
