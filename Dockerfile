@@ -25,7 +25,7 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --uid 10001 --no-create-home spotmesh
 RUN --mount=from=build,source=/wheels,target=/wheels \
-    pip install --no-cache-dir --constraint /wheels/requirements.lock "$(echo /wheels/*.whl)[ec2,kubernetes]"
+    pip install --no-cache-dir --constraint /wheels/requirements.lock "$(echo /wheels/*.whl)[azure,ec2,gce,kubernetes]"
 USER 10001
 ENTRYPOINT ["spotmesh"]
 CMD ["--help"]

@@ -2,6 +2,7 @@ import os
 
 import pytest
 
+from tests.support.azure.fake import run_azure_fake
 from tests.support.clouds.kubernetes import add_node_pools
 from tests.support.ec2 import CLOSED_ADDRESS, ZONE, run_ec2_proxy
 from tests.support.kubernetes.control_plane import run_control_plane
@@ -60,6 +61,12 @@ def network_options(moto_url):
 async def ec2(tmp_path, moto_url, network_options):
     async with run_ec2_proxy(tmp_path, moto_url, network_options) as proxy:
         yield proxy
+
+
+@pytest.fixture
+async def azure(tmp_path, monkeypatch):
+    async with run_azure_fake(tmp_path, monkeypatch) as fake:
+        yield fake
 
 
 @pytest.fixture(scope="session")

@@ -26,7 +26,7 @@ from spotmesh.providers.base import (
 from tests.support.documents import load_test_config
 from tests.support.providers import provision_machine, terminate_until_gone
 
-PROVIDER_NAMES = ["market", "ec2", "gce", "kubernetes", "static"]
+PROVIDER_NAMES = ["market", "ec2", "gce", "azure", "kubernetes", "static"]
 EXTERNAL_PROVIDER_NAMES = {"kubernetes"}
 PAGE_SIZE = 5
 REVISION = "Release_7."

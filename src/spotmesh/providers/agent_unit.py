@@ -16,15 +16,22 @@ def format_command(options: VmOptions, module: str, arguments: Mapping[str, str 
 
 
 def create_install_script(
-    options: VmOptions, module: str, arguments: Mapping[str, str | None], slot_credential: str
+    options: VmOptions,
+    module: str,
+    arguments: Mapping[str, str | None],
+    slot_credential: str,
+    *,
+    stop_command: str = "",
 ) -> str:
     """Return a script that installs the agent's unit, which powers off when the agent exits or fails.
 
     The unit runs `module` with `arguments` and --directory. It is enabled, so a machine that reboots or is
     recovered on another host has an agent again. The script may run again at a later boot. Its only secret
-    is slot_credential, which is valid for this slot alone.
+    is slot_credential, which is valid for this slot alone. stop_command runs without a timeout between the
+    agent's exit and the power-off.
     """
     command = format_command(options, module, {**arguments, "directory": f"/run/{RUNTIME_DIRECTORY_NAME}"})
+    stop_lines = f"ExecStopPost={stop_command}\nTimeoutStopSec=infinity\n" if stop_command else ""
     return f"""#!/bin/sh
 install -m 0600 /dev/stdin /etc/systemd/system/{UNIT_NAME} <<'END' || poweroff
 [Unit]
@@ -36,7 +43,7 @@ FailureAction=poweroff
 [Service]
 ExecStart={command}
 Environment={f"{SLOT_CREDENTIAL_VARIABLE}={slot_credential}" if slot_credential else ""}
-User={options.user}
+{stop_lines}User={options.user}
 RuntimeDirectory={RUNTIME_DIRECTORY_NAME}
 RuntimeDirectoryMode=0700
 LimitNOFILE=65536

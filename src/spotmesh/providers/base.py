@@ -76,6 +76,8 @@ class Machine(msgspec.Struct, frozen=True):
     """The machine will not serve, but exists and may be billed. The leader terminates it."""
     refusal: LaunchRefusedError | RequestDeniedError | None = None
     """With is_stopped or is_terminated: why the cloud refused a launch that it had accepted."""
+    may_be_stopped: bool = False
+    """The listing has no power states. The leader looks the machine up while its agent is silent."""
 
 
 class IncompleteListingError(ProviderError):

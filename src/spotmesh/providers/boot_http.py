@@ -5,7 +5,7 @@ import logging
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from spotmesh.config.base import ConfigError
 
@@ -37,7 +37,9 @@ def send_request(method: str, url: str, headers: Mapping[str, str]) -> tuple[int
         raise ConnectionError(repr(error)) from None
 
 
-def fetch_resource(url: str, headers: Mapping[str, str]) -> bytes | None:
+def fetch_resource(
+    url: str, headers: Mapping[str, str], transient_statuses: Container[int] = TRANSIENT_STATUSES
+) -> bytes | None:
     """Return None on status 404, or raise ConfigError. Retries, because many machines boot at once."""
     for delay_s in (*RETRY_DELAYS_S, None):
         try:
@@ -45,10 +47,10 @@ def fetch_resource(url: str, headers: Mapping[str, str]) -> bytes | None:
         except OSError as error:
             cause = repr(error)
         else:
-            if status in (200, 404):
+            if status in (200, 404) and status not in transient_statuses:
                 return body if status == 200 else None
             cause = f"status {status}: {body[:500].decode(errors='replace')}"
-            if status < 500 and status not in TRANSIENT_STATUSES:
+            if status < 500 and status not in transient_statuses:
                 break
         if delay_s is not None:
             logger.warning("GET %s failed: %s", url, cause)

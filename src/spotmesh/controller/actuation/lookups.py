@@ -1,4 +1,7 @@
-"""Asks a cloud about the recorded machines that its listing omits, which may be deleted or merely new."""
+"""Asks a cloud about the recorded machines that its listing omits, which may be deleted or merely new.
+
+It also asks about those whose power state the listing lacks.
+"""
 
 import asyncio
 import logging
@@ -35,7 +38,7 @@ class MachineLookups:
 
     def start_lookups(self, region: str, listing: Listing, provisioning_slot_ids: Set[str]) -> None:
         """Skip the machines of recent launches, unless they are provisioning or their agent fell silent."""
-        listed_ids = {machine.identity.machine_id for machine in listing.machines}
+        listed_ids = {item.identity.machine_id for item in listing.machines if not item.may_be_stopped}
         for record in self._table.records.values():
             if (
                 record.offering.region == region
