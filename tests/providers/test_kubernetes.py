@@ -51,6 +51,15 @@ def create_status(phase, **state):
         ("", {"conditions": [UNSCHEDULABLE]}, 60, "refused: Unschedulable: no GPU"),
         ("node", {"conditions": [UNSCHEDULABLE]}, 60, "running"),
         ("node", {"phase": "Failed", "reason": "OutOfnvidia.com/gpu"}, 1, "refused: OutOfnvidia.com/gpu"),
+        ("node", {"phase": "Failed", "reason": "NodeShutdown"}, 1, "refused: NodeShutdown"),
+        ("node", {"phase": "Failed", "reason": "NodeAffinity"}, 1, "refused: NodeAffinity"),
+        (
+            "node",
+            {"phase": "Failed", "reason": "Evicted", "message": "Pod was rejected: DiskPressure"},
+            1,
+            "refused: Evicted: Pod was rejected: DiskPressure",
+        ),
+        ("node", {"phase": "Failed", "reason": "Evicted", "message": "full"}, 1, "stopped: Evicted: full"),
         ("node", create_status("Pending", waiting={"reason": "ContainerCreating"}), 600, "running"),
         ("node", create_status("Pending", waiting={"reason": "ErrImagePull"}), 1, "running"),
         (
@@ -98,11 +107,23 @@ def test_pod_keeps_the_template_and_has_the_credential_only_in_its_environment(t
     assert pod["metadata"]["labels"] == {"team": "a", "spotmesh-service": "chat"}
     assert spec["nodeSelector"] == {"gpu": "l4", "pool": "spot", "topology.kubernetes.io/zone": "a"}
     assert (spec["restartPolicy"], spec["terminationGracePeriodSeconds"]) == ("Never", 30)
-    assert spec["automountServiceAccountToken"] is False
+    assert spec["automountServiceAccountToken"] is spec["enableServiceLinks"] is False
     assert (container["image"], container["command"][-1]) == ("replica:r2", "--region=east")
     assert container["resources"] == {"limits": {"nvidia.com/gpu": 2}}
     assert {"name": "SPOTMESH_SLOT_CREDENTIAL", "value": "c0ffee"} in container["env"]
     assert json.dumps(pod).count("c0ffee") == 1
+
+
+@pytest.mark.parametrize(
+    ("capacity_type", "template_value", "expected"),
+    [("spot", None, None), ("on-demand", None, "true"), ("on-demand", "false", "false")],
+)
+def test_karpenter_may_not_consolidate_on_demand_replicas(tmp_path, capacity_type, template_value, expected):
+    name, options = "karpenter.sh/do-not-disrupt", create_options()
+    options["pod_template"]["metadata"] = {"annotations": {name: template_value} if template_value else {}}
+    options = read_type_options(load_kubernetes_config(tmp_path, options), "east")[""]
+    pod = create_pod("chat", create_request(Offering("east", "a", capacity_type)), options, 30)
+    assert pod["metadata"]["annotations"].get(name) == expected
 
 
 @pytest.mark.parametrize(

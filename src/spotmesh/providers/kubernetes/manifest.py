@@ -15,6 +15,11 @@ from spotmesh.providers.tags import SERVICE_TAG, create_offering_tags, create_ta
 REGION_ANNOTATION = "spotmesh-region"
 ZONE_ANNOTATION = "spotmesh-zone"
 CAPACITY_TYPE_ANNOTATION = "spotmesh-capacity-type"
+ON_DEMAND_ANNOTATIONS = {"karpenter.sh/do-not-disrupt": "true"}
+"""Karpenter would evict the floor's replicas to consolidate nodes, with less notice than a load takes.
+
+A spot Pod must not have it: Karpenter would then not evict it before a reclaim, and it would get no notice.
+"""
 
 
 def get_pod_name(slot_id: str) -> str:
@@ -36,6 +41,7 @@ def create_pod(
     template = json.loads(text)
     metadata, spec = template.get("metadata", {}), template["spec"]
     annotations = {
+        **({} if offering.capacity_type == "spot" else ON_DEMAND_ANNOTATIONS),
         **metadata.get("annotations", {}),
         **create_tags(service_name, request.slot_id, request.revision),
         **create_offering_tags(offering),
@@ -52,6 +58,8 @@ def create_pod(
         container["resources"] = options.resources
     # A replica that could read Pods would learn the other slots' credentials.
     spec.setdefault("automountServiceAccountToken", False)
+    # A Service named `vllm` would set VLLM_PORT to a URL, with which vLLM does not start.
+    spec.setdefault("enableServiceLinks", False)
     spec |= {"restartPolicy": "Never", "terminationGracePeriodSeconds": grace_period_s}
     _select_nodes(spec, offering, options)
     return {

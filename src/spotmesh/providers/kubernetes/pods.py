@@ -17,6 +17,15 @@ START_FAILURE_REASONS = (
     "InvalidImageName",
 )
 """The kubelet would retry these for ever, while the Pod holds its GPUs."""
+NODE_REJECTION_PREFIXES = (
+    "NodeAffinity",
+    "NodeShutdown",
+    "OutOf",
+    "TaintToleration",
+    "TopologyAffinityError",
+    "UnexpectedAdmissionError",
+)
+"""The kubelet's reasons to reject a Pod because its node is not as the scheduler assumed."""
 MAX_MESSAGE_LENGTH = 300
 
 
@@ -117,8 +126,10 @@ def convert_pod(pod: Pod, region: str, scheduling_timeout_s: float, now: float) 
 
 def _find_refusal(pod: Pod, *, is_overdue: bool) -> str | None:
     status = pod.status
-    if status.phase == "Failed" and status.reason.startswith(("OutOf", "UnexpectedAdmissionError")):
-        return status.describe_cause()  # The node lacked what the scheduler had counted on.
+    # A running Pod that exceeds its own storage limit is also `Evicted`, and that is a failure.
+    has_node_pressure = status.reason == "Evicted" and status.message.startswith("Pod was rejected")
+    if status.phase == "Failed" and (status.reason.startswith(NODE_REJECTION_PREFIXES) or has_node_pressure):
+        return status.describe_cause()
     condition = status.find_condition("PodScheduled", "False")
     if is_overdue and not pod.spec.node_name and condition and condition.reason == "Unschedulable":
         return condition.describe_cause()
