@@ -2,13 +2,15 @@
 
 import asyncio
 import socket
+import threading
 import time
 from collections import Counter
 
 import pytest
 
+from spotmesh.sim.records import write_json
 from spotmesh.sim.records.history import Flag, Kind, Outcome
-from spotmesh.sim.traffic import arrivals, deferred, exchange, read_progress
+from spotmesh.sim.traffic import arrivals, deferred, exchange, generator, read_progress
 from spotmesh.sim.traffic.judge import judge_response
 from tests.support.data_plane import wait_until
 from tests.support.played_traffic import get_endings, play_traffic
@@ -43,6 +45,20 @@ async def test_right_answers_are_good(directory, reuses_connections):
     assert (router.connection_count < len(attempts)) == reuses_connections
     progress = read_progress(directory)
     assert (progress.good_count, progress.bad_count, progress.is_finished) == (len(attempts), 0, True)
+
+
+async def test_blocked_disk_delays_no_request(directory, monkeypatch):
+    def write_after_requests(path, progress):
+        assert has_requests.wait(30)
+        write_json(path, progress)
+
+    has_requests = threading.Event()
+    monkeypatch.setattr(generator, "write_json", write_after_requests)
+    async with ScriptedRouter() as router:
+        playing = asyncio.create_task(play_traffic(directory, {"east": router.url}))
+        await wait_until(lambda: len(router.calls) > 5)
+        has_requests.set()
+        await playing
 
 
 async def test_generator_connects_from_an_address_of_its_own(directory):

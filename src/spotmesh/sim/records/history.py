@@ -6,9 +6,10 @@ An attempt that reconnected also has a record for each of its exchanges, in a se
 
 import enum
 import struct
+from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 from spotmesh.sim.records.types import Record
 
@@ -135,27 +136,33 @@ class TrafficProgress(Record, frozen=True, kw_only=True):
 
 
 class HistoryWriter:
+    """write() never waits for the disk. Another thread may call flush() meanwhile."""
+
     def __init__(self, path: Path) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._file = path.open("wb")
         self._exchanges_file = get_exchanges_file(path).open("wb")
+        self._unwritten: deque[tuple[BinaryIO, bytes]] = deque()
         self.record_count = 0
         self.exchange_count = 0
 
     def write(self, record: AttemptRecord, exchanges: Sequence[ExchangeRecord] = ()) -> None:
         """exchanges is empty unless the attempt reconnected."""
         for exchange in exchanges:
-            self._exchanges_file.write(
-                EXCHANGE_RECORD.pack(*exchange._replace(attempt_index=self.record_count))
-            )
+            data = EXCHANGE_RECORD.pack(*exchange._replace(attempt_index=self.record_count))
+            self._unwritten.append((self._exchanges_file, data))
         self.exchange_count += len(exchanges)
-        self._file.write(RECORD.pack(*record))
+        self._unwritten.append((self._file, RECORD.pack(*record)))
         self.record_count += 1
 
     def flush(self) -> None:
+        while self._unwritten:
+            file, data = self._unwritten.popleft()
+            file.write(data)
         self._file.flush()
         self._exchanges_file.flush()
 
     def close(self) -> None:
+        self.flush()
         self._file.close()
         self._exchanges_file.close()

@@ -6,6 +6,7 @@ import math
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from time import monotonic
 
 import msgspec
@@ -74,9 +75,8 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     gc.freeze()
     start_cpu_s = time.process_time()
 
-    def write_progress(*, is_finished: bool) -> None:
-        history.flush()
-        progress = TrafficProgress(
+    def get_progress(*, is_finished: bool) -> TrafficProgress:
+        return TrafficProgress(
             request_count=clients.request_count,
             attempt_count=history.record_count,
             exchange_count=history.exchange_count,
@@ -88,8 +88,14 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
             stalled_s=poller.stalled_s,
             is_finished=is_finished,
         )
+
+    def write_progress(progress: TrafficProgress) -> None:
+        history.flush()
         write_json(directory.get_progress_file(generator_index), progress)
 
+    # A busy disk blocks a write for up to a second, which clients would record as gaps in their streams.
+    disk_thread = ThreadPoolExecutor(1)
+    writing = disk_thread.submit(write_progress, get_progress(is_finished=False))
     sender = asyncio.create_task(clients.pacer.run())
     polling = [asyncio.create_task(poller.run())]
     if load_balancer:
@@ -102,12 +108,15 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
             if monotonic() >= progress_time:
                 progress_time = monotonic() + PROGRESS_INTERVAL_S
                 clients.close_idle_connections()
-                write_progress(is_finished=False)
+                if writing.done():
+                    writing.result()
+                    writing = disk_thread.submit(write_progress, get_progress(is_finished=False))
         await sender
         is_finished = True
     finally:
         for task in sender, *polling:
             task.cancel()
         clients.close()
-        write_progress(is_finished=is_finished)
+        disk_thread.shutdown()
+        write_progress(get_progress(is_finished=is_finished))
         history.close()
