@@ -46,6 +46,7 @@ class RecordedGeneration:
             completion_id="cmpl-1",
             created=1234,
             transcript=b"".join(entries for _, entries in self.outputs),
+            first_prompt_details=after.request.first_prompt_details if after else b"",
             **fields,
         )
         self._loop = loop or asyncio.get_running_loop()
@@ -94,6 +95,9 @@ class RecordedGeneration:
 
     def record_work(self, read_token_count):
         pass
+
+    def save_prompt_details(self, details):
+        self.request.first_prompt_details = details
 
     def allow_silence(self):
         pass

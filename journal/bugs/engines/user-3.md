@@ -10,17 +10,44 @@ the agent's own requests for token counts warm the next replica, so a cold promp
 **Fix.** The transcript's first entry has the first engine's count, and every later replica reports that, also after a non-streaming answer starts again.
 That is exact on llama.cpp, SGLang and the simulated engine, which report the count with the first token.
 
-**What cannot be fixed.** vLLM 0.32 puts the count only in its last event, and every engine does so on `/v1/responses` and in a whole reply. It is lost with the engine.
-The same holds before the first delivered text, when the router has no transcript.
+**That was not enough.** We first called the other cases impossible, and reported the prompt less one token for them: every answer on vLLM, every response, every whole reply, and
+every answer that began with a tool call. So a cold prompt was billed as cached. Most of them do have evidence:
 
-| Option for a lost count | Verdict |
+| Case | Evidence | How it reaches the next replica |
+| --- | --- | --- |
+| The first output is withheld, on llama.cpp, SGLang or the simulated engine | The first token's event | A `PromptDetails` message, which the router returns in `Start` |
+| llama.cpp dies in its prefill | `prompt_progress.cache` | The same |
+| The cache is off: `enable_prefix_caching="False"` in vLLM's metrics, or `cache_prompt: false` | It is 0 | The same |
+| vLLM, `/v1/responses`, whole replies | A counting request | The same, with all details of the prompt, such as the tokens written to the cache |
+
+An empty entry in the transcript would have needed no message. But agents of 0.3.0 take any entry for delivered output, and would omit the role.
+
+## The counting request
+
+It has the answer's prompt and a limit of one token, and meets the cache first. Its count is reported with and without a cut, so the two cannot differ.
+
+| Option | Verdict |
 | --- | --- |
 | The last engine's count | The bug. |
-| No count | Customers would pay for every token as uncached. |
-| A request for one token before each answer, to learn the count | Exact, but it doubles the tokenizing of every prompt and adds a step to every TTFT, for the few answers that are cut. Not built. |
-| The prefix index's prediction | Its blocks are 256 bytes or more, it skips requests without a conversation, and it can err either way. Not built. |
-| **The maximum: the prompt less one token** | Chosen. The operator, whose machine failed, bears the difference. No client can cause a cut. |
+| The prefix index's prediction | Its blocks are 256 bytes or more, and it can err either way. |
+| The difference between two samples of `vllm:prompt_tokens_cached` | It is exact only if one prompt alone was read between them, so never under load. |
+| Deliver the counting request's token, and continue from it | No cost in TTFT, but every answer would become a continuation, with the parsers' risks. |
+| Wait for the counting request, then send the answer's | The answer would wait twice in the engine's queue, which can double the TTFT under load. Used only on llama.cpp, where two open requests take two slots. |
+| **Send the answer's request when the counting request's head arrives** | Chosen. vLLM has tokenized the prompt by then, and caches blocks as it schedules them. So both wait once, and the prompt is read once. |
+
+A probe sends such a pair at the start. If the second request does not hit, as with separate data-parallel caches, no counting request is sent, because it would double each prefill.
+If the answer ever overtakes its counting request, the uncut answer reports its own lower count, and a resume the higher one.
+
+## What is impossible
+
+- **The first engine dies before it reports a count.** On vLLM that is any time before the prompt's first token. The count depends on blocks that only that process knew, and its
+  memory is gone. If it had not yet scheduled the request, no count ever existed.
+- **The server reports late, and does not reuse a counting request's prefill.** The count could be had only by reading every prompt twice. For an overflow endpoint it would be billed twice.
+- **The router is of 0.3.0,** and does not carry the message.
+
+These report the maximum, the prompt less one token. The operator, whose machine failed, bears the difference. With no count, customers would pay for every token as uncached.
+A client that continues from its own text gets no such discount: that text is billed as prompt, by design.
 
 `completion_tokens_details` is still omitted after a continuation. It only divides `completion_tokens`.
 
-**Test.** `tests/agent/http_engine/test_billing.py`.
+**Tests.** `tests/agent/http_engine/test_billing.py` and `tests/router/dispatch/test_continuation_usage.py`.

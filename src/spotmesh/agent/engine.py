@@ -35,6 +35,9 @@ class Generation(Protocol):
     def record_work(self, read_token_count: int) -> None:
         """The engine has read this much of the prompt. Unlike a comment, that shows that its model runs."""
 
+    def save_prompt_details(self, details: bytes) -> None:
+        """Set request.first_prompt_details, here and for the replica of any resume. details is JSON."""
+
     def allow_silence(self) -> None:
         """The engine may keep part of the answer to itself for any time, as some do with a tool call."""
 

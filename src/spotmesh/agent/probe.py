@@ -46,6 +46,9 @@ class _Probe:
     def record_work(self, read_token_count: int) -> None:
         pass
 
+    def save_prompt_details(self, details: bytes) -> None:
+        pass
+
     def expect_silence(self) -> None:
         pass
 

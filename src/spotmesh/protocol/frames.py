@@ -62,6 +62,8 @@ class Start(Message, tag=0):
     """Random per Start. If set, the agent frames the output as records, and retains it for an Attach."""
     client_transcript_size: int | None = None
     """Set if the client asked for the resume. It supplied this many bytes of transcript."""
+    first_prompt_details: bytes | None = None
+    """From an earlier replica's PromptDetails, or empty. None if the worker does not decode that message."""
     needs_acknowledgment: bool = False
     """The worker will not commit this stream's Finish. Only the Finish that follows an Attach counts."""
 
@@ -178,6 +180,13 @@ class RevocationConsent(Message, tag=14):
     handle: bytes
 
 
+class PromptDetails(Message, tag=15):
+    """What the first engine had cached of the prompt. The worker returns it unread with a resume."""
+
+    stream_id: int
+    details: bytes
+
+
 RouterMessage = (
     Start
     | Cancel
@@ -189,7 +198,17 @@ RouterMessage = (
     | RequestRevocation
     | CheckpointBackup
 )
-StreamMessage = MarkNonResumable | Stall | Finish | Response | Cut | Fragment | Attached | RevocationConsent
+StreamMessage = (
+    MarkNonResumable
+    | Stall
+    | Finish
+    | Response
+    | Cut
+    | Fragment
+    | Attached
+    | RevocationConsent
+    | PromptDetails
+)
 
 
 class AgentFrame(Message):

@@ -14,7 +14,7 @@ from spotmesh.sim.engine import SleepingEngine
 from tests.agent.http_engine.fidelity import build_body, open_server
 from tests.agent.http_engine.harness import attach_engine
 from tests.support.data_plane import API_KEY, MODEL, OTHER_API_KEY, create_config, start_data_plane
-from tests.support.parsing_server import ParsingServer
+from tests.support.parsing_server import QUESTION, ParsingServer
 from tests.support.recorded_generation import RecordedGeneration
 
 PROMPT = "A secret prompt. " * 120
@@ -46,7 +46,7 @@ async def send_request(server, engine, endpoint, workload, **fields):
     """Return the fields that reached the server."""
     engine.start(generation := create_generation(endpoint, workload, **fields))
     assert await generation.outcome == "finished"
-    return server.requests[-1]
+    return [fields for fields in server.requests if QUESTION in str(fields)][-1]
 
 
 async def test_keys_share_cached_prompts_only_while_they_are_in_one_group(tmp_path):

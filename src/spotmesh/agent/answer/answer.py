@@ -13,7 +13,12 @@ import enum
 from collections.abc import Collection
 from typing import NamedTuple
 
-from spotmesh.agent.answer.billing import correct_cached_tokens, is_resumed
+from spotmesh.agent.answer.billing import (
+    correct_cached_tokens,
+    correct_counts,
+    is_resumed,
+    save_cached_tokens,
+)
 from spotmesh.agent.answer.continuation import (
     Continuation,
     continue_from_text,
@@ -227,6 +232,9 @@ class Answer:
         if cached_tokens is not None:
             self._cached_tokens = cached_tokens
 
+    def save_cached_tokens(self, cached_tokens: int) -> None:
+        save_cached_tokens(self._generation, cached_tokens)
+
     def add_text(self, label: str, text: str, token_count: int) -> None:
         """Like add_piece() for non-empty text with one of TEXT_LABELS. This is the hot path."""
         if (
@@ -277,6 +285,9 @@ class Answer:
         elif pieces := self._held.take_unsplit_pieces(piece) + self._held.add_piece(piece):
             has_output = True
             self._deliver_pieces(pieces)
+        if not has_output and self._output.cached_tokens is not None:
+            # No entry of the transcript carries it yet.
+            self.save_cached_tokens(self._output.cached_tokens)
         self._generation.record_tokens(token_count, self._output if has_output else None)
 
     def finish(self, ending: Ending) -> None:
@@ -305,7 +316,7 @@ class Answer:
         format_end = self._output.format_marker if self.request.is_streaming else self._output.format_reply
         end = format_end(delta, ending.finish_reason, ending.extras, usage_fields | {"usage": usage})
         counts = TokenCounts(self._prompt_tokens, usage["completion_tokens"], self._cached_tokens)
-        self._generation.finish(end, counts, last_events)
+        self._generation.finish(end, correct_counts(counts, self._generation.request), last_events)
 
     def build_usage(self, completion_tokens: int, engine_usage: JsonObject) -> JsonObject:
         """Return usage for the client's prompt and the whole answer."""

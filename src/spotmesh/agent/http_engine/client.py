@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import aiohttp
 import msgspec
@@ -24,6 +24,9 @@ from spotmesh.agent.http_engine.unsalted_cache import UnsaltedCache
 
 CHAT_PATH = "/v1/chat/completions"
 COMPLETIONS_PATH = "/v1/completions"
+
+ReplyHook = Callable[[], Awaitable[object]]
+"""Awaited between the head of a reply and its body."""
 
 
 class _Detokenized(msgspec.Struct):
@@ -63,9 +66,11 @@ class ServerClient:
             cookie_jar=aiohttp.DummyCookieJar(),
         )
 
-    async def fetch_body(self, path: str, fields: JsonObject | None = None) -> bytes:
+    async def fetch_body(
+        self, path: str, fields: JsonObject | None = None, on_head: ReplyHook | None = None
+    ) -> bytes:
         """POST fields, or GET if there are none."""
-        async with self._open_reply(path, fields) as response:
+        async with self._open_reply(path, fields, on_head) as response:
             return await _read_body(response)
 
     async def fetch_metrics(self, not_before: float) -> bytes:
@@ -82,10 +87,11 @@ class ServerClient:
         fields: JsonObject,
         handle_event: Callable[[ServerEvent], bool],
         record_activity: Callable[[], None] = lambda: None,
+        on_head: ReplyHook | None = None,
     ) -> None:
         """Pass on events until handle_event returns True. Bytes that complete no event are activity."""
         parser = EventParser()
-        async with self._open_reply(path, fields) as response:
+        async with self._open_reply(path, fields, on_head) as response:
             async for data in response.content.iter_any():
                 if not (events := parser.parse_bytes(data)):
                     record_activity()
@@ -99,6 +105,7 @@ class ServerClient:
         fields: JsonObject,
         handle_payload: Callable[[bytes], None],
         record_activity: Callable[[], None] = lambda: None,
+        on_head: ReplyHook | None = None,
     ) -> None:
         """Pass on the JSON of each event that precedes [DONE]."""
 
@@ -110,7 +117,7 @@ class ServerClient:
                 handle_payload(payload)
             return payload == DONE_PAYLOAD
 
-        await self.read_events(path, fields, handle_event, record_activity)
+        await self.read_events(path, fields, handle_event, record_activity, on_head)
 
     async def fetch_prompt_ids(self, fields: JsonObject) -> list[int]:
         """Return the token IDs of a chat's prompt, or none if the server does not report them.
@@ -118,18 +125,18 @@ class ServerClient:
         /tokenize would ignore fields that change the prompt, such as reasoning_effort and tool_choice. This
         request generates one token instead, and leaves the prompt in the prefix cache for the continuation.
         """
-        payloads = await self._generate_one_token(CHAT_PATH, fields | {"return_token_ids": True})
+        payloads = await self.generate_one_token(CHAT_PATH, fields | {"return_token_ids": True})
         token_ids = parse_reply(payloads[0])[0].get("prompt_token_ids") if payloads else None
         return token_ids if isinstance(token_ids, list) else []
 
     async def fetch_prompt_count(self, path: str, fields: JsonObject) -> int:
-        payloads = await self._generate_one_token(path, fields | {"stream_options": {"include_usage": True}})
+        payloads = await self.generate_one_token(path, fields | {"stream_options": {"include_usage": True}})
         usages = [parse_reply(payload)[1].usage for payload in payloads]
         return max((usage.prompt_tokens for usage in usages if usage), default=0)
 
     async def fetch_first_token_ids(self, fields: JsonObject) -> list[int]:
         """Return the ID of a completion's first token, or none if the server does not report it."""
-        payloads = await self._generate_one_token(COMPLETIONS_PATH, fields | {"return_token_ids": True})
+        payloads = await self.generate_one_token(COMPLETIONS_PATH, fields | {"return_token_ids": True})
         choices = [choice for payload in payloads for choice in parse_reply(payload)[1].choices or ()]
         return [token_id for choice in choices for token_id in choice.token_ids or ()]
 
@@ -141,17 +148,21 @@ class ServerClient:
             raise EngineError("the reply of /detokenize is malformed") from None
         return reply.prompt or reply.content
 
-    async def _generate_one_token(self, path: str, fields: JsonObject) -> list[bytes]:
+    async def generate_one_token(
+        self, path: str, fields: JsonObject, on_head: ReplyHook | None = None
+    ) -> list[bytes]:
         fields = {
             name: value for name, value in fields.items() if name not in ("min_tokens", *TOKEN_LIMIT_FIELDS)
         }
         payloads: list[bytes] = []
-        await self.read_payloads(path, fields | {"stream": True, "max_tokens": 1}, payloads.append)
+        await self.read_payloads(
+            path, fields | {"stream": True, "max_tokens": 1}, payloads.append, on_head=on_head
+        )
         return payloads
 
     @contextlib.asynccontextmanager
     async def _open_reply(
-        self, path: str, fields: JsonObject | None
+        self, path: str, fields: JsonObject | None, on_head: ReplyHook | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         if fields and self.unsalted_cache:
             fields = self.unsalted_cache.restrict_reuse(fields)
@@ -160,6 +171,8 @@ class ServerClient:
             async with self.session.request(
                 method, self.url + path, data=data, allow_redirects=False
             ) as reply:
+                if on_head:
+                    await on_head()
                 if reply.status != 200:
                     raise create_reply_error(reply.status, await _read_body(reply))
                 yield reply

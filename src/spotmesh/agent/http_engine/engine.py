@@ -24,6 +24,7 @@ from spotmesh.agent.answer.errors import (
 from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, parse_answer_request
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
+from spotmesh.agent.http_engine.cache_counter import CacheCounter
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.exchange import Exchange
@@ -90,6 +91,7 @@ class HttpEngine:
         api_key = read_secrets(config.api_key_file)[0] if config.api_key_file else None
         self._client = self.client_type(self._url, model, api_key)
         self._unsalted_cache = UnsaltedCache()
+        self._cache_counter = CacheCounter(self._client)
         self._kv_monitor = KvMonitor(self._client)
         self._monitor = WorkMonitor(self._client, config.health_path)
 
@@ -142,6 +144,7 @@ class HttpEngine:
                     if self._config.command or await self._monitor.detect_unused_server():
                         self._unsalted_cache.reset()
                     await self._probe_resumption()
+                    await self._cache_counter.probe_server(self.traits)
                     self.max_model_len = await fetch_max_model_len(self._client)
                     self.prefill_tokens_per_s = await measure_prefill_rate(self._client)
                     await self._monitor.find_source()
@@ -270,11 +273,13 @@ class HttpEngine:
         client, traits, withheld = self._client, self.traits, self._config.withhold
         if generation.request.endpoint == "responses":
             exchange = ResponseExchange(client, generation, traits, self.max_model_len, max_tokens)
-            await exchange.run(self.response_shapes, withheld)
+            await exchange.run(self._cache_counter, self.response_shapes, withheld)
             return
         if generation.request.endpoint == "messages":
             generation = MessagesGeneration(generation, traits)
-        await Exchange(client, generation, traits, withheld, max_tokens, self.max_model_len).run()
+        await Exchange(client, generation, traits, withheld, max_tokens, self.max_model_len).run(
+            self._cache_counter
+        )
 
     def _handle_task_end(self, generation: Generation, task: asyncio.Task[None]) -> None:
         error = None if task.cancelled() else task.exception()

@@ -32,7 +32,8 @@ from spotmesh.agent.answer.verifier import (
     MisparsedContinuationError,
 )
 from spotmesh.agent.engine import Generation
-from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ServerClient
+from spotmesh.agent.http_engine.cache_counter import CacheCounter
+from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ReplyHook, ServerClient
 from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending, rule_out_shutdown
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
@@ -62,8 +63,18 @@ class Exchange:
         self._answer = Answer(generation, traits, withheld, max_tokens, max_model_len)
         self._request = self._answer.request
         self._path = CHAT_PATH if self._request.is_chat else COMPLETIONS_PATH
+        self._on_head: ReplyHook | None = None
 
-    async def run(self) -> None:
+    async def run(self, counter: CacheCounter) -> None:
+        request = self._request
+        has_usage = request.includes_usage or not request.is_streaming
+        if not has_usage or (counter.has_running_count and not request.is_opaque):
+            await self._generate_answer()
+            return
+        async with counter.count_prompt(self._generation, self._path, request.fields) as self._on_head:
+            await self._generate_answer()
+
+    async def _generate_answer(self) -> None:
         answer = self._answer
         if self._request.is_opaque:
             await self._relay_opaque_answer()
@@ -252,7 +263,7 @@ class Exchange:
             # vLLM omits the token IDs together with the reasoning.
             options = {"include_reasoning": True} if self._request.omits_reasoning else {}
             options["return_token_ids"] = True
-        body = await self._client.fetch_body(self._path, fields | options)
+        body = await self._client.fetch_body(self._path, fields | options, self._on_head)
         reply, counts = await run_step(lambda: relay.parse_whole_reply(body))
         call_choices = [choice for choice in reply["choices"] if choice["finish_reason"] == "tool_calls"]
         if not all([await self._confirm_choice(choice, counts.prompt_tokens) for choice in call_choices]):
@@ -273,7 +284,11 @@ class Exchange:
     async def _read_stream(self, fields: JsonObject, relay: StreamRelay | OpaqueRelay) -> None:
         try:
             await self._client.read_payloads(
-                self._path, fields | relay.options, relay.handle_payload, self._generation.record_activity
+                self._path,
+                fields | relay.options,
+                relay.handle_payload,
+                self._generation.record_activity,
+                self._on_head,
             )
         except RequestRejectedError as error:
             if relay.has_output:

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from spotmesh.agent.answer.billing import correct_cached_tokens
+from spotmesh.agent.answer.billing import correct_cached_tokens, correct_counts
 from spotmesh.agent.answer.deltas import REASONING_LABELS, JsonObject, list_arguments
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResumableError, ReplyTooLargeError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
@@ -13,9 +13,10 @@ from spotmesh.agent.http_engine.replies import Choice, Usage, estimate_token_cou
 from spotmesh.config.engine import WithheldOutput
 
 
-def _get_token_counts(usage: Usage | None) -> TokenCounts:
+def _get_token_counts(usage: Usage | None, generation: Generation) -> TokenCounts:
     usage = usage or Usage()
-    return TokenCounts(usage.prompt_tokens, usage.completion_tokens or 0, usage.cached_tokens)
+    counts = TokenCounts(usage.prompt_tokens, usage.completion_tokens or 0, usage.cached_tokens)
+    return correct_counts(counts, generation.request)
 
 
 def _estimate_event_tokens(choices: list[Choice]) -> int:
@@ -87,14 +88,14 @@ class OpaqueRelay:
         if not self._is_finished_by_index or not all(self._is_finished_by_index.values()):
             raise EngineError("the server sent [DONE] before a finish_reason for every choice")
         marker = b"".join([*self._opening_events, self._finish_events, self._usage_event, DONE_EVENT])
-        self._generation.finish(marker, _get_token_counts(self._usage))
+        self._generation.finish(marker, _get_token_counts(self._usage, self._generation))
 
     def parse_whole_reply(self, body: bytes) -> tuple[JsonObject, TokenCounts]:
         fields, reply = parse_reply(body)
         if not reply.choices or not all(choice.finish_reason for choice in reply.choices):
             raise EngineError("the reply lacks a finish_reason")
         correct_cached_tokens(fields.get("usage"), self._generation.request)
-        return fields | self._identity, _get_token_counts(reply.usage)
+        return fields | self._identity, _get_token_counts(reply.usage, self._generation)
 
     def remove_unrequested_fields(self, reply: JsonObject) -> None:
         """Undo return_token_ids and include_reasoning in a whole chat reply, as far as the agent set them."""

@@ -80,6 +80,8 @@ class StreamRelay:
         fields, reply = parse_reply(payload)
         if reply.prompt_progress:
             self._record_work(reply.prompt_progress.processed)
+            if reply.prompt_progress.cache is not None:
+                self._answer.save_cached_tokens(reply.prompt_progress.cache)
         if counts := reply.get_prompt_counts():
             self._answer.record_prompt(*counts)
         choices = reply.choices or [Choice()]

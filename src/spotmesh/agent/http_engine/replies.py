@@ -50,6 +50,7 @@ class Timings(msgspec.Struct):
 
 class PromptProgress(msgspec.Struct):
     processed: int = 0
+    cache: int | None = None
 
 
 class Choice(msgspec.Struct):

@@ -17,7 +17,7 @@ from spotmesh.agent.answer.errors import (
 )
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
-from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.client import ReplyHook, ServerClient
 from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.engine import HttpEngine
 from spotmesh.agent.http_engine.probe import SHORT_ANSWER_FIELDS, generate_plain_answer
@@ -49,7 +49,7 @@ class _HostedClient(ServerClient):
 
     @contextlib.asynccontextmanager
     async def _open_reply(
-        self, path: str, fields: JsonObject | None
+        self, path: str, fields: JsonObject | None, on_head: ReplyHook | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         if fields is not None:
             fields = fields | {"model": self.model}
@@ -57,7 +57,7 @@ class _HostedClient(ServerClient):
                 fields.pop("cache_salt", None)
                 if "stream_options" in fields:
                     fields["stream_options"] = {"include_usage": True}
-        async with super()._open_reply(path, fields) as reply:
+        async with super()._open_reply(path, fields, on_head) as reply:
             yield reply
 
 

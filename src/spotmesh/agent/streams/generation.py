@@ -13,6 +13,7 @@ from spotmesh.protocol.frames import (
     CutCause,
     Finish,
     MarkNonResumable,
+    PromptDetails,
     Response,
     Stall,
     Start,
@@ -155,6 +156,14 @@ class ForwardedGeneration:
         now = time.monotonic()
         self._meter.record_work(now)
         self._meter.record_prefill_step(self, read_token_count, now)
+
+    def save_prompt_details(self, details: bytes) -> None:
+        if self.request.first_prompt_details is not None:
+            # At once, because the first output is urgent and must not arrive without it.
+            self._outbox.send_messages([PromptDetails(self._stream_id, details)])
+        self.request.first_prompt_details = details
+        if self.recorder is not None:
+            self.recorder.prompt_details = details
 
     def allow_silence(self) -> None:
         self._progress.may_be_silent = True

@@ -7,7 +7,15 @@ import msgspec
 from spotmesh.agent.answer.transcript import SEAL_ENTRY
 from spotmesh.agent.engine import OutputSource
 from spotmesh.protocol.envelope import BLOCK_END, CHECKPOINT_PREFIX, ENTRY_SEPARATOR
-from spotmesh.protocol.frames import Attached, Finish, MarkNonResumable, Start, StreamMessage, format_chunk
+from spotmesh.protocol.frames import (
+    Attached,
+    Finish,
+    MarkNonResumable,
+    PromptDetails,
+    Start,
+    StreamMessage,
+    format_chunk,
+)
 
 _RECORD_FORMAT = b"%b" + CHECKPOINT_PREFIX + b"%b" + BLOCK_END
 _find_entries = re.compile(rb"^%b(.*)" % re.escape(CHECKPOINT_PREFIX), re.MULTILINE).findall
@@ -38,12 +46,14 @@ class Recorder:
         "_size",
         "_transcript",
         "finish",
+        "prompt_details",
         "source",
     )
 
     def __init__(self, request: Start) -> None:
         self.source: OutputSource = _NO_OUTPUT
         self.finish: Finish | None = None
+        self.prompt_details = request.first_prompt_details
         self._recent: list[bytes] = []
         """A list takes a record without a copy. measure_size() joins them into one of _parts."""
         self._parts: list[bytes] = []
@@ -92,6 +102,8 @@ class Recorder:
             Attached(stream_id, output, self._build_transcript(records), self._client_transcript_size),
             *(MarkNonResumable(stream_id, seal.may_resume) for seal in self._seals),
         ]
+        if self.prompt_details:
+            messages.append(PromptDetails(stream_id, self.prompt_details))
         if self.finish:
             messages.append(msgspec.structs.replace(self.finish, stream_id=stream_id))
         return messages

@@ -20,6 +20,7 @@ from spotmesh.protocol.frames import (
     Finish,
     Fragment,
     MarkNonResumable,
+    PromptDetails,
     Response,
     RevocationConsent,
     Stall,
@@ -131,6 +132,7 @@ class ReplicaLink(Link[AgentFrame]):
                 accepts_fragments=True,
                 handle=stream.handle,
                 client_transcript_size=stream.client_transcript_size,
+                first_prompt_details=stream.prompt_details,
                 needs_acknowledgment=stream.needs_acknowledgment,
             )
         )
@@ -251,6 +253,8 @@ class ReplicaLink(Link[AgentFrame]):
                 stream.is_pinned = True
             else:
                 stream.seal()
+        elif isinstance(message, PromptDetails):
+            stream.prompt_details = message.details
         elif isinstance(message, Fragment):
             self._fragments.setdefault(message.stream_id, bytearray()).extend(message.data)
             if message.is_last:

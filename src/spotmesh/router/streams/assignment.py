@@ -41,6 +41,7 @@ class Assignment:
         "lost_region",
         "needs_acknowledgment",
         "needs_admission",
+        "prompt_details",
         "revision",
         "served_at",
         "slot_id",
@@ -58,7 +59,7 @@ class Assignment:
         """The replica that the client's cursor names has not replied, so it may still retain the answer."""
         self.needs_admission = False
         """The client's cursor may be a replayed one, so a continuation is admitted like a new request."""
-        self.handle = b""
+        self.prompt_details = self.handle = b""
         self.needs_acknowledgment = False
         self.client_transcript_size: int | None = None
         """These three are for Start. Only a ResumableStream sets them."""
@@ -103,6 +104,8 @@ class Assignment:
         """Prepare for another replica, and return the history for the caller to extend."""
         self.failed_link = link
         self.is_resume |= was_accepted
+        if not self.is_resume:
+            self.prompt_details = b""
         if self.failures is None:
             self.failures = FailureHistory()
         if was_accepted:

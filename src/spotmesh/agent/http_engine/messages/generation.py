@@ -39,6 +39,10 @@ class MessagesGeneration:
             self._source, source = source, self
         self._generation.record_tokens(token_count, source)
 
+    def save_prompt_details(self, details: bytes) -> None:
+        self._generation.save_prompt_details(details)
+        self.request.first_prompt_details = details
+
     def take_output(self) -> tuple[bytes, bytes]:
         self._translate_output()
         output, self._events, self._entries = (self._events, self._entries), b"", b""

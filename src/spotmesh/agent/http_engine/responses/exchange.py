@@ -7,7 +7,7 @@ from collections.abc import Collection, Set
 
 import msgspec
 
-from spotmesh.agent.answer.billing import correct_cached_tokens
+from spotmesh.agent.answer.billing import correct_cached_tokens, correct_counts
 from spotmesh.agent.answer.client_fields import decode_client_fields
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import (
@@ -25,7 +25,8 @@ from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_sta
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
-from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
+from spotmesh.agent.http_engine.cache_counter import CacheCounter
+from spotmesh.agent.http_engine.client import CHAT_PATH, ReplyHook, ServerClient
 from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.responses.blocks import Block
@@ -100,24 +101,28 @@ class ResponseExchange:
         if max_tokens and fields.get(LIMIT_FIELD) is None:
             fields[LIMIT_FIELD] = min(max_tokens, self._get_token_limit(fields))
 
-    async def run(self, shapes: Set[Shape], withheld: Collection[str]) -> None:
-        if self._generation.request.is_streaming:
-            await self._relay_stream(shapes, withheld)
-        else:
-            await self._relay_whole_reply()
+    async def run(self, counter: CacheCounter, shapes: Set[Shape], withheld: Collection[str]) -> None:
+        async with counter.count_prompt(self._generation, PATH, self._fields) as on_head:
+            if self._generation.request.is_streaming:
+                await self._relay_stream(shapes, withheld, on_head)
+            else:
+                await self._relay_whole_reply(on_head)
 
-    async def _relay_whole_reply(self) -> None:
+    async def _relay_whole_reply(self, on_head: ReplyHook | None) -> None:
         generation, response = self._generation, self._response
         generation.expect_silence()
         self._set_limits(self._fields)
-        body = await self._client.fetch_body(PATH, self._fields | self._options)
+        body = await self._client.fetch_body(PATH, self._fields | self._options, on_head)
         with convert_malformed_reply():
             response.read_reply(reply := await run_step(lambda: decode_reply(body)))
             correct_cached_tokens(reply.get("usage"), generation.request)
         await self._confirm_ending()
-        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), response.counts)
+        counts = correct_counts(response.counts, generation.request)
+        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
 
-    async def _relay_stream(self, shapes: Set[Shape], withheld: Collection[str]) -> None:
+    async def _relay_stream(
+        self, shapes: Set[Shape], withheld: Collection[str], on_head: ReplyHook | None
+    ) -> None:
         generation, response, fields = self._generation, self._response, self._fields
         has_schema = has_output_schema(generation.request.endpoint, fields.get)
         if has_schema or fields.get("tools") or fields.get("include_reasoning") is False:
@@ -166,6 +171,7 @@ class ResponseExchange:
                 fields | self._options | {"stream": True},
                 relay.handle_event,
                 generation.record_activity,
+                on_head,
             )
         except RequestRejectedError as error:
             if relay.has_output:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
-from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.client import ReplyHook, ServerClient
 from spotmesh.agent.http_engine.probe import PREFIX_TOKEN_COUNTS
 from spotmesh.agent.http_engine.probe_requests import NO_THINKING, PREFIX, QUESTION
 from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Text
@@ -33,7 +33,9 @@ class ProbeResult:
     reply: JsonObject = field(default_factory=dict)
 
 
-async def generate_one_token(client: ServerClient, fields: JsonObject) -> ProbeResult:
+async def generate_one_token(
+    client: ServerClient, fields: JsonObject, on_head: ReplyHook | None = None
+) -> ProbeResult:
     response, texts = ResponseEvents({"id": "probe", "model": client.model}), dict[Kind, str]()
 
     def handle_event(server_event: ServerEvent) -> bool:
@@ -42,7 +44,7 @@ async def generate_one_token(client: ServerClient, fields: JsonObject) -> ProbeR
                 texts[text.kind] = texts.get(text.kind, "") + text.text
         return event is not None and event["type"] in LAST_EVENT_TYPES
 
-    await client.read_events(PATH, fields | {"stream": True, LIMIT_FIELD: 1}, handle_event)
+    await client.read_events(PATH, fields | {"stream": True, LIMIT_FIELD: 1}, handle_event, on_head=on_head)
     return ProbeResult(
         response.counts.prompt_tokens,
         texts,

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator, Set
 
 import msgspec
 
-from spotmesh.agent.answer.billing import correct_cached_tokens
+from spotmesh.agent.answer.billing import correct_cached_tokens, correct_counts
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.held_text import HeldText, TextSegment
@@ -130,7 +130,9 @@ class ResponseRelay:
             correct_cached_tokens(self._held_events[-1]["response"].get("usage"), self._generation.request)
         events, count = self._held_events, self._text_event_count
         self._generation.finish(
-            format_typed_events(events[count:]), self._response.counts, format_typed_events(events[:count])
+            format_typed_events(events[count:]),
+            correct_counts(self._response.counts, self._generation.request),
+            format_typed_events(events[:count]),
         )
 
     def _queue_event(self, event: JsonObject, role: Text | Role) -> None:
