@@ -42,6 +42,21 @@ def starve_host(fleet, clients, *, for_s):
     return for_s
 
 
+def pause_hosts(fleet, clients, *, host_count, for_s):
+    """The replicas of a host pause together, for 0.3 to 2 s at a time and about a sixth of the time."""
+
+    def pause_machines(machines, duration_s):
+        for machine in machines:
+            machine.paused_until = max(machine.paused_until, fleet.loop.now + duration_s)
+
+    machines = random.sample(fleet.machines, len(fleet.machines))
+    for index in range(host_count):
+        for start_s in range(0, for_s, 7):
+            delay_s, duration_s = start_s + random.uniform(0, 5), random.uniform(0.3, 2)
+            fleet.loop.call_later(delay_s, pause_machines, machines[index::host_count], duration_s)
+    return for_s
+
+
 def stall_workers(fleet, clients, *, share, stall_s, for_s):
     """Those workers are stopped for stall_s at a time, for half of the time."""
     for worker in random.sample(fleet.workers, max(1, round(share * len(fleet.workers)))):
@@ -64,6 +79,7 @@ EVENTS = {
     "notice-20": partial(reclaim_replicas, share=0.2, notice_s=30, over_s=1),
     "notice-33": partial(reclaim_replicas, share=1 / 3, notice_s=30, over_s=1),
     "kill-2": partial(reclaim_replicas, share=0.02, notice_s=0, over_s=2, is_local=True),
+    "kill-7": partial(reclaim_replicas, share=0.07, notice_s=0, over_s=2),
     "kill-8": partial(reclaim_replicas, share=0.08, notice_s=0, over_s=90, is_local=True),
     "kill-20": partial(reclaim_replicas, share=0.2, notice_s=0, over_s=1),
     "surge": partial(multiply_traffic, factor=2, for_s=5),
@@ -71,6 +87,7 @@ EVENTS = {
     "slow-third": partial(slow_replicas, share=1 / 3, speed=0.5, for_s=20),
     "stall-workers": partial(stall_workers, share=1 / 6, stall_s=1.0, for_s=20),
     "starve-host": partial(starve_host, for_s=20),
+    "pause-hosts": partial(pause_hosts, host_count=2, for_s=28),
     "clear-20": partial(clear_caches, share=0.2),
     "clear-all": partial(clear_caches, share=1.0),
 }

@@ -83,6 +83,8 @@ class Machine:
         self.replica.is_engine_ready = True
         self.replica.meter.get_token_count = self.engine.count_output_tokens
         self.is_alive = True
+        self.paused_until = 0.0
+        """Until then its messages wait, in both directions. Its engine keeps time, and so catches up."""
         self.links = {}
         """The worker's end by the agent's end."""
         self._fleet, self._loop = fleet, fleet.loop
@@ -95,12 +97,20 @@ class Machine:
         call_later, call_worker = self._loop.call_later, worker_end._owner.benchmark_worker.call
 
         def deliver_to_agent(message):
-            if agent_end.is_open:
+            if self._loop.now < self.paused_until:
+                self._loop.call_at(self.paused_until, deliver_to_agent, message)
+            elif agent_end.is_open:
                 agent_end.handle_message(message)
 
         def deliver_to_worker(message):
             if worker_end.is_open:
                 worker_end.handle_message(message)
+
+        def send_to_worker(message):
+            if self._loop.now < self.paused_until:
+                self._loop.call_at(self.paused_until, send_to_worker, message)
+            else:
+                call_later(delay_s, call_worker, deliver_to_worker, message)
 
         def close_end(end):
             if end.is_open:
@@ -111,7 +121,7 @@ class Machine:
                 self.links.pop(agent_end, None)
 
         worker_end.send = lambda message: call_later(delay_s, deliver_to_agent, message)
-        agent_end.send = lambda message: call_later(delay_s, call_worker, deliver_to_worker, message)
+        agent_end.send = send_to_worker
         worker_end.close, agent_end.close = lambda: close_end(worker_end), lambda: close_end(agent_end)
         worker_end.is_open = agent_end.is_open = True
         self.links[agent_end] = worker_end

@@ -30,7 +30,10 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         return timer
 
     def call_at(self, time_s, callback, *arguments, context=None):
-        return self.call_later(max(0.0, time_s - self.now), callback, *arguments)
+        # The sum of now and a delay could round to just before time_s.
+        timer = Timer((max(time_s, self.now), next(self._serial_numbers), callback, arguments))
+        heapq.heappush(self._heap, timer)
+        return timer
 
     def call_soon(self, callback, *arguments, context=None):
         return self.call_later(0.0, callback, *arguments)
