@@ -52,8 +52,8 @@ With the adapter alone, a second key missed and then hit its own copy on all fou
 
 ## The earlier reproduction scripts
 
-20 of the 22 scripts on engines and APIs pass unchanged. Those of apis-4, which failed before too, and apis-5 need `/v1/responses` to continue on a mock that cannot be made
-to write a newline. That probe is inconclusive, so the agent no longer continues there. Both pass once the mock honours `regex`, with their checks unchanged.
+At first, 20 of the 22 scripts on engines and APIs passed unchanged. Those of apis-4, which failed before too, and apis-5 need `/v1/responses` to continue on a mock that cannot be made
+to write a newline. That probe is inconclusive, so the agent did not continue there. Since such a response [continues as a chat](../decisions/parser-probes.md), both pass unchanged.
 
 ## Failed runs
 

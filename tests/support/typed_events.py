@@ -25,7 +25,7 @@ def convert_typed_request(fields, reasoning_label):
         "max_tokens": fields.get("max_tokens") or fields.get("max_output_tokens"),
         "stop": fields.get("stop_sequences") or fields.get("stop"),
         "stream": fields.get("stream"),
-    }
+    } | {name: fields[name] for name in fields.keys() & {"repetition_penalty"}}
 
 
 def list_blocks(chat_events):

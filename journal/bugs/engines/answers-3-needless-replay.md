@@ -22,3 +22,12 @@ continuation would change it. The latter has a test that is expected to fail.
 
 The pause cannot be removed through these APIs. `presence_penalty` needs the set of generated tokens, which no field of vLLM 0.32 or SGLang 1.0.2 supplies, and
 `logit_bias` would [count a recurring token twice](known-13-resumed-answer-differs.md). The answer is right, or an explicit error.
+
+| Way to avoid the replay | Why it fails |
+| --- | --- |
+| A bias for the prefix's tokens, beside the engine's penalty | A token that recurs is penalized twice: a wrong distribution. |
+| That bias without the engine's penalty | New tokens get none, so each new distinct token needs a new request. For 300 tokens with 150 new ones, that is 150 prompts to tokenize and queue, and each is a cut for the parser. |
+| Forcing the prefix with a grammar | It is generated token by token, so it pauses as long as a replay. |
+| A logits processor of our own | It must be installed in the engine, which spotmesh does not build. |
+
+The wrong answer that this ID also covered, a default `repetition_penalty` on SGLang, [is fixed](known-13-resumed-answer-differs.md#after-030), also below the probe's resolution.

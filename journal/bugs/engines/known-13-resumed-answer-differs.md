@@ -70,4 +70,5 @@ refuses log probabilities without any way to resume, so the agent first reads `/
 The test is `test_default_penalty_is_assumed_if_the_server_refuses_the_probe`.
 
 A default within about 0.5% of 1 is still taken for none. It moves a logit by less than one step of bfloat16, so the probe cannot tell it from rounding.
+On SGLang the agent therefore sends `repetition_penalty: 1` whenever it has found none, so that an answer and its continuation have the same sampler either way.
 Other wording is no longer listed as a known issue: two uncut runs differ too, and only the engine can change that.

@@ -18,3 +18,8 @@ cannot continue. That stream is still refused, since the end of the notice could
 **Open.** No rule admits that stream safely. At admission, an answer of 3 s and one that uses its whole limit are the same request. Admitting both would cut the second
 at the end of the notice, which the routing guide rules out. A lower limit would truncate it, and withholding it until its end would miss the TTFT target.
 `test_idle_fleet_under_notice_admits_a_stream_with_a_large_token_limit` in `tests/router/test_spare_capacity.py` is expected to fail.
+
+## After 0.3.0
+
+The original script passes unchanged: `/v1/messages` is served as a chat, and `/v1/responses` [continues as one](../../decisions/parser-probes.md) on its server.
+The expected failure remains for a stream that no engine can continue, such as one with `logprobs`.

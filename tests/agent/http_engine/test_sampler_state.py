@@ -193,3 +193,11 @@ async def test_stream_whose_resume_may_fail_is_pinned(fields):
     async with open_server(is_vllm=True, script="So it is") as (_, engine):
         generation = await run_attempts(engine, "chat", build_body("chat", **fields))
     assert (generation.is_pinned, generation.is_sealed) == (bool(fields), False)
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+async def test_default_penalty_that_is_too_small_for_the_probe_changes_no_continuation(endpoint):
+    options = {"is_vllm": True, "is_sglang": True, "default_repetition_penalty": 1.0001}
+    async with open_server(script="So it is and was", **options) as (server, engine):
+        assert not engine.traits.has_repetition_penalty
+        await check_every_cut(server, engine, endpoint, build_body(endpoint, temperature=1))

@@ -7,7 +7,7 @@ from typing import Any
 from spotmesh.agent.answer.client_fields import decode_client_fields
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, TEXT_LABELS, JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
-from spotmesh.agent.answer.sampling import has_fixed_sample, loses_sampler_state
+from spotmesh.agent.answer.sampling import has_fixed_sample, loses_sampler_state, pin_repetition_penalty
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.config.engine import WithheldOutput
 from spotmesh.protocol.frames import Start
@@ -106,6 +106,7 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
         or (differs_from_stream and not is_streaming)
         or not (_can_extend_messages(fields, has_prefill) if is_chat else _can_extend_prompt(fields, traits))
     )
+    pin_repetition_penalty(fields, traits)
     is_deterministic = has_fixed_sample(fields)
     if traits.has_random_seed and is_streaming and not (is_deterministic or is_opaque):
         # completion_id is random, and the same on every replica.

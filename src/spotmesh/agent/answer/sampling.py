@@ -28,6 +28,16 @@ def get_output_penalty(fields: JsonObject, traits: EngineTraits, name: str) -> o
     return traits.default_penalties.get(name, 0) if fields.get(name) is None else fields[name]
 
 
+def pin_repetition_penalty(fields: JsonObject, traits: EngineTraits) -> None:
+    """Override a default that is too small for the probe, and that a continuation would reset (SGLang)."""
+    if (
+        traits.penalizes_only_output
+        and not traits.has_repetition_penalty
+        and fields.get("repetition_penalty") is None
+    ):
+        fields["repetition_penalty"] = 1
+
+
 def loses_sampler_state(fields: JsonObject, traits: EngineTraits, *, is_completion: bool = False) -> bool:
     """Return whether every continuation would sample from another distribution than the uncut answer.
 

@@ -21,7 +21,12 @@ from spotmesh.agent.answer.held_text import HeldText
 from spotmesh.agent.answer.request import (
     returns_raw_reasoning,
 )
-from spotmesh.agent.answer.sampling import get_output_penalty, loses_sampler_state, replace_seed
+from spotmesh.agent.answer.sampling import (
+    get_output_penalty,
+    loses_sampler_state,
+    pin_repetition_penalty,
+    replace_seed,
+)
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
@@ -93,6 +98,7 @@ class ResponseExchange:
         self._counted_replies: list[JsonObject] = []
         """The responses of one token that counted a continuation's baseline, and then its prompt."""
         fields |= FIXED_FIELDS
+        pin_repetition_penalty(fields, traits)
         self._options = {RAW_MESSAGES_FIELD: True} if traits.reports_raw_responses else {}
         self._response.hides_raw_messages = bool(self._options) and not fields.get(RAW_MESSAGES_FIELD)
         for name in CHOICE_COUNT_FIELDS:
