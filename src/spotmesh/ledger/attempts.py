@@ -12,7 +12,7 @@ from spotmesh.ledger.log import RequestLog, join_tokens
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import SUSPICION_TICKS
 from spotmesh.ledger.verdicts import PendingCommits, PendingConfirmations, judge_records
-from spotmesh.protocol.ledger import REVOCATION_BIT, Verdict
+from spotmesh.protocol.ledger import REVOCATION_BIT, Checkpoint, Verdict
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE, _PENDING = map(
     int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE, Verdict.PENDING)
@@ -48,6 +48,17 @@ def _omit_verdict(tokens: list[int], codes: bytes, omitted_code: int) -> tuple[l
     return tokens, codes.replace(bytes([omitted_code]), b"")
 
 
+def _acquire_claims(session: Session, keys: dict[int, bytes], codes: bytes) -> bytes:
+    """Return codes, with each UNAVAILABLE replaced by the outcome of its soft claim."""
+    acquire_claim = session.acquire_claim
+    return bytes(
+        [
+            code if code != _UNAVAILABLE else _GRANTED if acquire_claim(*attempt) else _IN_PROGRESS
+            for attempt, code in zip(keys.items(), codes, strict=True)
+        ]
+    )
+
+
 def _count_verdicts(counts: collections.Counter[int], verdicts: bytes) -> None:
     counts.update(dict(enumerate(np.bincount(np.frombuffer(verdicts, np.uint8)).tolist())))
 
@@ -81,7 +92,8 @@ class OpenAttempts:
         # Short queues go first, and leave their unused share of the batch to the long ones.
         for session in sorted(sessions, key=lambda session: len(session.unanswered_commits)):
             share = max_count // (len(sessions) - len(attempts))
-            keys = dict(itertools.islice(session.unanswered_commits.items(), share))
+            keys = session.unanswered_commits
+            keys = keys.copy() if len(keys) <= share else dict(itertools.islice(keys.items(), share))
             attempts.append((session, keys))
             max_count -= len(keys)
         return AttemptBatch(attempts)
@@ -99,24 +111,17 @@ class OpenAttempts:
             tokens, codes = _omit_verdict(*_omit_verdict(list(keys), all_codes, _UNAVAILABLE), _PENDING)
             if tokens:
                 session.end_attempts(tokens)
-                session.send_verdicts(self._log.head.get_checkpoint(), True, tokens, codes)
+                session.queue_verdicts(True, tokens, codes)
         _count_verdicts(self.commit_counts, verdicts[batch.records[:, TOKEN] < REVOCATION_BIT].tobytes())
 
     def answer_claims(self, batch: AttemptBatch, log_verdicts: NDArray[np.uint8]) -> None:
-        checkpoint, replies = self._log.head.get_checkpoint(), []
+        replies = []
         for session, keys, codes in batch.split_verdicts(log_verdicts):
-            acquire_claim = session.acquire_claim
-            verdicts = bytes(
-                [
-                    code if code != _UNAVAILABLE else _GRANTED if acquire_claim(*attempt) else _IN_PROGRESS
-                    for attempt, code in zip(keys.items(), codes, strict=True)
-                ]
-            )
-            tokens, verdicts = _omit_verdict(list(keys), verdicts, _PENDING)
+            tokens, verdicts = _omit_verdict(list(keys), _acquire_claims(session, keys, codes), _PENDING)
             pending_tokens = keys.keys() - tokens if len(tokens) < len(keys) else ()
             session.unanswered_claims = {token: keys[token] for token in pending_tokens}
             if tokens:
-                session.send_verdicts(checkpoint, False, tokens, verdicts)
+                session.queue_verdicts(False, tokens, verdicts)
             replies.append(verdicts)
         _count_verdicts(self.claim_counts, b"".join(replies))
 
@@ -130,8 +135,18 @@ class OpenAttempts:
             first_unconfirmed = is_unconfirmed.find(1, start, end)
             del session.confirmations[: (end if first_unconfirmed < 0 else first_unconfirmed) - start]
             start = end
-            if not session.unanswered_commits:
-                session.acknowledge_confirmations(self._log.head.get_checkpoint())
+
+    def send_verdicts(self) -> None:
+        """Call before the next await after answer_commits() or answer_claims()."""
+        checkpoint = self._log.head.get_checkpoint()
+        for session in self.sessions:
+            session.send_verdicts(checkpoint)
+
+    def list_unverified_checkpoints(self) -> list[Checkpoint]:
+        sessions = itertools.filterfalse(self._is_verified, self.sessions)
+        return [item for session in sessions for item in session.list_checkpoints()]
 
     def _is_verified(self, session: Session) -> bool:
-        return all(map(self._log.contains, session.list_checkpoints()))
+        if not session.is_verified:
+            session.is_verified = all(map(self._log.contains, session.list_checkpoints()))
+        return session.is_verified

@@ -14,7 +14,7 @@ from collections.abc import Callable
 import msgspec
 
 from spotmesh.config.ledger import LedgerConfig
-from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, SUSPICION_TICKS, TICK_S
+from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, MIN_REQUEST_INTERVAL_MS, SUSPICION_TICKS, TICK_S
 from spotmesh.protocol.ledger import (
     PROTOCOL_VERSION,
     Checkpoint,
@@ -55,6 +55,7 @@ class ServerLink(Link[Status | Verdicts]):
         self.has_matching_layout = False
         self.stores_confirmations = False
         self.is_forwarding = False
+        self.request_interval_ms = MIN_REQUEST_INTERVAL_MS
 
     def send_request(self, request: Request) -> None:
         shard = self._shard
@@ -149,6 +150,7 @@ class ServerSelection(abc.ABC):
         link.state, link.reason, link.is_blocked = status.state, status.reason, status.is_blocked
         link.clock_state, link.stores_confirmations = status.clock_state, status.stores_confirmations
         link.is_forwarding = status.is_forwarding
+        link.request_interval_ms = status.request_interval_ms or MIN_REQUEST_INTERVAL_MS
         self._record_checkpoint(link, status.checkpoint)
         if status.state is ServerState.ACTIVE:
             self.witnessed_checkpoint = max(self.witnessed_checkpoint, status.checkpoint)

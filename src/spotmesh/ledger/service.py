@@ -24,7 +24,7 @@ from spotmesh.ledger.status import StatusReporter
 from spotmesh.ledger.store_health import StoreHealth
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
-    CLAIM_REPLY_INTERVAL_S,
+    CLAIM_REPLY_SHARE,
     TICK_S,
     Throttle,
 )
@@ -78,7 +78,7 @@ class LedgerService:
         self._worker_count = worker_count
         self._checkpoint_deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
         self._has_work = asyncio.Event()
-        self._claim_throttle = Throttle(self._answer_claims, CLAIM_REPLY_INTERVAL_S)
+        self._reply_throttle = Throttle(self._answer_workers, 0)
 
     def create_session(self) -> Session:
         return Session(self.attempts.claim_owners, self._handle_session_change)
@@ -96,9 +96,10 @@ class LedgerService:
                 start_time = time.monotonic()
                 self._has_work.clear()
                 is_success = await self._run_store_step()
-                self.attempts.drop_stored_confirmations()
                 self._update_state()
-                self._claim_throttle.schedule()
+                self.attempts.drop_stored_confirmations()
+                self._reply_throttle.interval_s = CLAIM_REPLY_SHARE * self.status.request_interval_ms / 1000
+                self._reply_throttle.run_now()
                 interval_s = FULL_STORE_RETRY_INTERVAL_S if self.health.is_full else APPEND_INTERVAL_S
                 await asyncio.sleep(start_time + interval_s - time.monotonic())
                 if is_success and not self._has_pending_write():
@@ -127,19 +128,19 @@ class LedgerService:
         self.health.start_call()
         self._update_router_clocks()
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
-        sources = (self._witness.checkpoints, self._cold_start.list_checkpoints())
-        unverified = [
-            item
-            for source in (*sources, *(item.list_checkpoints() for item in self.sessions))
-            for item in source
-            if not log.contains(item)
-        ]
+        checkpoints = (
+            *self._witness.checkpoints,
+            *self._cold_start.list_checkpoints(),
+            *self.attempts.list_unverified_checkpoints(),
+        )
+        unverified = [item for item in checkpoints if not log.contains(item)]
         self._cold_start.evaluate_evidence(self.sessions)
         self._needs_witness = self._needs_witness and not (
             self._witness.is_read or log.is_watermark_provisional or self._cold_start.is_conclusive
         )
         for session in self.sessions:
-            log.add_idle_time(*session.stall)
+            if session.stall:
+                log.add_idle_time(*session.stall)
         is_append = not unverified and log.is_current and self._has_pending_write()
         try:
             if is_append and not self._cold_start.is_trusted:
@@ -265,12 +266,14 @@ class LedgerService:
             batch = self.attempts.select_commits(MAX_BATCH_RECORDS)
             self.attempts.answer_commits(batch, self.attempts.judge_batch(batch))
 
-    def _answer_claims(self) -> None:
-        self._update_router_clocks()
+    def _answer_workers(self) -> None:
+        """Also send the verdicts on commits, so that a worker gets both kinds in one write."""
         if self._can_answer() and len((batch := self.attempts.select_claims()).records):
+            self._update_router_clocks()
             verdicts = self.attempts.judge_batch(batch)
             self._update_state()
             self.attempts.answer_claims(batch, verdicts)
+        self.attempts.send_verdicts()
 
     def _handle_session_change(self, session: Session) -> None:
         if not session.is_open:
@@ -280,7 +283,7 @@ class LedgerService:
             self.sessions.add(session)
             self.status.send_status([session])
         if session.unanswered_claims:
-            self._claim_throttle.schedule()
+            self._reply_throttle.schedule()
         if (
             session.unanswered_commits
             or session.confirmations

@@ -28,8 +28,10 @@ class Session(Link[Request]):
         """The worker's first and latest. It may adopt this server's head before the first is verified."""
         self.witnessed_checkpoint = Checkpoint()
         self.is_awaiting_agents = False
-        self.stall = (Checkpoint(), 0)
-        """The last Request.checkpoint and Request.stalled_ms."""
+        self.is_verified = False
+        """The log is known to contain list_checkpoints()."""
+        self.stall: tuple[Checkpoint, int] | None = None
+        """The last Request.checkpoint and Request.stalled_ms, unless that is 0."""
         self.request_count = 0
         self.is_selected = False
         self.is_cold = True
@@ -42,6 +44,7 @@ class Session(Link[Request]):
         self.confirmations: list[int] = []
         """Those that the log may lack, oldest first."""
         self._confirmation_count = self._acknowledged_count = 0
+        self._verdicts: list[tuple[bool, list[int], bytes]] = []
         self._held_claims: dict[int, bytes] = {}
         self._claim_owners = claim_owners
         self._on_change = on_change
@@ -57,7 +60,8 @@ class Session(Link[Request]):
         elif self.checkpoints and not message.is_cold:
             self.witnessed_checkpoint = message.checkpoint
         self.is_awaiting_agents = message.is_awaiting_agents
-        self.stall = (message.checkpoint, message.stalled_ms)
+        self.is_verified = False
+        self.stall = (message.checkpoint, message.stalled_ms) if message.stalled_ms else None
         self.request_count += 1
         self.is_selected = message.is_selected
         self.router_name, self.is_cold = message.router_name, message.is_cold
@@ -83,15 +87,20 @@ class Session(Link[Request]):
         """Return the heads that the log must contain before this worker gets a verdict."""
         return [*self.checkpoints, self.witnessed_checkpoint]
 
-    def send_verdicts(self, checkpoint: Checkpoint, is_commit: bool, tokens: list[int], codes: bytes) -> None:
-        self._acknowledged_count = max(0, self._confirmation_count - len(self.confirmations))
+    def queue_verdicts(self, is_commit: bool, tokens: list[int], codes: bytes) -> None:
         codes = codes.translate(_WIRE_CODES if self.sends_confirmations else _CODES_WITHOUT_UNCONFIRMED)
-        self.send(Verdicts(checkpoint, is_commit, tokens, codes, self._acknowledged_count))
+        self._verdicts.append((is_commit, tokens, codes))
 
-    def acknowledge_confirmations(self, checkpoint: Checkpoint) -> None:
-        """Only an idle worker needs this, because verdicts carry the acknowledgement."""
-        if not self.confirmations and self._acknowledged_count < self._confirmation_count:
-            self.send_verdicts(checkpoint, True, [], b"")
+    def send_verdicts(self, checkpoint: Checkpoint) -> None:
+        """Send the queued verdicts, which also acknowledge the stored confirmations."""
+        stored_count = max(0, self._confirmation_count - len(self.confirmations))
+        if not self._verdicts:
+            is_busy = self.confirmations or self.unanswered_commits or self.unanswered_claims
+            if is_busy or stored_count <= self._acknowledged_count:
+                return
+            self._verdicts.append((True, [], b""))
+        self._acknowledged_count, verdicts, self._verdicts = stored_count, self._verdicts, []
+        self.send_together([Verdicts(checkpoint, *item, stored_count) for item in verdicts])
 
     def acquire_claim(self, token: int, key: bytes) -> bool:
         if self._claim_owners.setdefault(key, token) != token:

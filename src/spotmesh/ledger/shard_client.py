@@ -8,7 +8,7 @@ from collections.abc import Callable
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.ledger.delivery import VerdictCallback, VerdictQueue
 from spotmesh.ledger.selection import ServerLink, ServerSelection
-from spotmesh.ledger.timing import REQUEST_INTERVAL_S, TICK_S, Throttle
+from spotmesh.ledger.timing import MIN_REQUEST_INTERVAL_MS, TICK_S, Throttle
 from spotmesh.protocol.ledger import (
     DIGEST_BYTES,
     Checkpoint,
@@ -49,7 +49,7 @@ class ShardClient(ServerSelection):
         self._delivering_token = 0
         """The attempt whose grant is confirmed when its callback returns."""
         self._unsent = Request(self.checkpoint, is_selected=True)
-        self._flush_throttle = Throttle(self._flush, REQUEST_INTERVAL_S)
+        self._flush_throttle = Throttle(self._flush, MIN_REQUEST_INTERVAL_MS / 1000)
 
     def claim(self, key: bytes, token: int, on_verdict: VerdictCallback) -> None:
         self._claims[token] = self._unsent.claims[token] = key
@@ -119,7 +119,8 @@ class ShardClient(ServerSelection):
                     del self._claims[token]
                 callback(_VERDICTS[code])
         self._commit_verdicts.deliver_verdicts()
-        if self._unsent.confirmations and not self._commits:
+        is_busy = self._commits or (self._claims and link.request_interval_ms > MIN_REQUEST_INTERVAL_MS)
+        if self._unsent.confirmations and not is_busy:
             # A confirmation is lost with its worker, so only a busy one waits to fill the frame.
             self._flush()
 
@@ -176,5 +177,6 @@ class ShardClient(ServerSelection):
         if self._selected:
             message.checkpoint, message.confirmation_count = self.checkpoint, self._confirmation_count
             self._selected.send_request(message)
+            self._flush_throttle.interval_s = self._selected.request_interval_ms / 1000
             if not self._selected.stores_confirmations:
                 self.confirmations.clear()

@@ -9,6 +9,7 @@ from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import can_reset_watermark
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.store_health import StoreHealth
+from spotmesh.ledger.timing import MIN_REQUEST_INTERVAL_MS, compute_request_interval_ms
 from spotmesh.protocol.ledger import (
     MAX_ID_LEAD_MS,
     RECOVERY_COMMAND,
@@ -34,6 +35,7 @@ class StatusReporter:
         self._is_blocked = self._is_in_use = self._is_forwarding = False
         self._last_use_time = -math.inf
         self._clock_state = ClockState.CURRENT
+        self.request_interval_ms = MIN_REQUEST_INTERVAL_MS
 
     def get_unready_reason(self) -> str | None:
         if not self._reason and self._log.is_watermark_ahead():
@@ -71,9 +73,15 @@ class StatusReporter:
             message = f"the ledger is {state.value} at position {self._log.head.position}"
             logger.info("%s", f"{message}: {reason}" if reason else message)
             self.state, self._reason, self._is_blocked = state, reason, is_blocked
-        flags = (self._log.get_clock_state(), self._check_use(), is_forwarding)
-        if is_changed or flags != (self._clock_state, self._is_in_use, self._is_forwarding):
-            self._clock_state, self._is_in_use, self._is_forwarding = flags
+        interval_ms = compute_request_interval_ms(len(self._sessions))
+        flags = (self._log.get_clock_state(), self._check_use(), is_forwarding, interval_ms)
+        if is_changed or flags != (
+            self._clock_state,
+            self._is_in_use,
+            self._is_forwarding,
+            self.request_interval_ms,
+        ):
+            self._clock_state, self._is_in_use, self._is_forwarding, self.request_interval_ms = flags
             self.send_status(self._sessions)
 
     def send_status(self, sessions: Iterable[Session]) -> None:
@@ -89,6 +97,7 @@ class StatusReporter:
             self._is_in_use,
             stores_confirmations=True,
             is_forwarding=self._is_forwarding,
+            request_interval_ms=self.request_interval_ms,
         )
         for session in sessions:
             session.send(status)

@@ -13,27 +13,38 @@ LINK_TIMEOUT_TICKS = 20
 """After this much silence a link closes, which ends the worker's soft claims."""
 
 # Frames and transactions cost far more than the IDs in them, so a busy sender spaces them out.
-REQUEST_INTERVAL_S = 0.04
-CLAIM_REPLY_INTERVAL_S = 0.02
+MIN_REQUEST_INTERVAL_MS = 40
+MAX_REQUEST_INTERVAL_MS = 100
+"""A longer one saves little, because the heartbeats then resume."""
+INTERVAL_STEP_MS = 20
+WORKERS_PER_INTERVAL_STEP = 32
+CLAIM_REPLY_SHARE = 0.7
+"""Of the request interval. Once that exceeds an append, claims are answered in the frames of the commits."""
 APPEND_INTERVAL_S = 0.05
+
+
+def compute_request_interval_ms(worker_count: int) -> int:
+    """Keep a server at about 1,600 requests/s, up to MAX_REQUEST_INTERVAL_MS."""
+    interval_ms = worker_count // WORKERS_PER_INTERVAL_STEP * INTERVAL_STEP_MS
+    return min(max(interval_ms, MIN_REQUEST_INTERVAL_MS), MAX_REQUEST_INTERVAL_MS)
 
 
 class Throttle:
     """Runs a function soon after schedule(), and at most once per interval_s."""
 
     def __init__(self, function: Callable[[], None], interval_s: float) -> None:
-        self._interval_s = interval_s
+        self.interval_s = interval_s
         self._function = function
-        self._is_scheduled = False
+        self._timer: asyncio.Handle | None = None
         self._last_run_time = -math.inf
 
     def schedule(self) -> None:
-        if not self._is_scheduled:
-            self._is_scheduled = True
-            delay_s = max(0.0, self._last_run_time + self._interval_s - time.monotonic())
-            asyncio.get_running_loop().call_later(delay_s, self._run)
+        if self._timer is None:
+            delay_s = max(0.0, self._last_run_time + self.interval_s - time.monotonic())
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self.run_now)
 
-    def _run(self) -> None:
-        self._is_scheduled = False
-        self._last_run_time = time.monotonic()
+    def run_now(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._last_run_time = None, time.monotonic()
         self._function()

@@ -181,6 +181,8 @@ class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
     """False in 0.3.0, which never acknowledges them."""
     is_forwarding: bool = False
     """This standby can commit, because the active server appends what it forwards."""
+    request_interval_ms: int = 0
+    """The least time between a busy worker's requests. It grows with the number of workers. 0 in 0.3.0."""
 
 
 class Verdicts(msgspec.Struct, array_like=True, gc=False, tag=1):

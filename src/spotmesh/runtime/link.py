@@ -12,7 +12,7 @@ import re
 import socket
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Generic, TypeVar, cast
 
 import msgspec
@@ -88,6 +88,16 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
             _encode_into(message, frame, _LENGTH.size)
             _LENGTH.pack_into(frame, 0, len(frame) - _LENGTH.size)
             self._write_frame(frame)
+
+    def send_together(self, messages: Iterable[object]) -> None:
+        """Like send() for each message, but with one TLS record and one system call."""
+        if self.is_open:
+            frames = bytearray()
+            for message in messages:
+                start = len(frames)
+                _encode_into(message, frames, start + _LENGTH.size)
+                _LENGTH.pack_into(frames, start, len(frames) - start - _LENGTH.size)
+            self._write_frame(frames)
 
     def close(self) -> None:
         """Close at once, discarding what the kernel has not accepted. Calls handle_close()."""
