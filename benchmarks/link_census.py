@@ -12,6 +12,7 @@ from types import SimpleNamespace
 
 from spotmesh.config.router import RouterConfig
 from spotmesh.config.service import RegionConfig
+from spotmesh.router.balancing.cells import CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch.subset import LinkSubset
 from tests.support.control_plane.world import build_config
@@ -68,7 +69,7 @@ def list_entries(config, replica_count, first_region_replica_count):
     return entries
 
 
-def list_dialed_slot_ids(config, worker, update, stream_count, has_reuse):
+def create_subset(config, worker, stream_count, has_reuse):
     balancer = SimpleNamespace(
         keys=SimpleNamespace(has_reuse=has_reuse),
         mean_rated_streams=RATED_STREAMS,
@@ -78,7 +79,11 @@ def list_dialed_slot_ids(config, worker, update, stream_count, has_reuse):
     dispatcher = SimpleNamespace(
         balancer=balancer, reconnector=SimpleNamespace(), streams=range(stream_count)
     )
-    subset, dials = LinkSubset(config, worker, None, dispatcher), []
+    return LinkSubset(config, worker, None, dispatcher)
+
+
+def list_dialed_slot_ids(config, worker, update, stream_count, has_reuse):
+    subset, dials = create_subset(config, worker, stream_count, has_reuse), []
     subset._dial_candidates = dials.append
     subset.apply_update(update)
     # The first call only estimates the fleet's size.
@@ -98,8 +103,12 @@ def print_link_counts(replica_count, worker_count, first_region_replica_count):
     update = DirectoryUpdate(entries, [], demand)
     workers = [(name, index) for name in config.routers for index in range(WORKERS_PER_ROUTER)]
     stream_count = min(MAX_WORKER_STREAMS, round(UTILIZATION * replica_count * RATED_STREAMS / len(workers)))
+    updates = {name: CellPlanner(config, name).add_plan(update) for name in config.routers}
     for has_reuse in (True, False):
-        links = [list_dialed_slot_ids(config, worker, update, stream_count, has_reuse) for worker in workers]
+        links = [
+            list_dialed_slot_ids(config, worker, updates[worker[0]], stream_count, has_reuse)
+            for worker in workers
+        ]
         agent_counts = Counter(slot_id for slot_ids in links for slot_id in slot_ids)
         print(
             f"{len(entries)} replicas, {len(workers)} workers, conversations {has_reuse}: "

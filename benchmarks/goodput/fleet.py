@@ -19,6 +19,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
 from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
+from spotmesh.router.balancing.cells import CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.dispatch.subset import LinkSubset
@@ -189,12 +190,17 @@ class Fleet:
             geography: share * self.config.initial_replicas
             for geography, share in scenario.traffic.get_origin_shares(0).items()
         }
-        for worker in self.workers:
-            worker.subset.apply_update(DirectoryUpdate([each.entry for each in self.machines], [], demand))
+        self._planners = [CellPlanner(self.config, name) for name in self.config.routers]
+        self._apply_update(DirectoryUpdate([each.entry for each in self.machines], [], demand))
 
     def publish_update(self, update):
-        for worker in self.workers:
-            self.loop.call_later(DIRECTORY_DELAY_S, worker.call, worker.subset.apply_update, update)
+        self.loop.call_later(DIRECTORY_DELAY_S, self._apply_update, update)
+
+    def _apply_update(self, update):
+        for planner, workers in zip(self._planners, self.routers, strict=True):
+            planned_update = planner.add_plan(update)
+            for worker in workers:
+                worker.call(worker.subset.apply_update, planned_update)
 
     @contextlib.contextmanager
     def replace_network(self):

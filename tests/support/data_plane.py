@@ -18,6 +18,7 @@ from spotmesh.ledger.server import serve_ledger
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
 from spotmesh.router.admission.cost_meter import CostMeter
+from spotmesh.router.balancing.cells import CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.process.worker import Worker
 from spotmesh.router.telemetry.messages import ApiKeys, WorkerReport
@@ -154,6 +155,7 @@ class DataPlane:
         self.address = config.routers["router"].address
         self.replicas = []
         self.supervisor = SupervisorEnd()
+        self._planner = CellPlanner(self.config, "router")
         self.client = openai.AsyncOpenAI(base_url=f"http://{self.address}/v1", api_key=API_KEY, max_retries=0)
         self._directory = directory
         self._tasks = []
@@ -178,7 +180,7 @@ class DataPlane:
         self._start_task(handle.agent.run())
         await handle.proxy.start()
         entry = ReplicaEntry(machine.identity.slot_id, region, handle.proxy.address)
-        self.supervisor.send(DirectoryUpdate([entry], []))
+        self.supervisor.send(self._planner.add_plan(DirectoryUpdate([entry], [])))
         await wait_until(lambda: any(link.entry == entry for link in self.worker.dispatcher.balancer.links))
         return handle
 

@@ -11,6 +11,7 @@ import msgspec
 from spotmesh.client.response import Reply, ResumableResponse
 from spotmesh.client.transport import AsyncResumingTransport
 from spotmesh.config.base import split_address
+from spotmesh.router.balancing.cells import CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.process.worker import Worker
 from spotmesh.router.telemetry.messages import ApiKeys
@@ -109,7 +110,8 @@ async def start_router_pair(directory, replica_count=1, *, is_directory_shared=T
         entries = [
             ReplicaEntry(each.machine.identity.slot_id, "r", each.proxy.address) for each in plane.replicas
         ]
-        supervisor.send(DirectoryUpdate(entries if is_directory_shared else [], []))
+        update = DirectoryUpdate(entries if is_directory_shared else [], [])
+        supervisor.send(CellPlanner(plane.config, "router").add_plan(update))
         await wait_until(lambda: supervisor.report and supervisor.report.is_listening)
         await wait_until(lambda: len(worker.dispatcher.links) == len(entries) * is_directory_shared)
         routers = (

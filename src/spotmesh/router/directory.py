@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -23,11 +24,21 @@ MAX_COPY_AGE_S = 2 * PEER_POLL_INTERVAL_S
 logger = logging.getLogger(__name__)
 
 
+class CellPlan(NamedTuple):
+    slot_ids: frozenset[str]
+    worker_count: int
+    """The workers that use a replica of the share."""
+    share_slot_ids: frozenset[str]
+    """Of slot_ids, the cell's own share. The others take its overflow."""
+
+
 class DirectoryUpdate(msgspec.Struct, tag=True):
     added: list[ReplicaEntry]
     removed_slot_ids: list[str]
     demand: GeographyDemand | None = None
     """None leaves the known demand unchanged."""
+    cell: CellPlan | None = None
+    """The supervisor's CellPlanner adds it for the workers. None leaves the known plan unchanged."""
 
 
 async def _fetch_entries(admin_address: str, security: SecurityConfig, path: str) -> list[ReplicaEntry]:

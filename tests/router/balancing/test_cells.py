@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 from collections import Counter
 
@@ -12,8 +13,15 @@ from spotmesh.config.machines import MachineTypeConfig
 from spotmesh.controller.demand.publisher import GeographyDemandPublisher
 from spotmesh.policy.base import Demand
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, decode_geography_demand
-from spotmesh.router.balancing.cells import MAX_CELL_WORKERS, MIN_CELL_REPLICAS, MIN_SHARED_REPLICAS, Cell
-from spotmesh.router.directory import Directory, ReplicaEntry
+from spotmesh.router.balancing.cells import (
+    MAX_CELL_REPLICAS,
+    MAX_CELL_WORKERS,
+    MIN_CELL_REPLICAS,
+    MIN_SHARED_REPLICAS,
+    Cell,
+    CellPlanner,
+)
+from spotmesh.router.directory import Directory, DirectoryUpdate, ReplicaEntry
 from spotmesh.store.base import Put
 from spotmesh.store.factory import open_store
 from tests.support.data_plane import create_config, wait_until
@@ -100,6 +108,43 @@ def test_links_are_bounded_at_2000_replicas(tmp_path):
     assert share_link_count / len(entries) < 1.01 * MAX_CELL_WORKERS
     assert len(link_counts) == len(entries)
     assert sum(link_counts.values()) / len(entries) < 1.1 * MAX_CELL_WORKERS
+
+
+def compute_plans(config, replica_count):
+    entries, demand = create_entries(replica_count), scale_shares(0.9 * replica_count)
+    return {name: Cell(config, name).compute_plan(entries, demand) for name in config.routers}
+
+
+def test_all_routers_of_a_geography_with_48_workers_use_the_same_replicas(tmp_path):
+    """A load balancer then need not keep a conversation on one router."""
+    plans = compute_plans(create_global_config(tmp_path, routers_per_geography=6), 680)
+    assert len(set(plans.values())) == len(GEOGRAPHIES)
+
+
+@pytest.mark.parametrize(("replica_count", "routers_per_geography"), [(5000, 8), (2000, 32), (320, 32)])
+def test_links_of_workers_and_replicas_are_bounded(tmp_path, replica_count, routers_per_geography):
+    plans = compute_plans(create_global_config(tmp_path, routers_per_geography), replica_count).values()
+    assert max(len(plan.slot_ids) for plan in plans) <= MAX_CELL_REPLICAS + MIN_SHARED_REPLICAS + 1
+    assert len({slot_id for plan in plans for slot_id in plan.share_slot_ids}) == replica_count
+    router_counts = Counter(slot_id for plan in plans for slot_id in plan.slot_ids)
+    assert 8 * max(router_counts.values()) <= 3 * MAX_CELL_WORKERS
+
+
+def test_growing_fleet_narrows_a_cell_gradually(tmp_path):
+    cell = Cell(create_global_config(tmp_path, routers_per_geography=8), "east-3")
+    shares = [cell.compute_plan(create_entries(count), {}).share_slot_ids for count in range(1200, 3200, 20)]
+    assert len(shares[0]) < MAX_CELL_REPLICAS <= len(shares[-1]) <= MAX_CELL_REPLICAS + 1
+    # Each step adds 5 replicas to the geography.
+    assert max(len(before - after) for before, after in itertools.pairwise(shares)) <= 8
+
+
+def test_planner_follows_the_updates_and_sends_only_a_changed_plan(tmp_path):
+    config, entries, demand = create_global_config(tmp_path), create_entries(1000), scale_shares(900)
+    planner, cell = CellPlanner(config, "east-0"), Cell(config, "east-0")
+    assert planner.add_plan(DirectoryUpdate(entries, [], demand)).cell == cell.compute_plan(entries, demand)
+    assert planner.add_plan(DirectoryUpdate(entries[:1], [])).cell is None
+    update = planner.add_plan(DirectoryUpdate([], [entries[0].slot_id]))
+    assert update == DirectoryUpdate([], [entries[0].slot_id], None, cell.compute_plan(entries[1:], demand))
 
 
 def test_demand_is_published_for_a_shift_but_not_for_noise(tmp_path):

@@ -1,6 +1,7 @@
 """Link subsets of a large fleet, with links that open at once and no sockets."""
 
 import asyncio
+import itertools
 import random
 from collections import Counter
 from unittest.mock import Mock
@@ -8,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from spotmesh.router.balancing.cells import LINK_BUDGET_PER_REPLICA
+from spotmesh.router.balancing.cells import LINK_BUDGET_PER_REPLICA, CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch import subset
 from spotmesh.router.dispatch.dispatcher import Dispatcher
@@ -44,7 +45,9 @@ class Fleet:
             dispatcher.balancer.links = self.entries
         dispatcher.streams = range(stream_count)
         link_subset = subset.LinkSubset(self.config, worker, None, dispatcher)
-        link_subset.apply_update(DirectoryUpdate(self.entries, []))
+        link_subset.apply_update(
+            CellPlanner(self.config, worker[0]).add_plan(DirectoryUpdate(self.entries, []))
+        )
         for _ in range(self.update_count):
             link_subset.update_links()
             await asyncio.sleep(0)
@@ -104,6 +107,19 @@ async def test_first_worker_tells_whether_the_floor_holds_from_stale_records(fle
     fleet.dead_addresses = {entry.address for entry in nearest_first[ready_count:]}
     link_subset = await fleet.settle_subset(("east", 0), 0, has_reuse)
     assert (link_subset.estimate_ready_replicas(len(fleet.links)) >= 80) == (ready_count >= 80)
+
+
+async def test_replica_that_leaves_the_cell_keeps_its_link_before_those_without_conversations(fleet):
+    link_subset = await fleet.settle_subset(("east", 1), 3000, has_reuse=True)
+    for candidate, link in itertools.product(link_subset._ranking, fleet.links):
+        if candidate.entry is link.entry:
+            candidate.link = link
+    plan, left_ids = link_subset._plan, {f"slot-{index}" for index in range(0, 80, 4)}
+    link_subset.apply_update(DirectoryUpdate([], [], cell=plan._replace(slot_ids=plan.slot_ids - left_ids)))
+    link_subset.update_links()
+    retiring_ids = {link.slot_id for link in fleet.links if link.is_retiring}
+    assert not retiring_ids & left_ids
+    assert link_subset._pinned_count < len(plan.slot_ids) - len(left_ids) / 2
 
 
 async def test_dials_that_hang_in_a_partition_are_bounded(fleet, monkeypatch):

@@ -9,20 +9,21 @@ While the traffic has conversations, the replicas of the worker's cell rank firs
 """
 
 import asyncio
+import bisect
 import math
 import random
 import time
 import zlib
 from collections import Counter
 from dataclasses import dataclass
+from operator import attrgetter
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import MIN_LINK_COUNT
-from spotmesh.protocol.geography_demand import GeographyDemand
 from spotmesh.router.admission.fair_share import normalize_to_range
-from spotmesh.router.balancing.cells import Cell, compute_link_budget
-from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
+from spotmesh.router.balancing.cells import compute_link_budget
+from spotmesh.router.directory import CellPlan, DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import NO_NOTICE
@@ -56,7 +57,8 @@ class _Candidate:
     is_pinned: bool = False
     """Linked whatever its rank."""
     in_cell_at: float = 0.0
-    """A replica that leaves the cell keeps its conversations, so it ranks before those that have none."""
+    """Infinite while it is in the cell. Afterwards it keeps its conversations, so it ranks before others."""
+    sort_key: tuple[bool, float, float] = (True, 0.0, 0.0)
     is_listed: bool = True
     link: ReplicaLink | None = None
     failure_count: int = 0
@@ -65,6 +67,10 @@ class _Candidate:
     needed_until: float = 0.0
     """A draining replica is not listed, but the streams that lost it may have nowhere else to resume.
     Nor is one that only a cursor names."""
+
+    def set_cell_time(self, in_cell_at: float) -> None:
+        self.in_cell_at, self.is_pinned = in_cell_at, self.is_assigned or in_cell_at == math.inf
+        self.sort_key = not self.is_pinned, -in_cell_at, self.rank
 
     def is_eligible(self) -> bool:
         """Return whether the replica takes new requests, or is expected to once it is linked."""
@@ -118,11 +124,12 @@ class LinkSubset:
         self._sampled_replica_count = 0
         """The ready replicas in the whole directory, extrapolated from the candidates that were dialed."""
         self._size = 0.0
-        self._cell = Cell(config, router_name)
-        self._demand: GeographyDemand = {}
+        self._plan = CellPlan(frozenset(), 1, frozenset())
+        self._cell_members: set[_Candidate] = set()
         self._ranked_for_reuse: bool | None = None
         """None if the directory has changed since the ranking."""
-        self._pinned_count = 0
+        self._pinned_count = self._unpinned_count = 0
+        """The second counts only listed candidates."""
         self._candidates: dict[str, _Candidate] = {}
         self._ranking: list[_Candidate] = []
         self._tasks: set[asyncio.Task[None]] = set()
@@ -154,13 +161,8 @@ class LinkSubset:
                 candidate.entry, candidate.is_listed = entry, True
             else:
                 self._add_candidate(entry)
-        self._candidates = {
-            slot_id: candidate
-            for slot_id, candidate in self._candidates.items()
-            if candidate.is_listed or candidate.link or candidate.needed_until > time.monotonic()
-        }
-        if update.demand is not None:
-            self._demand = update.demand
+        if update.cell is not None:
+            self._plan = update.cell
         self._ranked_for_reuse = None
 
     def update_links(self) -> None:
@@ -178,31 +180,32 @@ class LinkSubset:
         regions: set[str] = set()
         for candidate in self._ranking:
             link = candidate.link
-            if link is None and not candidate.is_listed and candidate.needed_until < now:
+            # One link into every region lets the router verify the floor's regions.
+            is_first_in_region = self._verifies_floor and candidate.entry.region not in regions
+            if link is None and (
+                (eligible_count >= size and not is_first_in_region)
+                or (not candidate.is_listed and candidate.needed_until < now)
+            ):
                 continue
             is_eligible = candidate.is_eligible()
             if candidate.is_pinned:
                 pinned_ready_count += is_eligible
             elif eligible_count < size:
                 sample.append(is_eligible)
-            # One link into every region lets the router verify the floor's regions.
-            is_first_in_region = self._verifies_floor and candidate.entry.region not in regions
             if link is not None:
                 link.is_retiring = eligible_count >= size * RETIREMENT_MARGIN and not is_first_in_region
                 if link.is_retiring and link.is_open and not link.streams and candidate.needed_until < now:
                     link.close()
-            elif eligible_count >= size and not is_first_in_region:
-                continue
             elif now >= candidate.retry_at:
                 due_candidates.append(candidate)
             if is_eligible:
                 eligible_count += 1
                 regions.add(candidate.entry.region)
-        self._dial_candidates(due_candidates)
-        listed_count = sum(each.is_listed and not each.is_pinned for each in self._ranking)
+        if due_candidates:
+            self._dial_candidates(due_candidates)
         ready_count = sum(sample)
         if ready_count >= MIN_SAMPLE_COUNT:
-            ready_count = listed_count * ready_count // len(sample)
+            ready_count = self._unpinned_count * ready_count // len(sample)
         self._sampled_replica_count = pinned_ready_count + ready_count
 
     def estimate_ready_replicas(self, ready_link_count: int) -> int:
@@ -222,23 +225,32 @@ class LinkSubset:
         candidate = self._candidates[entry.slot_id] = _Candidate(
             entry, round_trip_s, rank, self._is_home(entry)
         )
+        candidate.set_cell_time(0.0)
+        self._ranking.append(candidate)
         return candidate
 
     def _rank_candidates(self, has_reuse: bool) -> None:
-        candidates = self._candidates.values()
-        entries = [each.entry for each in candidates if each.is_listed]
+        """Few sort keys change between two calls, so the sort takes linear time."""
+        now, candidates = time.monotonic(), self._candidates
+        unlisted = [each for each in self._ranking if not each.is_listed]
         if not self._verifies_floor:
-            self._link_budget = compute_link_budget(self._config, len(entries))
-        plan = self._cell.compute_plan(entries, self._demand)
-        self._dispatcher.balancer.set_cell(plan)
-        now = time.monotonic()
-        for candidate in candidates:
-            is_in_cell = has_reuse and candidate.entry.slot_id in plan.slot_ids
-            candidate.is_pinned = candidate.is_assigned or is_in_cell
-            if is_in_cell or not has_reuse:
-                candidate.in_cell_at = now if has_reuse else 0.0
-        self._ranking = sorted(candidates, key=lambda each: (not each.is_pinned, -each.in_cell_at, each.rank))
-        self._pinned_count = sum(candidate.is_pinned for candidate in candidates)
+            self._link_budget = compute_link_budget(self._config, len(candidates) - len(unlisted))
+        if expired := {each for each in unlisted if not each.link and each.needed_until <= now}:
+            self._ranking = [each for each in self._ranking if each not in expired]
+            for candidate in expired:
+                del candidates[candidate.entry.slot_id]
+        self._dispatcher.balancer.set_cell(self._plan)
+        members = {candidates[slot_id] for slot_id in candidates.keys() & self._plan.slot_ids if has_reuse}
+        for candidate in members ^ self._cell_members:
+            candidate.set_cell_time(math.inf if candidate in members else now)
+        if self._cell_members and not has_reuse:
+            for candidate in self._ranking:
+                candidate.set_cell_time(0.0)
+        self._cell_members = members
+        self._ranking.sort(key=attrgetter("sort_key"))
+        self._pinned_count = bisect.bisect(self._ranking, (True,), key=attrgetter("sort_key"))
+        unlisted_count = sum(not (each.is_pinned or each in expired) for each in unlisted)
+        self._unpinned_count = len(self._ranking) - self._pinned_count - unlisted_count
         self._ranked_for_reuse = has_reuse
 
     def _is_home(self, entry: ReplicaEntry) -> bool:

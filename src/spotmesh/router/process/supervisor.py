@@ -22,7 +22,8 @@ from spotmesh.protocol.replicas import REPLICAS_PATH
 from spotmesh.protocol.status import RouterStatus
 from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.auth.key_reloader import KeyGrants
-from spotmesh.router.directory import Directory
+from spotmesh.router.balancing.cells import CellPlanner
+from spotmesh.router.directory import Directory, DirectoryUpdate
 from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMonitor
 from spotmesh.router.process.siblings import claim_address
 from spotmesh.router.process.worker_pool import WorkerPool
@@ -84,7 +85,8 @@ class Supervisor:
             config, name, self._credentials, loop_factory, self._get_initial_messages, self._add_report
         )
         self._store = open_store(config.control_store, config.security)
-        self._directory = Directory(self._store, self._pool.broadcast)
+        self._planner = CellPlanner(config, name)
+        self._directory = Directory(self._store, self._publish_update)
         self._monitor = IsolationMonitor(config, name, time.monotonic, self._pool.broadcast)
         self._controller_links: set[Link[None]] = set()
         self._controllers_heard_at: dict[str, float] = {}
@@ -243,7 +245,10 @@ class Supervisor:
         yield from self._key_grants.build_snapshot()
         yield self._monitor.isolation
         if self._directory.is_loaded:
-            yield self._directory.build_snapshot()
+            yield msgspec.structs.replace(self._directory.build_snapshot(), cell=self._planner.plan)
+
+    def _publish_update(self, update: DirectoryUpdate) -> None:
+        self._pool.broadcast(self._planner.add_plan(update))
 
     def _add_report(self, report: WorkerReport) -> None:
         self._all_counters.add(report.counters)
