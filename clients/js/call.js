@@ -61,6 +61,8 @@ export class ResumableCall {
   #readAt = 0;
   /** The exchanges that began to respond, and then fell silent. */
   #silenceCount = 0;
+  /** The exchanges since the last progress that timed out without a response. */
+  #headTimeoutCount = 0;
   #hasProgress = false;
   #wasCut = false;
   /** The router that last reached the answer's replica, until it replies or fails a recheck. */
@@ -93,8 +95,9 @@ export class ResumableCall {
     this.#hasProgress = false;
     this.#readAt = Infinity;
     const { silenceTimeoutMs } = this.#timeouts;
-    const headTimeoutMs = factor * (silenceTimeoutMs + body.length / MIN_UPLOAD_BYTES_PER_MS);
-    // If every router is slow, a fixed timeout would make all streams reconnect again and again.
+    // If every router is slow, fixed timeouts would send each request to all of them, again and again.
+    const headFactor = this.#isRecheck ? 1 : Math.max(factor, 2 ** this.#headTimeoutCount);
+    const headTimeoutMs = headFactor * (silenceTimeoutMs + body.length / MIN_UPLOAD_BYTES_PER_MS);
     const readTimeoutMs = Math.max(factor, 2 ** this.#silenceCount) * silenceTimeoutMs;
     return { delayMs, header, body, headTimeoutMs, readTimeoutMs };
   }
@@ -120,6 +123,9 @@ export class ResumableCall {
     else this.#routers.recordSuccess(this.routerUrl);
     const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
     if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
+    if (this.#readAt === Infinity && !reply && now - this.#startedAt > this.#timeouts.silenceTimeoutMs / 2) {
+      this.#headTimeoutCount = Math.min(this.#headTimeoutCount + 1, MAX_SILENCE_DOUBLINGS);
+    }
     if (this.#hasProgress && !hasEnded) this.#recordProgress();
     this.#updateSource(isSilent);
     const isRefused = cursor !== "" && CURSOR_REFUSAL_STATUSES.includes(reply?.status);
@@ -141,7 +147,7 @@ export class ResumableCall {
   #recordProgress() {
     this.#triedUrls = [];
     this.#deadline = Infinity;
-    this.#refusalCount = 0;
+    this.#refusalCount = this.#headTimeoutCount = 0;
   }
 
   #prepareAcknowledgment() {

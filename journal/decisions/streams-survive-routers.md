@@ -81,7 +81,7 @@ Two commit a new handle without [an acknowledgment](../bugs/router/checks-4-lost
 ## Limits
 
 - A client that presents its cursor twice reads the marker twice. No server can prevent that.
-- A dead worker's claims vanish, so a duplicate can start and win. The original then ends with 409.
+- A dead worker's claims vanish. A reattached stream asks for its claim every 0.5 s, so a duplicate can start only in that interval. One of the two then ends with 409.
 - A reattached stream ignores its claim's verdict, because the commit may be its own. A duplicate whose router died before that verdict is therefore refused only at its end.
 - Consent needs a request from every worker that got the Finish, within the 30 s of retention. At first it went only to a sole holder, so commit timeouts at two routers left the ID unconfirmed for good.
   That remains if a holder dies, because it may have sent the marker.

@@ -80,7 +80,7 @@ async def test_answer_continues_at_a_router_that_reaches_a_working_replica(tmp_p
     async with start_router_pair(tmp_path, engines=engines, limits={"stall_timeout_s": 1}) as pair:
         make_replica_unreachable(pair.first, "slot-1")
         fetching = asyncio.create_task(run_client(pair, REQUEST | {"stream": True}))
-        await wait_until(lambda: any(stream._has_head for stream in pair.first.dispatcher.streams))
+        await wait_until(lambda: any(stream.has_head for stream in pair.first.dispatcher.streams))
         break_first_replica(engines[0].generations[0])
         assert join_text(await fetching) == "one two"
 
@@ -137,7 +137,7 @@ async def test_long_answer_continues_past_admission_with_its_renewed_cursor(tmp_
         generation.expect_silence()
         await pair.plane.add_replica(ScriptedEngine(lambda generation: generation.finish()))
         cursor, offset = client.response.cursor, client.response.offset
-        with advance_wall_clock("reconnection", CURSOR_RENEWAL_S):
+        with advance_wall_clock("heartbeats", CURSOR_RENEWAL_S):
             await wait_until(lambda: client.response.cursor != cursor)
         assert client.response.offset == offset
         pair.first.dispatcher.resumer.handle_link_loss = lambda link: None

@@ -175,3 +175,20 @@ def test_each_silence_doubles_the_read_timeout_even_after_progress(is_silent, fa
         call.feed_data(CURSOR + RECORD, now)
         now += exchange.read_timeout_s * is_silent
         assert call.end_exchange(now)
+
+
+@pytest.mark.parametrize(("has_timed_out", "factors"), [(True, [1, 2, 4]), (False, [1] * 3)])
+def test_each_unanswered_exchange_doubles_the_next_routers_timeout(has_timed_out, factors):
+    call, now = ResumableCall(b"", RouterPool("abcde"), random.Random(1)), 0.0
+    for factor in factors:
+        exchange = call.begin_exchange(now)
+        assert exchange.head_timeout_s == factor * SILENCE_TIMEOUT_S
+        now += exchange.delay_s + exchange.head_timeout_s * has_timed_out
+        assert call.end_exchange(now)
+
+
+def test_renewal_replaces_the_cursor_and_keeps_the_offset():
+    response = ResumableResponse(b"{}")
+    response.begin_exchange()
+    response.feed_data(CURSOR + RECORD + b": spotmesh-renew D\n\n")
+    assert response.begin_exchange()[0] == f"D.{len(RECORD)}.1.4"

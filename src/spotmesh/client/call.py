@@ -53,6 +53,8 @@ class ResumableCall:
         self._started_at = self._read_at = 0.0
         self._silence_count = 0
         """The exchanges that began to respond, and then fell silent."""
+        self._head_timeout_count = 0
+        """The exchanges since the last progress that timed out without a response."""
         self._has_progress = self._was_cut = False
         self._source_url: str | None = None
         """The router that last reached the answer's replica, until it replies or fails a recheck."""
@@ -77,8 +79,9 @@ class ResumableCall:
         self._is_attach_only = self._source_url not in (None, self.router_url) and not self._was_source_silent
         header, body = self.response.begin_exchange(is_attach_only=self._is_attach_only)
         self._started_at, self._has_progress, self._read_at = now + delay_s, False, math.inf
-        head_timeout_s = factor * (self._silence_timeout_s + len(body) / MIN_UPLOAD_BYTES_PER_S)
-        # If every router is slow, a fixed timeout would make all streams reconnect again and again.
+        # If every router is slow, fixed timeouts would send each request to all of them, again and again.
+        head_factor = 1 if self._is_recheck else max(factor, 2**self._head_timeout_count)
+        head_timeout_s = head_factor * (self._silence_timeout_s + len(body) / MIN_UPLOAD_BYTES_PER_S)
         read_timeout_s = max(factor, 2**self._silence_count) * self._silence_timeout_s
         return Exchange(delay_s, self.router_url, header, body, head_timeout_s, read_timeout_s)
 
@@ -103,6 +106,9 @@ class ResumableCall:
         # The caller's clock and the HTTP library's timer may differ slightly.
         if is_silent := now - self._read_at > self._silence_timeout_s / 2:
             self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
+        is_unanswered = self._read_at == math.inf and reply is None
+        if is_unanswered and now - self._started_at > self._silence_timeout_s / 2:
+            self._head_timeout_count = min(self._head_timeout_count + 1, MAX_SILENCE_DOUBLINGS)
         if self._has_progress and not response.has_ended:
             self._record_progress()
         self._update_source(is_silent)
@@ -125,7 +131,7 @@ class ResumableCall:
 
     def _record_progress(self) -> None:
         self._tried_urls.clear()
-        self._deadline, self._refusal_count = math.inf, 0
+        self._deadline, self._refusal_count, self._head_timeout_count = math.inf, 0, 0
 
     def _prepare_acknowledgment(self) -> None:
         self._routers.record_success(self.router_url)

@@ -106,6 +106,27 @@ async def test_reconnect_to_the_same_worker_ends_the_earlier_exchange(tmp_path):
         )
 
 
+async def test_reattached_stream_takes_the_claim_once_its_previous_router_has_lost_it(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        generation.expect_silence()
+        pair.first.freeze()
+        exchange.cancel()
+        ledger, verdicts = pair.second.dispatcher.ledger, []
+        claim = ledger.claim
+        ledger.claim = lambda key, on_verdict: claim(
+            key, lambda each: (verdicts.append(each), on_verdict(each))
+        )
+        exchange = client.start_exchange(pair.second)
+        await wait_until(lambda: Verdict.IN_PROGRESS in verdicts)
+        pair.first.kill()
+        await wait_until(lambda: Verdict.GRANTED in verdicts)
+        assert await get_retry_status(pair) == 409
+        generation.finish()
+        await exchange
+        assert client.response.is_complete
+
+
 @pytest.mark.parametrize("router_name", ["first", "second"])
 async def test_delayed_reconnect_does_not_displace_a_later_one(tmp_path, router_name):
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:

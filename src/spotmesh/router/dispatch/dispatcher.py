@@ -14,6 +14,7 @@ from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
+from spotmesh.router.dispatch.heartbeats import Heartbeats
 from spotmesh.router.dispatch.reconnection import Reconnector
 from spotmesh.router.dispatch.resumption import Resumer
 from spotmesh.router.replicas import health
@@ -53,6 +54,7 @@ class Dispatcher:
             config, self.admission, self.balancer, self.overflow, self.counters, self.links, self._batches
         )
         self.reconnector = Reconnector(ledger, self.resumer, self.links)
+        self._heartbeats = Heartbeats(self.reconnector.streams, self.links)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
         self.flush_interval_s = 0.0
@@ -165,7 +167,8 @@ class Dispatcher:
         # A stream that still waits for its batch may yet fail with an HTTP status.
         is_moving_streams = not self._batches.is_idle
         self.resumer.run_tick(interval_s, len(self.streams))
-        self.reconnector.run_tick(now, interval_s)
+        self.reconnector.run_tick(now)
+        self._heartbeats.run_tick(now, interval_s, self.flush_interval_s)
         if self.reconnector.streams and not self.ledger.is_responsive():
             self._release_uncommittable_streams()
         if not is_moving_streams:

@@ -1,4 +1,4 @@
-"""Serves the clients that come with a cursor, and keeps every resumable stream audible to its client."""
+"""Serves the clients that come with a cursor."""
 
 import asyncio
 import math
@@ -7,7 +7,6 @@ from collections.abc import Callable
 from functools import partial
 
 from spotmesh.ledger.client import LedgerClient
-from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S
 from spotmesh.protocol.frames import RECONNECT_GRACE_S, Abandon, RequestRevocation
 from spotmesh.protocol.ledger import RequestKey, derive_token
 from spotmesh.protocol.replicas import ReplicaEntry
@@ -39,7 +38,6 @@ class Reconnector:
         self._dials: dict[str, tuple[float, list[LinkCallback]]] = {}
         """By slot ID: the deadline, and the callers that wait."""
         self._revocation_keys: dict[bytes, RequestKey] = {}
-        self._heartbeat_at = 0.0
 
     def supersede_stream(self, reconnect: Reconnect) -> None:
         """End this worker's earlier exchange with the same cursor. Raise ApiError if it has a later one."""
@@ -80,17 +78,9 @@ class Reconnector:
         if isinstance(stream, ResumableStream):
             self.streams.discard(stream)
 
-    def run_tick(self, now: float, interval_s: float) -> None:
+    def run_tick(self, now: float) -> None:
         for slot_id in [slot_id for slot_id, (deadline, _) in self._dials.items() if deadline <= now]:
             self.handle_dial_result(slot_id, None)
-        if self.streams and now >= self._heartbeat_at:
-            self._heartbeat_at = now + HEARTBEAT_INTERVAL_S - interval_s / 2
-            for link in self._links:
-                link.update_transcripts()
-            wall_time = time.time()
-            for stream in self.streams:
-                stream.renew_cursor_if_due(wall_time)
-                stream.send_heartbeat_if_silent()
 
     def _continue_attach(self, stream: ResumableStream, link: ReplicaLink | None) -> None:
         if stream.state is State.ENDED:

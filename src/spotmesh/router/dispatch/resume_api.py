@@ -11,7 +11,7 @@ from spotmesh.router import errors
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.request_reader import HttpRequest
-from spotmesh.router.streams.cursor import CursorCodec, compute_binding
+from spotmesh.router.streams.cursor import CursorCodec, create_binding
 from spotmesh.router.streams.resumable import ResumableStream
 
 _HEADER_NAME, _NEW_RESPONSE = RESUME_HEADER.lower().encode(), NEW_RESPONSE.encode()
@@ -48,12 +48,9 @@ class ResumeApi:
         key: RequestKey | None,
         completion: CompletionRequest,
         completion_id: str,
-        binding: bytes = b"",
     ) -> ResumableStream:
         dispatcher = self._dispatcher
-        binding = binding or compute_binding(
-            request.secret, _get_client_id(request, key), request.endpoint, request.body
-        )
+        binding = create_binding(request.secret, _get_client_id(request, key), request.endpoint, request.body)
         tenant = Tenant(completion.api_key_id, completion.user)
         stream = ResumableStream(
             dispatcher,
@@ -92,9 +89,7 @@ class ResumeApi:
         completion = self._parse_body(request)
         reconnector.supersede_stream(reconnect)
         dispatcher.balancer.assign_key(completion)
-        stream = self.create_stream(
-            connection, request, key, completion, cursor.completion_id, reconnect.binding
-        )
+        stream = self.create_stream(connection, request, key, completion, cursor.completion_id)
         stream.restore_position(reconnect)
         dispatcher.add_stream(stream, None, key)
         dispatcher.counters.totals["reconnects"] += 1

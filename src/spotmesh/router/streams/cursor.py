@@ -5,7 +5,6 @@ signed. Any router can then dial that replica, also one that is draining or miss
 """
 
 import base64
-import hashlib
 import hmac
 import re
 from typing import NamedTuple
@@ -30,6 +29,9 @@ _match_header = re.compile(
     % (re.escape(ATTACH_ONLY_SUFFIX.encode()), re.escape(CANCEL_SUFFIX.encode()))
 ).fullmatch
 
+Binding = list[bytes]
+"""The one request for which a cursor is valid, as the cipher's associated data."""
+
 
 class Cursor(msgspec.Struct, array_like=True, gc=False):
     handle: bytes
@@ -44,7 +46,6 @@ class Reconnect(NamedTuple):
     """A request with a verified cursor. The other fields are the client's word."""
 
     cursor: Cursor
-    binding: bytes
     body: bytes
     """The JSON, without the transcript."""
     transcript: bytes
@@ -55,11 +56,8 @@ class Reconnect(NamedTuple):
     age_s: float
 
 
-def compute_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> bytes:
-    """Return the digest of the one request for which a cursor is valid."""
-    digest = hashlib.sha256(b"%b\n%b\n%b\n" % (secret, request_id, endpoint.encode()))
-    digest.update(body)
-    return digest.digest()
+def create_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> Binding:
+    return [b"%b\n%b\n%b\n" % (secret, request_id, endpoint.encode()), body]
 
 
 class CursorCodec:
@@ -68,8 +66,8 @@ class CursorCodec:
         # SIV needs no nonce. Random ones would reach their collision bound in days at 25,000 requests/s.
         self._cipher = AESSIV(hmac.digest(admin_token.encode(), b"spotmesh cursor 1", "sha256"))
 
-    def encode_cursor(self, cursor: Cursor, binding: bytes) -> bytes:
-        return base64.urlsafe_b64encode(self._cipher.encrypt(msgspec.msgpack.encode(cursor), [binding]))
+    def encode_cursor(self, cursor: Cursor, binding: Binding) -> bytes:
+        return base64.urlsafe_b64encode(self._cipher.encrypt(msgspec.msgpack.encode(cursor), binding))
 
     def parse_reconnect(
         self, header: bytes, secret: bytes, request_id: bytes, endpoint: str, body: bytes, wall_time: float
@@ -80,9 +78,9 @@ class CursorCodec:
         offset, attach_number, transcript_size = map(int, match.groups(b"0")[1:4])
         json_size = max(0, len(body) - transcript_size)
         body, transcript = body[:json_size], body[json_size:].replace(ENTRY_SEPARATOR, b"\n")
-        binding = compute_binding(secret, request_id, endpoint, body)
+        binding = create_binding(secret, request_id, endpoint, body)
         try:
-            plaintext = self._cipher.decrypt(base64.urlsafe_b64decode(match[1]), [binding])
+            plaintext = self._cipher.decrypt(base64.urlsafe_b64decode(match[1]), binding)
         except (InvalidTag, ValueError):
             raise ApiError(*INVALID_CURSOR) from None
         cursor = msgspec.msgpack.decode(plaintext, type=Cursor)
@@ -90,7 +88,6 @@ class CursorCodec:
             raise ApiError(*INVALID_CURSOR)
         return Reconnect(
             cursor,
-            binding,
             body,
             transcript,
             offset,

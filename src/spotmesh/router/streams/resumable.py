@@ -6,6 +6,7 @@ client that lacks the handle's cursor. So a handle that replaces another is comm
 has presented its cursor.
 """
 
+import asyncio
 import secrets
 import time
 from functools import partial
@@ -33,6 +34,7 @@ from spotmesh.router.streams.cursor import (
     CURSOR_RENEWAL_S,
     HANDLE_BYTES,
     MAX_CURRENT_AGE_S,
+    Binding,
     Cursor,
     CursorCodec,
     Reconnect,
@@ -44,6 +46,7 @@ MAX_COMMIT_RECONNECTS = 2
 """A client takes heartbeats for progress, so it would otherwise follow commit timeouts forever."""
 CONTINUATION_CLAIM_TIMEOUT_S = 2.5
 """With a continuation's output, the client loses the cursor of an earlier answer that may be committed."""
+CLAIM_RETRY_S = 0.5
 
 
 class ResumeRegistry(Protocol):
@@ -61,7 +64,6 @@ class ResumableStream(Stream):
         "_binding",
         "_codec",
         "_cursor",
-        "_heartbeat_transcript_size",
         "_registry",
         "attach_number",
         "reconnect",
@@ -79,7 +81,7 @@ class ResumableStream(Stream):
         completion_id: str,
         registry: ResumeRegistry,
         codec: CursorCodec,
-        binding: bytes,
+        binding: Binding,
     ) -> None:
         super().__init__(owner, connection, request, request_id, tenant, completion_id)
         self.reconnect: Reconnect | None = None
@@ -91,7 +93,6 @@ class ResumableStream(Stream):
         """Empty once a replica that retains nothing has had the stream: the client's transcript has a gap."""
         self._cursor: Cursor | None = None
         """The latest that was sent or presented."""
-        self._heartbeat_transcript_size = -1
 
     def restore_position(self, reconnect: Reconnect) -> None:
         """Take the client's transcript, which applies unless the cursor's replica supplies its own."""
@@ -117,7 +118,7 @@ class ResumableStream(Stream):
         self._unregister_handle()
         self.handle, self.attach_number, text = b"", 0, b""
         if not link.retains_answers:
-            self._binding = b""
+            self._binding = []
         self.needs_acknowledgment = bool(self._binding and self._cursor and self._attempt)
         if self._binding:
             self.handle = secrets.token_bytes(HANDLE_BYTES)
@@ -145,27 +146,19 @@ class ResumableStream(Stream):
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
         self.is_awaiting_replica = self.needs_admission = False
         self._owner.counters.totals["replays"] += 1
-        if self._attempt:
-            # The claim only deters duplicates. An earlier exchange of this response may hold the commit.
-            self._attempt.claim_id(lambda verdict: None)
+        self._repeat_claim()
         self.write_output(attached.output)
 
-    def send_heartbeat_if_silent(self) -> None:
-        """Call once per heartbeat interval, after the link has updated the transcript."""
-        is_silent = len(self.transcript) == self._heartbeat_transcript_size or not self._has_head
-        self._heartbeat_transcript_size = len(self.transcript)
-        if is_silent and not self._connection.unsent:
+    def send_heartbeat(self) -> None:
+        if not self._connection.unsent:
             self._write_comment(EMPTY_COMMENT_CHUNK)
 
     def renew_cursor_if_due(self, wall_time: float) -> None:
         """Only a running answer gets a renewal, so a cursor's age shows whether it is a replayed one."""
-        cursor = self._cursor
-        if cursor is None or wall_time < cursor.issued_at + CURSOR_RENEWAL_S:
+        if (cursor := self._cursor) is None or wall_time < cursor.issued_at + CURSOR_RENEWAL_S:
             return
-        is_running = (
-            self.handle and self.link is not None and not (self.attach_number and self.is_awaiting_replica)
-        )
-        if is_running and not self._held_output:
+        is_attaching = self.attach_number and self.is_awaiting_replica
+        if self._binding and self.link is not None and not (is_attaching or self._held_output):
             self._cursor = replace(cursor, issued_at=int(wall_time))
             text = self._codec.encode_cursor(self._cursor, self._binding)
             self._write_comment(format_chunk(RENEWAL_PREFIX + text + BLOCK_END))
@@ -192,10 +185,10 @@ class ResumableStream(Stream):
         if (
             error is errors.VERDICT_ERRORS[Verdict.COMPLETED]
             and self.is_awaiting_replica
-            and not self._has_head
+            and not self.has_head
         ):
             error = errors.COMMITTED_REPLICA_UNREACHABLE
-        is_lost = error is errors.REPLICA_FAILED and self._has_client_output and not self._has_head
+        is_lost = error is errors.REPLICA_FAILED and self._has_client_output and not self.has_head
         if is_lost:
             # A replica whose link is still open may only be paused.
             replica = self.reconnect.cursor.replica if self.reconnect and self.is_awaiting_replica else None
@@ -205,7 +198,7 @@ class ResumableStream(Stream):
         super().fail(error)
 
     def fail_locally(self, error: ApiError) -> None:
-        if self.state is State.ENDED or not (self._binding and self._has_head):
+        if self.state is State.ENDED or not (self._binding and self.has_head):
             self.fail(error)
             return
         if self.link is not None:
@@ -228,6 +221,18 @@ class ResumableStream(Stream):
         if self._connection.unsent and self.link is not None:
             self.link.discard_sender(self)
 
+    def _repeat_claim(self) -> None:
+        """This claim only deters duplicates. An earlier exchange of the response may hold the commit."""
+        if self._attempt and self.state is not State.COMMITTING:
+            self._attempt.claim_id(self._retry_refused_claim)
+
+    def _retry_refused_claim(self, verdict: Verdict) -> None:
+        """The worker that the client has left holds its claim until the ledger notices that it is gone."""
+        if verdict is Verdict.IN_PROGRESS:
+            if self._claim_timer is not None:
+                self._claim_timer.cancel()
+            self._claim_timer = asyncio.get_running_loop().call_later(CLAIM_RETRY_S, self._repeat_claim)
+
     def _get_claim_timeout_s(self) -> float:
         return CONTINUATION_CLAIM_TIMEOUT_S if self.reconnect else super()._get_claim_timeout_s()
 
@@ -243,7 +248,7 @@ class ResumableStream(Stream):
         elif verdict in (Verdict.COMPLETED, Verdict.UNCONFIRMED, Verdict.EXPIRED):
             self.fail(errors.VERDICT_ERRORS[verdict])
         else:
-            # The worker that the client has left may still hold the claim.
+            self._retry_refused_claim(verdict)
             self._stop_holding()
 
     def _handle_commit_verdict(self, verdict: Verdict) -> None:

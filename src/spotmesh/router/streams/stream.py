@@ -71,7 +71,6 @@ class Stream(Assignment):
         "_connection",
         "_finish",
         "_has_client_output",
-        "_has_head",
         "_has_output",
         "_held_output",
         "_is_claim_pending",
@@ -83,6 +82,7 @@ class Stream(Assignment):
         "completion_id",
         "created",
         "demand_token_count",
+        "has_head",
         "request",
         "request_id",
         "state",
@@ -112,7 +112,7 @@ class Stream(Assignment):
         self._owner = owner
         self._connection = connection
         self._responder = self.responder_type(connection, request_id)
-        self._has_head = self._has_output = self._is_sealed = self._is_claim_pending = False
+        self.has_head = self._has_output = self._is_sealed = self._is_claim_pending = False
         self._has_client_output = False
         """The client has the head, or output from an earlier exchange, so the answer cannot start again."""
         self._held_output = b""
@@ -152,7 +152,7 @@ class Stream(Assignment):
     def handle_ledger_outage(self) -> None:
         """Refuse a request that was admitted after its ledger failed, but before this worker knew."""
         is_recent = time.monotonic() - self.admitted_at < REFUSAL_TIMEOUT_S
-        is_unanswered = is_recent and self._is_claim_pending and not self._has_head
+        is_unanswered = is_recent and self._is_claim_pending and not self.has_head
         if is_unanswered and self._attempt and not self._owner.ledger.is_available_for(self._attempt.key):
             self.count_event("duplicates")
             self.count_event("refused")
@@ -187,7 +187,7 @@ class Stream(Assignment):
         self._has_output |= bool(data)
         if sent_size is not None:
             connection.buffer_unsent(data[sent_size:])
-        elif self._has_head:
+        elif self.has_head:
             connection.write(data)
         elif data:
             self._held_output += data
@@ -197,16 +197,16 @@ class Stream(Assignment):
             self._count_demand()
             if not self.request.is_flex:
                 self._owner.counters.record_ttft(self._ttft_s)
-        return connection.send if self._has_head and self._has_output and not connection.unsent else None
+        return connection.send if self.has_head and self._has_output and not connection.unsent else None
 
     def send_keep_alive(self) -> None:
         """This gives up the chance to answer with an HTTP error."""
-        if not self._has_head:
+        if not self.has_head:
             self._send_head()
         self._connection.write(KEEP_ALIVE_CHUNK)
 
     def send_overdue_head(self) -> None:
-        if not self._has_head:
+        if not self.has_head:
             self.send_keep_alive()
 
     def commit(self, finish: Finish) -> None:
@@ -230,7 +230,7 @@ class Stream(Assignment):
         """Pass on the error with which the engine blamed the request."""
         self.demand_token_count = 0
         error = errors.create_engine_rejection(response.status, response.body)
-        if self._has_head:
+        if self.has_head:
             self.fail(error)
         else:
             self._end_with_error(error)
@@ -240,7 +240,7 @@ class Stream(Assignment):
         if self.state is State.ENDED:
             return
         self._end_with_error(error)
-        if self._has_head:
+        if self.has_head:
             self._responder.abort_stream(error.format_event(self.request.endpoint))
         else:
             self._responder.send_error(error, self.request.endpoint)
@@ -321,7 +321,7 @@ class Stream(Assignment):
         if self.state is not State.COMMITTING:
             self._move_to(State.STREAMING)
         self._responder.send_head(self._held_output)
-        self._has_head, self._has_client_output, self._held_output = True, True, b""
+        self.has_head, self._has_client_output, self._held_output = True, True, b""
 
     def _create_attempt(self, key: RequestKey) -> None:
         self._attempt = Attempt(self._owner.ledger, key, self._connection, self.request.is_streaming)
@@ -351,7 +351,7 @@ class Stream(Assignment):
             self.fail(errors.VERDICT_ERRORS[verdict])
             return
         assert self._finish is not None
-        if self.request.is_streaming and not self._has_head:
+        if self.request.is_streaming and not self.has_head:
             self._send_head()
         self._end("completed")
         if self.request.is_streaming:
