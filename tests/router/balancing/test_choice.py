@@ -246,3 +246,14 @@ def test_stalled_stream_moves_only_to_a_short_queue(fleet, wait_s, is_moved):
     generation.report_stall(0.0)
     fleet.run_for(0.1)
     assert (fleet.get_replica(attempt) is other_replica) == is_moved
+
+
+def test_streams_of_a_silent_replica_move_only_into_spare_prefill_until_they_are_late_anyway(fleet):
+    replica, other_replica = fleet.start({}, FULL)
+    attempts = fleet.plane.send_requests(40, 0.35, lambda: fleet.send_request(300, max_tokens=400))
+    fleet.set_loads({other_replica: {}})
+    fleet.plane.silence_replica(replica)
+    fleet.run_for(2.5)
+    assert 2 <= other_replica.start_counts["resumed"] <= 10
+    fleet.run_for(3)
+    assert set(map(fleet.get_replica, attempts)) == {other_replica}

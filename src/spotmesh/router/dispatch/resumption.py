@@ -11,6 +11,7 @@ from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
+from spotmesh.router.balancing.resume_choice import is_move_worthwhile
 from spotmesh.router.dispatch.attribution import FailureAttribution
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
@@ -211,10 +212,7 @@ class Resumer:
         )
         if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
             return False
-        token_count = stream.request.prompt_token_count + stream.token_count
-        load = target.load
-        would_wait = not load.has_memory_room(token_count) or load.backlog_s > load.bounds.max_prefill_wait_s
-        if would_wait and not link.health.stalled_s:
+        if not is_move_worthwhile(stream, link, target):
             return False
         link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
         failures.add_failure()
