@@ -24,10 +24,10 @@ test-scenarios:
 	$(MAKE) test-untimed-scenarios
 	$(MAKE) test-timed-scenarios
 
-test-untimed-scenarios: .venv/dev-installed etcd
-	$(BIN)/pytest -n $(TEST_WORKERS) --dist worksteal $(SCENARIO_OPTIONS) $(UNTIMED_SCENARIOS)
-
 # loadgroup assigns the tests one at a time, in their order.
+test-untimed-scenarios: .venv/dev-installed etcd
+	$(BIN)/pytest -n $(TEST_WORKERS) --dist loadgroup $(SCENARIO_OPTIONS) $(UNTIMED_SCENARIOS)
+
 test-timed-scenarios: .venv/dev-installed etcd
 	$(BIN)/pytest -n $(SCENARIO_WORKERS) --dist loadgroup --pin-workers $(SCENARIO_OPTIONS) \
 		$(addprefix --ignore=,$(UNTIMED_SCENARIOS))

@@ -14,7 +14,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--pin-workers",
         action="store_true",
-        help="Give each xdist worker and its children their own CPUs, and start the longest tests first.",
+        help="Give each xdist worker and its children their own CPUs.",
     )
 
 
@@ -28,10 +28,9 @@ def pytest_configure(config):
         os.sched_setaffinity(0, cpus[start:end])
 
 
-def pytest_collection_modifyitems(config, items):
-    """Only the tests that run for minutes have their own timeout."""
-    if config.getoption("--pin-workers"):
-        items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
+def pytest_collection_modifyitems(items):
+    """Start the longest scenario tests first. Only those that run for minutes have their own timeout."""
+    items.sort(key=lambda item: not all(map(item.get_closest_marker, ("scenario", "timeout"))))
 
 
 def pytest_collection_finish():
