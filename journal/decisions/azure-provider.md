@@ -40,6 +40,7 @@ The SDK's TypedDicts cannot annotate the request in the source: those with a bas
 
 A failed machine's error needs a GET too. It is kept for up to a minute, because one machine allows only 12 reads a minute.
 `Failed` describes the last operation, which may be an extension that a policy installed. So a failed machine that runs is left alone unless its error is a refusal.
+At most one listing in 8 s prompts look-ups, for the same reason. Of the other errors, only those of the guest count against the revision.
 
 ## Stale reads
 

@@ -10,6 +10,7 @@ from spotmesh.providers.azure import create_cloud_provider
 from spotmesh.providers.azure.client import CONSISTENCY_TIMEOUT_S, ORPHAN_SCAN_INTERVAL_S
 from spotmesh.providers.base import (
     InsufficientCapacityError,
+    LaunchRefusedError,
     LaunchRequest,
     QuotaExceededError,
     RequestDeniedError,
@@ -36,9 +37,7 @@ async def launch_vm(azure, provider, offering=SPOT):
 
 
 async def test_request_names_the_market_the_size_and_the_reservation(azure):
-    azure.config = load_azure_config(
-        azure.directory / "other", azure.address, os_disk_size_gb=256, security_type="TrustedLaunch"
-    )
+    azure.config = load_azure_config(azure.directory / "other", azure.address, os_disk_size_gb=256)
     provider = azure.create_provider()
     _, spot_vm = await launch_vm(azure, provider, replace(SPOT, machine_type="large"))
     _, regional_vm = await launch_vm(azure, provider, Offering("east", "regional", "on-demand"))
@@ -52,7 +51,8 @@ async def test_request_names_the_market_the_size_and_the_reservation(azure):
     assert regional["capacityReservation"] == {"disableCapacityReservationAssignment": True}
     assert reserved["capacityReservation"] == {"capacityReservationGroup": {"id": account.RESERVATION_ID}}
     assert "c0ffee" in spot_vm.custom_data and "c0ffee" not in str(spot_vm.describe())
-    assert len(spot_vm.name) <= 64
+    assert len(spot_vm.name) <= 64 and len(spot["osProfile"]["computerName"]) <= 63
+    assert spot["securityProfile"]["uefiSettings"]["secureBootEnabled"] is False
 
 
 @pytest.mark.parametrize("fault", ["lost_reply", 429, 500, 503])
@@ -93,6 +93,22 @@ async def test_other_failure_ends_only_a_machine_that_does_not_run(azure, is_run
     [machine] = await provider.list_machines()
     assert (machine.is_stopped, machine.failure is None) == (not is_running, is_running)
     assert machine.refusal is None and not machine.is_provisioning
+
+
+async def test_failure_before_the_image_ran_is_a_refusal(azure):
+    azure.create_error, provider = ("InternalExecutionError", "failed"), azure.create_provider()
+    await launch_vm(azure, provider)
+    [machine] = await provider.list_machines()
+    assert machine.is_stopped and machine.failure is None and type(machine.refusal) is LaunchRefusedError
+
+
+async def test_frequent_listings_prompt_lookups_within_the_rate_limit(azure):
+    provider, prompts, start_time = azure.create_provider(), [], azure.get_time()
+    await launch_vm(azure, provider)
+    for elapsed_s in range(0, 60, 2):
+        provider._get_time = lambda elapsed_s=elapsed_s: start_time + elapsed_s
+        prompts += [machine.may_be_stopped for machine in await provider.list_machines()]
+    assert 6 <= sum(prompts) < 12
 
 
 async def test_failed_machine_is_undecided_until_its_cause_is_read_and_is_then_read_once(azure):

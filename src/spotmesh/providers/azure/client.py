@@ -7,6 +7,8 @@ import math
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import Offering
 from spotmesh.providers.azure.api import AzureApi, decode_reply, is_absent, raise_for_status, read_reply_time
@@ -32,6 +34,8 @@ from spotmesh.providers.tags import SERVICE_TAG
 CONSISTENCY_TIMEOUT_S = 30.0
 """Reads may omit a machine for this long after its creation. Azure documents no bound."""
 ORPHAN_SCAN_INTERVAL_S = 60.0
+MIN_LOOKUP_INTERVAL_S = 8.0
+"""Between the listings that prompt look-ups. Azure allows 12 reads of one machine per minute."""
 EXISTENCE_RETENTION_S = 3600.0
 
 logger = logging.getLogger(__name__)
@@ -58,7 +62,7 @@ class AzureProvider:
         self._vms_path = f"{options.group_id}/providers/Microsoft.Compute/virtualMachines"
         self._name_prefix = create_name_prefix(service_name, options.location)
         self._orphans = OrphanCollector(self._api, options.group_id, self._name_prefix)
-        self._scanned_at = -math.inf
+        self._scanned_at = self._lookups_prompted_at = -math.inf
         self._orphan_names: set[str] = set()
         self._failed_vms: dict[str, Vm] = {}
         """By vmId, with their instance views, since the last scan."""
@@ -88,6 +92,10 @@ class AzureProvider:
         # A machine is created before its resources, so the later listing has each one that is in use.
         await self._scan_for_orphans()
         machines = await fetch_all_pages(self._fetch_page)
+        if self._get_time() - self._lookups_prompted_at >= MIN_LOOKUP_INTERVAL_S:
+            self._lookups_prompted_at = self._get_time()
+        else:
+            machines = [replace(machine, may_be_stopped=False) for machine in machines]
         self._orphan_names -= {split_machine_id(machine.identity.machine_id)[0] for machine in machines}
         return machines + [self._create_orphan(name) for name in sorted(self._orphan_names)]
 

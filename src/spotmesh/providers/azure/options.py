@@ -16,7 +16,7 @@ ResourceId = Annotated[
         r"(/[A-Za-z0-9._-]+){2,}\Z"
     ),
 ]
-TYPE_KEYS = frozenset({"image_id", "vm_size", "os_disk_size_gb", "security_type"})
+TYPE_KEYS = frozenset({"image_id", "vm_size", "os_disk_size_gb", "security_type", "secure_boot"})
 REGIONAL_ZONE = "regional"
 """The zone of a machine that Azure may place anywhere in its location."""
 DEFAULT_ENDPOINT_URL = "https://management.azure.com"
@@ -37,7 +37,9 @@ class AzureOptions(VmOptions, frozen=True, kw_only=True):
     """Azure creates no Linux machine without a key or a password for its administrator."""
     os_disk_type: Literal["Premium_LRS", "StandardSSD_LRS", "Standard_LRS"] = "Premium_LRS"
     os_disk_size_gb: PositiveInt | None = None
-    security_type: Literal["Standard", "TrustedLaunch"] | None = None
+    security_type: Literal["Standard", "TrustedLaunch"] = "TrustedLaunch"
+    secure_boot: bool = False
+    """Azure enables it by default, and an unsigned GPU driver then does not load."""
     endpoint_url: Url = DEFAULT_ENDPOINT_URL
     vault_url: Url | None = None
     prices_url: Url = "https://prices.azure.com/api/retail/prices"

@@ -10,6 +10,8 @@ from spotmesh.providers.base import LaunchRequest
 from spotmesh.providers.tags import create_offering_tags, create_tags
 
 ADMIN_USER = "azureuser"
+MAX_HOST_NAME_LENGTH = 63
+"""That of a DNS label. Python cannot resolve a longer host name."""
 
 
 def create_custom_data(request: LaunchRequest, options: AzureOptions) -> str:
@@ -35,9 +37,11 @@ def create_vm_body(
         "storageProfile": _create_storage_profile(name, options),
         "osProfile": _create_os_profile(name, request, options),
         "networkProfile": _create_network_profile(name, options),
+        "securityProfile": {"securityType": options.security_type},
     }
-    if options.security_type:
-        properties["securityProfile"] = {"securityType": options.security_type}
+    if options.security_type == "TrustedLaunch":
+        uefi_settings = {"secureBootEnabled": options.secure_boot, "vTpmEnabled": True}
+        properties["securityProfile"]["uefiSettings"] = uefi_settings
     if offering.capacity_type == "spot":
         # A maxPrice of -1 is the on-demand price, so Azure evicts only for capacity.
         properties |= {"priority": "Spot", "evictionPolicy": "Delete", "billingProfile": {"maxPrice": -1}}
@@ -69,7 +73,7 @@ def _create_storage_profile(name: str, options: AzureOptions) -> dict[str, Any]:
 def _create_os_profile(name: str, request: LaunchRequest, options: AzureOptions) -> dict[str, Any]:
     key_path = f"/home/{ADMIN_USER}/.ssh/authorized_keys"
     return {
-        "computerName": name,
+        "computerName": name[:MAX_HOST_NAME_LENGTH],
         "adminUsername": ADMIN_USER,
         "customData": base64.b64encode(create_custom_data(request, options).encode()).decode(),
         "linuxConfiguration": {

@@ -11,6 +11,8 @@ from spotmesh.providers.base import LaunchRefusedError, Machine, RequestDeniedEr
 
 STOPPED_CODES = {f"PowerState/{state}" for state in ("stopping", "stopped", "deallocating", "deallocated")}
 FAILURE_PREFIX = "ProvisioningState/failed"
+GUEST_FAILURE_PREFIXES = ("OSProvisioning", "VMExtension", "VMStartTimedOut")
+"""Only these errors occur after the image has run, and so count against the revision."""
 
 
 class Status(msgspec.Struct):
@@ -55,16 +57,20 @@ def create_machine(region: str, vm: Vm) -> Machine:
     properties = vm.properties
     statuses = properties.instance_view.statuses if properties.instance_view else []
     codes = {status.code for status in statuses}
-    refusal, failure = None, None
+    refusal: LaunchRefusedError | RequestDeniedError | None = None
+    failure = None
     for status in statuses:
         if status.code.startswith(FAILURE_PREFIX):
             code = status.code.removeprefix(FAILURE_PREFIX).lstrip("/")
             error = get_error_type(code, status.message)(f"{code or 'Failed'}: {status.message}")
             if isinstance(error, LaunchRefusedError | RequestDeniedError):
                 refusal = error
-            elif "PowerState/running" not in codes:
-                # A machine that runs may serve, as after the failure of an extension that a policy added.
+            elif "PowerState/running" in codes:
+                continue  # It may serve, as after the failure of an extension that a policy added.
+            elif code.startswith(GUEST_FAILURE_PREFIXES):
                 failure = str(error)
+            else:
+                refusal = LaunchRefusedError(str(error))
     is_stopped = bool(
         refusal or failure or codes & STOPPED_CODES or properties.provisioning_state == "Deleting"
     )
