@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from spotmesh.protocol.slots import Offering
 from spotmesh.providers.agent_files import REQUIRED_SECRETS
+from spotmesh.providers.base import LaunchRequest
 from tests.support.ec2 import ZONE, serve_on_loopback
 
 OFFERINGS = [Offering("east", ZONE, "spot"), Offering("east", ZONE, "on-demand", "large")]
@@ -12,6 +13,14 @@ RESERVATIONS = """<Response><capacityReservationSet><item>
 <instanceType>g5.xlarge</instanceType><availabilityZone>us-east-1a</availabilityZone><state>{}</state>
 <availableInstanceCount>2</availableInstanceCount><reservationType>{}</reservationType>
 </item></capacityReservationSet></Response>"""
+ROLE_ARN = "arn:aws:iam::123456789012:role/services/controller"
+IAM_RESULTS = {
+    "GetCallerIdentity": "<Arn>arn:aws:sts::123456789012:assumed-role/controller/i-1</Arn>",
+    "GetRole": f"<Role><Arn>{ROLE_ARN}</Arn></Role>",
+    "SimulatePrincipalPolicy": (
+        "<EvaluationResults><member><EvalDecision>{decision}</EvalDecision></member></EvaluationResults>"
+    ),
+}
 
 
 @pytest.fixture
@@ -30,10 +39,24 @@ async def account(ec2, moto_url, monkeypatch):
     ec2.quotas = {"L-3819A6DF": 64, "L-DB2E81BA": 64, "L-417A185B": 96}
 
     async def get_quota(request):
-        return web.json_response({"Quota": {"Value": ec2.quotas[(await request.json())["QuotaCode"]]}})
+        quotas = ec2.default_quotas if "Default" in request.headers["X-Amz-Target"] else ec2.quotas
+        if (code := (await request.json())["QuotaCode"]) not in quotas:
+            return web.json_response({"__type": "NoSuchResourceException"}, status=400)
+        return web.json_response({"Quota": {"Value": quotas[code]}})
 
-    async with serve_on_loopback(get_quota) as address:
+    async def call_iam(request):
+        form = dict(await request.post())
+        ec2.requests.append(form)
+        action, body = form["Action"], IAM_RESULTS[form["Action"]].format(decision=ec2.policy_decision)
+        return web.Response(
+            text=f"<{action}Response><{action}Result>{body}</{action}Result></{action}Response>"
+        )
+
+    ec2.default_quotas, ec2.policy_decision = {}, "allowed"
+    async with serve_on_loopback(get_quota) as address, serve_on_loopback(call_iam) as iam_address:
         monkeypatch.setenv("AWS_ENDPOINT_URL_SERVICE_QUOTAS", f"http://{address}")
+        for service in ("IAM", "STS"):
+            monkeypatch.setenv(f"AWS_ENDPOINT_URL_{service}", f"http://{iam_address}")
         yield ec2
 
 
@@ -92,3 +115,52 @@ async def test_reservation_must_be_active_and_of_the_configured_kind(account, st
     account.responses["DescribeCapacityReservations"] = RESERVATIONS.format(state, kind)
     problems = await list_problems(account, [Offering("east", ZONE, "on-demand", "", "cr-1")])
     assert expected in problems if expected else not problems
+
+
+async def test_unknown_reservation_fails_and_needs_no_quota(account):
+    account.errors["DescribeCapacityReservations"] = 400, "InvalidCapacityReservationId.NotFound"
+    account.quotas["L-DB2E81BA"] = 0
+    problems = await list_problems(account, [Offering("east", ZONE, "on-demand", "", "cr-1")])
+    assert problems.startswith("failed | reservation cr-1") and "quota" not in problems
+
+
+@pytest.mark.parametrize(
+    ("instance_type", "default_quotas", "code"),
+    [
+        ("inf2.xlarge", {"L-B5D1601B": 0}, "L-B5D1601B"),
+        ("trn1.2xlarge", {"L-6B0D517C": 0}, "L-6B0D517C"),
+        ("m5.2xlarge", {"L-34B43A08": 5}, "L-34B43A08"),
+        ("p5.48xlarge", {"L-C4BD4855": 0, "L-7212CCBC": 1000}, "L-C4BD4855"),
+        ("p5.48xlarge", {"L-7212CCBC": 0}, "L-7212CCBC"),
+    ],
+)
+async def test_each_family_has_its_quota_even_at_the_default(account, instance_type, default_quotas, code):
+    account.options = replace(account.options, instance_type=instance_type)
+    account.default_quotas = default_quotas
+    assert f"Request an increase of the quota {code}" in await list_problems(account, OFFERINGS[:1])
+
+
+async def test_termination_is_simulated_for_the_role_while_no_instance_runs(account):
+    account.policy_decision = "implicitDeny"
+    assert "failed | termination | these credentials lack ec2:Terminate" in await list_problems(account)
+    [form] = [item for item in account.requests if item["Action"] == "SimulatePrincipalPolicy"]
+    assert {ROLE_ARN, "ec2:ResourceTag/spotmesh-service", f"chat-{account.service_suffix}"} <= {
+        *form.values()
+    }
+
+
+async def test_termination_is_a_dry_run_on_a_running_instance(account):
+    provider, account.policy_decision = account.create_provider(), "implicitDeny"
+    await provider.launch_machine(LaunchRequest("slot", OFFERINGS[0], "1"))
+    assert await list_problems(account) == ""
+    assert [machine.is_terminated for machine in await provider.list_machines()] == [False]
+    account.errors["TerminateInstances"] = 403, "UnauthorizedOperation"
+    assert "failed | termination" in await list_problems(account)
+
+
+async def test_interruptible_reservation_fails(account):
+    document = RESERVATIONS.format("active", "default")
+    account.responses["DescribeCapacityReservations"] = document.replace(
+        "<state>", "<interruptible>true</interruptible><state>"
+    )
+    assert "interruptible" in await list_problems(account, [Offering("east", ZONE, "on-demand", "", "cr-1")])

@@ -147,13 +147,20 @@ async def test_instance_that_is_shutting_down_is_gone_with_ec2s_reason(ec2, code
     assert code in machine.failure if "KMS" in code else machine.failure is None
 
 
-async def test_stockout_after_pending_is_a_refusal_and_no_boot_failure(ec2):
+@pytest.mark.parametrize(
+    ("code", "error_type"),
+    [
+        (b"Server.InsufficientInstanceCapacity", InsufficientCapacityError),
+        (b"Server.InternalError", LaunchRefusedError),
+    ],
+)
+async def test_ec2s_own_failure_after_pending_is_a_refusal_and_no_boot_failure(ec2, code, error_type):
     provider = ec2.create_provider()
     await provider.terminate_machine((await launch_instance(provider)).identity.machine_id)
-    ec2.body_replacements = {b"Client.UserInitiatedShutdown": b"Server.InsufficientInstanceCapacity"}
+    ec2.body_replacements = {b"Client.UserInitiatedShutdown": code}
     [machine] = await provider.list_machines()
     assert machine.is_terminated and machine.failure is None
-    assert isinstance(machine.refusal, InsufficientCapacityError)
+    assert type(machine.refusal) is error_type
 
 
 async def test_stopped_instance_is_not_gone(ec2):

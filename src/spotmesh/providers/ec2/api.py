@@ -30,7 +30,7 @@ def create_filters(values: Mapping[str, str]) -> dict[str, Any]:
 class AwsApi:
     def __init__(
         self,
-        service: Literal["ec2", "ssm", "service-quotas"],
+        service: Literal["ec2", "iam", "service-quotas", "ssm", "sts"],
         aws_region: str,
         endpoint_url: str | None,
         timeout_s: float,

@@ -1,7 +1,6 @@
 """`spotmesh validate --cloud` for one EC2 region. Every call is a read or a dry run."""
 
 import contextlib
-import re
 from collections.abc import Awaitable, Mapping, Sequence
 
 from spotmesh.protocol.slots import Offering
@@ -11,14 +10,8 @@ from spotmesh.providers.checks import CheckResult, create_result, run_check
 from spotmesh.providers.ec2.api import AwsApi, create_filters, get_error_code
 from spotmesh.providers.ec2.instances import create_run_parameters
 from spotmesh.providers.ec2.options import Ec2Options
-
-QUOTA_CODES = {
-    ("g", "spot"): "L-3819A6DF",
-    ("g", "on-demand"): "L-DB2E81BA",
-    ("p", "spot"): "L-7212CCBC",
-    ("p", "on-demand"): "L-417A185B",
-}
-"""By the letters with which a GPU instance type starts. Each quota counts vCPUs."""
+from spotmesh.providers.ec2.quotas import check_quota
+from spotmesh.providers.ec2.termination_check import check_termination
 
 
 async def check_region(
@@ -36,16 +29,20 @@ async def check_region(
 
     region_options = next(iter(options_by_type.values()))
     await add_result("SSM parameters", "ssm:DescribeParameters", _check_parameters(region_options))
+    termination_check = check_termination(api, service_name, region_options)
+    await add_result("termination", "iam:SimulatePrincipalPolicy and iam:GetRole", termination_check)
     for machine_type, options in options_by_type.items():
         name = options.instance_type
         own_offerings = [item for item in offerings if item.machine_type == machine_type]
         await add_result(f"image {options.image_id}", "ec2:DescribeImages", _check_image(api, options))
         zone_check = _check_zones(api, name, {item.zone for item in own_offerings})
         await add_result(f"zones of {name}", "ec2:DescribeInstanceTypeOfferings", zone_check)
-        for capacity_type in sorted({item.capacity_type for item in own_offerings}):
-            actions = "servicequotas:GetServiceQuota and ec2:DescribeInstanceTypes"
+        for capacity_type in sorted(
+            {item.capacity_type for item in own_offerings if not item.reservation_id}
+        ):
+            actions = "servicequotas:GetServiceQuota, GetAWSDefaultServiceQuota and ec2:DescribeInstanceTypes"
             await add_result(
-                f"{capacity_type} quota of {name}", actions, _check_quota(api, options, capacity_type)
+                f"{capacity_type} quota of {name}", actions, check_quota(api, options, capacity_type)
             )
         for offering in own_offerings:
             if offering.reservation_id:
@@ -110,23 +107,19 @@ async def _check_zones(api: AwsApi, instance_type: str, zones: set[str]) -> Chec
     return create_result(not missing_zones, detail, "Remove those zones from the region or the machine type.")
 
 
-async def _check_quota(api: AwsApi, options: Ec2Options, capacity_type: str) -> CheckResult:
-    code = QUOTA_CODES.get((re.split(r"r?\d", options.instance_type)[0], capacity_type))
-    if code is None:
-        return CheckResult("skipped", "", "only G and P types are checked", "See the Service Quotas console.")
-    with contextlib.closing(AwsApi("service-quotas", options.aws_region, None, options.timeout_s)) as quotas:
-        quota = (await quotas.call("get_service_quota", ServiceCode="ec2", QuotaCode=code))["Quota"]["Value"]
-    response = await api.call("describe_instance_types", InstanceTypes=[options.instance_type])
-    instance_count = int(quota // response["InstanceTypes"][0]["VCpuInfo"]["DefaultVCpus"])
-    detail = f"{quota:.0f} vCPUs allow {instance_count} instances"
-    return create_result(instance_count > 0, detail, f"Request an increase of the quota {code}.")
-
-
 async def _check_reservation(api: AwsApi, options: Ec2Options, offering: Offering) -> CheckResult:
-    response = await api.call(
-        "describe_capacity_reservations", CapacityReservationIds=[offering.reservation_id]
-    )
+    try:
+        response = await api.call(
+            "describe_capacity_reservations", CapacityReservationIds=[offering.reservation_id]
+        )
+    except ProviderError as error:
+        if not (get_error_code(error) or "").startswith("InvalidCapacityReservationId"):
+            raise
+        return create_result(False, str(error), "Correct reservation_id.")
     [item] = response["CapacityReservations"]
+    if item.get("Interruptible"):
+        detail = "it is interruptible, and the policy assumes that reserved capacity is never reclaimed"
+        return create_result(False, detail, "Name another reservation.")
     is_block = item.get("ReservationType") == "capacity-block"
     if is_block != (offering.reservation_id in options.capacity_block_ids):
         detail = f"it is {'a' if is_block else 'no'} Capacity Block"

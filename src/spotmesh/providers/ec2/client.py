@@ -116,14 +116,12 @@ class Ec2Provider:
         }
         if not instance_types:
             return {}
-        now = datetime.now(UTC)
         history = await self._api.list_items(
             "describe_spot_price_history",
             "SpotPriceHistory",
             InstanceTypes=sorted(set(instance_types.values())),
             ProductDescriptions=["Linux/UNIX"],
-            StartTime=now,
-            EndTime=now,
+            StartTime=datetime.now(UTC),
         )
         prices = {
             (item["AvailabilityZone"], item["InstanceType"]): float(item["SpotPrice"])

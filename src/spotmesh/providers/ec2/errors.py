@@ -25,7 +25,13 @@ _CODES_BY_ERROR_TYPE: dict[type[ProviderError], set[str]] = {
         "VcpuLimitExceeded",
         "VolumeLimitExceeded",
     },
-    ThrottledError: {"RequestLimitExceeded", "RequestResourceCountExceeded", "Throttling"},
+    ThrottledError: {
+        "RequestLimitExceeded",
+        "RequestResourceCountExceeded",
+        "Throttling",
+        "ThrottlingException",
+        "TooManyRequestsException",
+    },
     UnknownOutcomeError: {"IdempotentInstanceTerminated", "IdempotentParameterMismatch", "RequestTimeout"},
 }
 _INVALID_REQUEST_PREFIXES = (

@@ -77,6 +77,9 @@ def create_machine(identity: MachineIdentity, instance: Mapping[str, Any]) -> Ma
         error = get_error_type(code.rpartition(".")[2], 0)(message)
         if isinstance(error, LaunchRefusedError):
             refusal = error
+        elif code == "Server.InternalError":
+            # EC2 failed during the launch, so the revision never ran.
+            refusal = LaunchRefusedError(message)
         else:
             failure = message
     return Machine(
