@@ -1,4 +1,5 @@
-# A service on three core hosts and one router, with replicas on EC2. Replace every host, ID and figure.
+# A service on three core hosts and one router, with replicas in three clouds.
+# Replace every host, ID and figure, and remove the regions of clouds that you do not use.
 # docs/deployment.md has the steps, and docs/configuration.md describes every field.
 name: coder
 model: coder
@@ -22,39 +23,57 @@ engine:
     [/opt/vllm/bin/vllm, serve, "/models/coder/{revision}", --served-model-name, coder, --host, 127.0.0.1,
      --enable-prompt-tokens-details]
 
+# Each machine has one GPU of 24 GB. Machines that differ more in speed need machine_types.
 regions:
   aws-us-east-1:
     cloud: aws
     geography: america
     zones: [us-east-1a, us-east-1b]
-    spot_price: 0.7
-    on_demand_price: 2.0
+    spot_price: 0.4
+    on_demand_price: 1.0
     notice_s: 120
     provider: ec2
     provider_options:
       aws_region: us-east-1
       image_id: ami-00000000000000001
-      instance_type: g6e.xlarge
+      instance_type: g6.2xlarge
       subnet_ids: {us-east-1a: subnet-00000001, us-east-1b: subnet-00000002}
       security_group_ids: [sg-00000001]
       instance_profile: spotmesh-replica
       parameter_path: /spotmesh/coder
-  aws-eu-central-1:
-    cloud: aws
+  gcp-europe-west4:
+    cloud: gcp
     geography: europe
-    zones: [eu-central-1a, eu-central-1b]
-    spot_price: 0.8
-    on_demand_price: 2.3
-    notice_s: 120
-    provider: ec2
+    zones: [europe-west4-a, europe-west4-b]
+    spot_price: 0.4
+    on_demand_price: 0.9
+    notice_s: 30
+    provider: gce
     provider_options:
-      aws_region: eu-central-1
-      image_id: ami-00000000000000002
-      instance_type: g6e.xlarge
-      subnet_ids: {eu-central-1a: subnet-00000003, eu-central-1b: subnet-00000004}
-      security_group_ids: [sg-00000002]
-      instance_profile: spotmesh-replica
-      parameter_path: /spotmesh/coder
+      project: my-project
+      machine_type: g2-standard-8
+      image: projects/my-project/global/images/family/replica
+      subnetwork: projects/my-project/regions/europe-west4/subnetworks/replicas
+      service_account: spotmesh-replica@my-project.iam.gserviceaccount.com
+      secret_prefix: coder
+  azure-eastus2:
+    cloud: azure
+    geography: america
+    zones: ["1", "2"]
+    spot_price: 0.6
+    on_demand_price: 3.2
+    notice_s: 30
+    provider: azure
+    provider_options:
+      subscription_id: 00000000-0000-0000-0000-000000000000
+      resource_group: coder-eastus2
+      location: eastus2
+      vm_size: Standard_NV36ads_A10_v5
+      image_id: /subscriptions/00000000-0000-0000-0000-000000000000/resourceGroups/coder-eastus2/providers/Microsoft.Compute/galleries/images/images/replica/versions/1.0.0
+      subnet_id: /subscriptions/00000000-0000-0000-0000-000000000000/resourceGroups/coder-eastus2/providers/Microsoft.Network/virtualNetworks/mesh/subnets/replicas
+      identity_id: /subscriptions/00000000-0000-0000-0000-000000000000/resourceGroups/coder-eastus2/providers/Microsoft.ManagedIdentity/userAssignedIdentities/replica
+      vault_id: /subscriptions/00000000-0000-0000-0000-000000000000/resourceGroups/coder-eastus2/providers/Microsoft.KeyVault/vaults/coder-eastus2
+      ssh_public_key: ssh-ed25519 AAAA
 
 round_trip_ms:
   america: {europe: 90}

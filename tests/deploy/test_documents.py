@@ -9,7 +9,7 @@ from msgspec import inspect
 
 from spotmesh.config.loader import load_config
 from spotmesh.config.service import ServiceConfig
-from spotmesh.providers.ec2.options import read_options
+from spotmesh.providers.base import load_provider_module
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 HEADING_BY_SECTION = {
@@ -84,8 +84,9 @@ def test_unit_with_child_processes_survives_an_oom_kill_of_one(role):
 def test_example_configuration_is_valid_and_prometheus_scrapes_all_its_processes():
     path = REPOSITORY_DIRECTORY / "deploy/spotmesh.yaml"
     config = load_config(path)
-    for region in config.regions:
-        read_options(config, region)
+    assert [region.provider for region in config.regions.values()] == ["ec2", "gce", "azure"]
+    for name, region in config.regions.items():
+        load_provider_module(region.provider).create_cloud_provider(config, name)
     (job,) = yaml.safe_load((path.parent / "prometheus/prometheus.yml").read_text())["scrape_configs"]
     targets = [target for group in job["static_configs"] for target in group["targets"]]
     assert sorted(targets) == sorted(re.findall(r'admin_address: "?([\w.:-]+)', path.read_text()))
