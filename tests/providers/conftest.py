@@ -65,7 +65,7 @@ async def ec2(tmp_path, moto_url, network_options):
 
 @pytest.fixture
 async def azure(tmp_path, monkeypatch):
-    async with run_azure_fake(tmp_path, monkeypatch) as fake:
+    async with run_azure_fake(tmp_path / "azure", monkeypatch) as fake:
         yield fake
 
 
