@@ -42,10 +42,11 @@ Then real controllers ran the real provider against the fake in virtual time, on
 | All 11 switches | 3, 3 | 0, 0 |
 
 A launch can have no record: a paused leader sends its one create after its successor has closed the slot, or the store is rolled back. A listing finds such an instance, but did not find its disk.
-Now each listing also lists the service's disks, and reports a detached one as a stopped machine. That doubles the list calls, to two per zone. The disk's description carries the tags.
+Now a listing also lists the service's disks, and reports a detached one as a stopped machine. That is one more call per zone, at most every 10 s. The disk's description carries the tags.
 
 ## What remains assumed
 
 - The API shows a new instance or its operation within 20 s.
 - The error codes, which come from the sources of cluster-autoscaler, Karpenter and SkyPilot. An unknown code is still a refusal, with a warning.
+- That a spot price includes the local SSDs that some machine types have.
 - The permission names. The fake checks one permission per method, not those that an insert implies.

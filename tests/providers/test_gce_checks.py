@@ -28,6 +28,9 @@ async def gce(tmp_path):
 async def list_problems(gce):
     results = await gce.create_provider().check_cloud(list_offerings(gce.load_config()))
     assert not gce.compute.inserted_instances
+    for item in results:
+        if denied := re.fullmatch(r"Required '.*(\.\w+)' permission", item.detail):
+            assert denied[1] in item.remedy
     assert all(bool(item.remedy) == (item.outcome != "ok") for item in results)
     return [f"{item.outcome} {item.subject}: {item.detail}" for item in results if item.outcome != "ok"]
 
@@ -44,6 +47,7 @@ async def test_complete_project_passes(gce):
         ("iam.serviceAccounts.actAs", "failed permissions on service_account"),
         ("compute.subnetworks.use", "failed permissions on subnetwork"),
         ("compute.images.useReadOnly", "failed image"),
+        ("compute.subnetworks.list", "skipped permissions on subnetwork"),
         ("compute.regions.get", "skipped spot quota"),
     ],
 )

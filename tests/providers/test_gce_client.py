@@ -190,7 +190,21 @@ async def test_mass_reclaim_adds_no_calls_to_a_listing(gce):
         gce.compute.preempt_instance(instance, 30)
     gce.project.method_ids.clear()
     assert len(await gce.provider.list_machines()) == 5
-    assert sorted(gce.project.method_ids) == 2 * ["compute.disks.list"] + 2 * ["compute.instances.list"]
+    assert sorted(gce.project.method_ids) == 2 * ["compute.instances.list"]
+
+
+@pytest.mark.parametrize(
+    ("method_id", "listed_count"), [("compute.disks.list", 2), ("compute.zoneOperations.list", 1)]
+)
+async def test_failed_secondary_call_hides_no_running_instance(gce, method_id, listed_count):
+    for _ in range(2):
+        await gce.provider.launch_machine(create_request())
+    gce.clock.advance(200)
+    gce.compute.power_off(gce.compute.inserted_instances[0])
+    gce.project.get_error = lambda name, _: name == method_id and (403, "rateLimitExceeded")
+    with pytest.raises(IncompleteListingError) as caught:
+        await gce.provider.list_machines()
+    assert len(caught.value.machines) == listed_count
 
 
 async def test_outage_of_one_zone_makes_the_listing_incomplete(gce):

@@ -24,6 +24,8 @@ OPTIONS = {
 """Every address is a closed loopback port, so that no test can reach Google."""
 PERMISSION_NAMES = {
     "compute.instances.insert": "compute.instances.create",
+    "compute.images.testIamPermissions": "compute.images.list",
+    "compute.subnetworks.testIamPermissions": "compute.subnetworks.list",
     "compute.images.getFromFamily": "compute.images.get",
     "secretmanager.projects.secrets.versions.get": "secretmanager.versions.get",
 }
@@ -75,7 +77,7 @@ class ProjectFake:
             if error := self.get_error(method_id, parameters):
                 raise FakeApiError(*error)
             permission = PERMISSION_NAMES.get(method_id, method_id)
-            if not (method_id.endswith("testIamPermissions") or self.is_allowed(permission)):
+            if not (permission.endswith("testIamPermissions") or self.is_allowed(permission)):
                 raise FakeApiError(403, "forbidden", f"Required '{permission}' permission")
             reply = self._execute_method(method_id, path, parameters | query, body)
             validate_value(api_name, reply, method["response"], "reply")

@@ -59,18 +59,15 @@ async def check_region(
         )
         return [CheckResult("failed", "credentials", str(error), remedy)]
     results = [CheckResult("ok", "credentials")]
+    account_path = f"projects/-/serviceAccounts/{shared.service_account}"
     for subject, api_name, path, permissions in (
-        ("the project", "cloudresourcemanager", f"{project_path}:", PROJECT_PERMISSIONS),
-        (
-            "service_account",
-            "iam",
-            f"projects/-/serviceAccounts/{shared.service_account}:",
-            ("iam.serviceAccounts.actAs",),
-        ),
-        ("subnetwork", "compute", f"{shared.subnetwork}/", ("compute.subnetworks.use",)),
+        ("the project", "cloudresourcemanager", project_path, PROJECT_PERMISSIONS),
+        ("service_account", "iam", account_path, ["iam.serviceAccounts.actAs"]),
+        ("subnetwork", "compute", shared.subnetwork, ["compute.subnetworks.use"]),
     ):
-        check = _check_permissions(api, api_name, f"{path}testIamPermissions", permissions)
-        results.append(await run_check(f"permissions on {subject}", f"{api_name}.googleapis.com", check))
+        requirement = "compute.subnetworks.list" if api_name == "compute" else f"the API {api_name}"
+        check = _check_permissions(api, api_name, path, permissions)
+        results.append(await run_check(f"permissions on {subject}", requirement, check))
     results.append(await run_check("subnetwork", "compute.subnetworks.get", _check_subnetwork(api, shared)))
     secrets_check = _check_secrets(api, shared, list_secret_names(config))
     results.append(await run_check("secrets", "secretmanager.versions.get", secrets_check))
@@ -86,7 +83,7 @@ async def _check_machine_type(
     name, zones = options.machine_type, sorted({item.zone for item in offerings})
     type_permissions = "compute.machineTypes.get and compute.acceleratorTypes.get"
     results = [
-        await run_check(f"image of {name}", "compute.images.get", _check_image(api, options)),
+        await run_check(f"image of {name}", "compute.images.get and .list", _check_image(api, options)),
         await run_check(f"zones of {name}", type_permissions, _check_zones(api, options, zones)),
     ]
     for offering in {item.capacity_type: item for item in offerings if not item.reservation_id}.values():
@@ -106,6 +103,7 @@ async def _check_machine_type(
 async def _check_permissions(
     api: GoogleApi, api_name: str, path: str, permissions: Sequence[str]
 ) -> CheckResult:
+    path += f"{'/' if api_name == 'compute' else ':'}testIamPermissions"
     reply = await api.call("POST", path, dict, api_name=api_name, body={"permissions": permissions})
     missing = [name for name in permissions if name not in reply.get("permissions", ())]
     detail = f"lacks {', '.join(missing)}" if missing else ""
@@ -140,7 +138,7 @@ async def _check_image(api: GoogleApi, options: GceOptions) -> CheckResult:
     size_gb = int(image.get("diskSizeGb", 0))
     if (options.disk_size_gb or size_gb) < size_gb:
         return create_result(False, f"it needs {size_gb} GB", "Raise disk_size_gb, or remove it.")
-    path = f"{options.image.partition('/images/')[0]}/images/{image['name']}/testIamPermissions"
+    path = f"{options.image.partition('/images/')[0]}/images/{image['name']}"
     return await _check_permissions(api, "compute", path, ("compute.images.useReadOnly",))
 
 

@@ -51,7 +51,7 @@ class GceProvider:
         self._api = api
         self._instances = InstanceClient(api, next(iter(options_by_type.values())).project, get_time)
         self._listers = {
-            zone: ZoneLister(api, self._instances, config.name, region, zone, sibling_regions)
+            zone: ZoneLister(api, self._instances, config.name, region, zone, sibling_regions, get_time)
             for zone in config.regions[region].zones
         }
 

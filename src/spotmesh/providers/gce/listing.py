@@ -1,8 +1,10 @@
 """Lists a service's machines in one zone: its instances, and the disks that have outlived theirs."""
 
-from collections.abc import Collection, Mapping
+import functools
+import math
+from collections.abc import Callable, Collection, Mapping
 
-from spotmesh.providers.base import Machine
+from spotmesh.providers.base import IncompleteListingError, Machine, ProviderError
 from spotmesh.providers.gce.api import GoogleApi
 from spotmesh.providers.gce.attributes import REGION_ATTRIBUTE, format_machine_id, read_identity
 from spotmesh.providers.gce.insert_body import get_service_label
@@ -14,6 +16,8 @@ from spotmesh.providers.tags import SERVICE_TAG
 PAGE_SIZE = 500
 INSTANCE_FIELDS = "items(id,name,status,creationTimestamp,metadata),nextPageToken"
 DISK_FIELDS = "items(name,status,users,description),nextPageToken"
+DISK_LISTING_INTERVAL_S = 10.0
+"""Instances are listed every 2 s while one provisions, and both calls count against one rate limit."""
 UNKNOWN_INSTANCE_ID = "0"
 """For a disk whose instance's operations have expired."""
 
@@ -27,6 +31,7 @@ class ZoneLister:
         region: str,
         zone: str,
         sibling_regions: Collection[str],
+        get_time: Callable[[], float],
     ) -> None:
         """sibling_regions are the other configured regions in the same region of Compute Engine."""
         self._api = api
@@ -35,24 +40,38 @@ class ZoneLister:
         self._region = region
         self._zone = zone
         self._sibling_regions = sibling_regions
+        self._get_time = get_time
+        self._disks_listed_at = -math.inf
         self._filter = f'labels.{SERVICE_TAG} = "{get_service_label(service_name)}"'
         self._provisioned_ids: set[str] = set()
         """The listed machines whose insert succeeded. A mass reclaim of them needs no further calls."""
 
     async def list_machines(self) -> list[Machine]:
-        path, query = self._instances.get_path(self._zone, "disks"), {"filter": self._filter}
-        disks = await self._api.list_resources(path, Disk, query | {"fields": DISK_FIELDS})
-        machines = await fetch_all_pages(self._fetch_page)
+        """An error about one instance or about the disks makes the listing incomplete, and hides no other."""
+        errors: list[ProviderError] = []
+        machines = await fetch_all_pages(functools.partial(self._fetch_page, errors))
         self._provisioned_ids &= {machine.identity.machine_id for machine in machines}
         slot_ids = {machine.identity.slot_id for machine in machines}
-        for disk in disks:
-            if not disk.users and disk.status in ("READY", "FAILED") and self._is_own(disk.get_attributes()):
-                machine = await self._look_up_disk(disk)
-                if machine and machine.is_stopped and machine.identity.slot_id not in slot_ids:
-                    machines.append(machine)
+        try:
+            machines += [item for item in await self._list_disks() if item.identity.slot_id not in slot_ids]
+        except ProviderError as error:
+            errors.append(error)
+        if errors:
+            raise IncompleteListingError(str(errors[0]), machines)
         return machines
 
-    async def _fetch_page(self, token: str | None) -> Page:
+    async def _list_disks(self) -> list[Machine]:
+        now, machines = self._get_time(), []
+        if now - self._disks_listed_at < DISK_LISTING_INTERVAL_S:
+            return []
+        path, query = self._instances.get_path(self._zone, "disks"), {"filter": self._filter}
+        for disk in await self._api.list_resources(path, Disk, query | {"fields": DISK_FIELDS}):
+            if not disk.users and disk.status in ("READY", "FAILED") and self._is_own(disk.get_attributes()):
+                machines.append(await self._look_up_disk(disk))
+        self._disks_listed_at = now
+        return [machine for machine in machines if machine and machine.is_stopped]
+
+    async def _fetch_page(self, errors: list[ProviderError], token: str | None) -> Page:
         query = {"filter": self._filter, "fields": INSTANCE_FIELDS, "maxResults": str(PAGE_SIZE)}
         page = await self._api.call(
             "GET",
@@ -60,8 +79,14 @@ class ZoneLister:
             ResourcePage[Instance],
             query=query | ({"pageToken": token} if token else {}),
         )
-        instances = [item for item in page.items if self._is_own(item.get_attributes())]
-        return [await self._read_machine(instance) for instance in instances], page.next_page_token
+        machines = []
+        for instance in page.items:
+            try:
+                if self._is_own(instance.get_attributes()):
+                    machines.append(await self._read_machine(instance))
+            except ProviderError as error:
+                errors.append(error)
+        return machines, page.next_page_token
 
     async def _read_machine(self, instance: Instance) -> Machine:
         machine_id, insert = format_machine_id(self._zone, instance.name, instance.id), None
