@@ -169,6 +169,18 @@ async def test_disk_of_a_launch_without_a_record_is_listed_as_a_stopped_machine(
     await terminate_machine(gce, machine.identity)
 
 
+@pytest.mark.parametrize("assumptions", [Assumptions(keeps_disks=True, omits_preemption_operations=True)])
+async def test_unexplained_absence_is_awaited_once_although_a_disk_remains(gce):
+    identity = (await launch_machine(gce, create_request())).identity
+    gce.clock.advance(200)
+    gce.compute.preempt_instance(gce.compute.inserted_instances[0], 0)
+    assert (await observe_end(gce, identity)).is_stopped
+    assert (await gce.provider.get_machine(identity)).is_stopped
+    assert not await gce.provider.terminate_machine(identity.machine_id)
+    gce.clock.advance(gce.compute.deletion_s)
+    assert await gce.provider.terminate_machine(identity.machine_id)
+
+
 async def test_instance_that_reuses_a_name_is_another_machine(gce):
     request = create_request()
     identity = (await launch_machine(gce, request)).identity

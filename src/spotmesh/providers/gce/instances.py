@@ -38,6 +38,8 @@ class InstanceClient:
         self._api = api
         self._project = project
         self._absences = AbsenceTimer(CONSISTENCY_TIMEOUT_S, get_time)
+        self._absent_ids: set[str] = set()
+        """The machines whose instance is known to be gone, and whose disk is not."""
 
     def get_path(self, zone: str, *segments: str) -> str:
         return "/".join(["projects", self._project, "zones", zone, *segments])
@@ -70,10 +72,11 @@ class InstanceClient:
             await self._delete_resource("instances", machine_id)
         if state.instance or pending_types & {"insert", "delete"}:
             return False
+        is_absent = self._confirm_absence(machine_id, state)
         if await self._has_disk(machine_id, state):
             await self._delete_resource("disks", machine_id)
             return False
-        return self._confirm_absence(machine_id, state)
+        return is_absent
 
     async def _read_state(self, machine_id: str) -> _InstanceState:
         """The operations come first, so the instance is read in a state at least as late as theirs."""
@@ -84,19 +87,24 @@ class InstanceClient:
         if instance is None or instance.id != instance_id:
             return _InstanceState(operations, None, is_name_reused=instance is not None)
         self._absences.reset(machine_id)
+        self._absent_ids.discard(machine_id)
         return _InstanceState(operations, instance, is_name_reused=False)
 
     def _confirm_absence(self, machine_id: str, state: _InstanceState) -> bool:
-        if state.is_name_reused or any(item.explains_absence() for item in state.operations):
+        is_explained = state.is_name_reused or any(item.explains_absence() for item in state.operations)
+        if is_explained or machine_id in self._absent_ids or self._absences.confirm_absence(machine_id):
             self._absences.reset(machine_id)
-            return True
-        return self._absences.confirm_absence(machine_id)
+            self._absent_ids.add(machine_id)
+        return machine_id in self._absent_ids
 
     async def _has_disk(self, machine_id: str, state: _InstanceState) -> bool:
         """Nothing documents that a failed insert removes its boot disk, or when autoDelete takes effect."""
         zone, name, _ = split_machine_id(machine_id)
         path = self.get_path(zone, "disks", name)
-        return not state.is_name_reused and await self._api.find_resource(path, msgspec.Raw) is not None
+        if not state.is_name_reused and await self._api.find_resource(path, msgspec.Raw) is not None:
+            return True
+        self._absent_ids.discard(machine_id)
+        return False
 
     async def _delete_resource(self, collection: str, machine_id: str) -> None:
         zone, name, _ = split_machine_id(machine_id)
