@@ -1,10 +1,11 @@
 """Withholds CPU time from one hop after another, and prints what clients saw in each phase.
 
 A scenario's own faults exempt the streams that they touch. These stops do not, like a hypervisor's.
-Needs 2 cores and one per worker. docs/performance.md has the results.
+Needs 4 idle cores and two per worker. docs/performance.md has the results.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -152,6 +153,9 @@ def main():
             time.sleep(0.1)
         manifest = json.loads(manifest_file.read_text())
         pids = list_pids(manifest, process.pid)
+        with contextlib.suppress(PermissionError):
+            # Otherwise a wait for a CPU would lengthen the stops.
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
         for index, phase in enumerate(map(PHASES.get, arguments.phases), 1):
             earlier_cpu_s = read_cpu_s(pids)
             play_phase(phase, pids.get(phase.role, []), manifest["start_time"] + index * PHASE_S, rng)
