@@ -78,6 +78,13 @@ def test_validate_prices_the_policys_plan(config_file):
     assert "On-demand without spares: 5.0 replicas, 15.00 per hour." in output
 
 
+@pytest.mark.parametrize(("stream_count", "needed_count"), [(1600, 1), (3201, 3)])
+def test_validate_sizes_the_routers(config_file, stream_count, needed_count):
+    output = run_command("validate", "--config", config_file, "--streams", stream_count)
+    assert f"Router workers: 1, and {needed_count} needed at 1,600 streams each." in output
+    assert (f"warning: raise routers.*.worker_count to {needed_count} " in output) == (needed_count > 1)
+
+
 def test_validate_shows_types_reservations_schedules_and_what_the_budget_refuses(config_file):
     document = yaml.safe_load(config_file.read_text())
     replica, region = document["replica"], next(iter(document["regions"].values()))

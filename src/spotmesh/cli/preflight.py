@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import ssl
 import time
@@ -16,6 +17,7 @@ from rich.table import Column, Table
 
 from spotmesh.cli.supply_table import build_supply_table
 from spotmesh.config.base import ConfigError
+from spotmesh.config.router import SIZED_STREAMS_PER_WORKER
 from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.policy.base import Overflow, Plan, Snapshot
 from spotmesh.policy.billing import compute_on_demand_cost, summarize_supplies
@@ -145,5 +147,14 @@ def print_priced_plan(config: ServiceConfig, stream_count: int | None) -> None:
             datetime.fromtimestamp(start, ZoneInfo(schedule.time_zone)).isoformat() if start else "never"
         )
         console.print(f"Schedule {name}: {schedule.replicas:g} replicas, next start {start_text}.")
-    for warning in find_warnings(config, plan, capacity, total_cost):
+    worker_count = sum(router.worker_count for router in config.routers.values())
+    needed_count = max(1, math.ceil(planned_stream_count / SIZED_STREAMS_PER_WORKER))
+    console.print(
+        f"Router workers: {worker_count:,}, and {needed_count:,} needed at {SIZED_STREAMS_PER_WORKER:,} "
+        "streams each."
+    )
+    warnings = find_warnings(config, plan, capacity, total_cost)
+    if worker_count < needed_count:
+        warnings.append(f"raise routers.*.worker_count to {needed_count:,} in all, or stalls lengthen gaps")
+    for warning in warnings:
         console.print(f"warning: {warning}")
