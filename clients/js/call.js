@@ -41,6 +41,11 @@ export class RouterPool {
     return url;
   }
 
+  /** Returns whether another router has not failed recently. */
+  hasAlternative(url, now) {
+    return [...this.#failedAt].some(([each, failedAt]) => each !== url && now - failedAt > AVOIDANCE_MS);
+  }
+
   recordFailure(url, now) {
     this.#failedAt.set(url, now);
   }
@@ -72,6 +77,8 @@ export class ResumableCall {
   /** The exchange goes to #sourceUrl, which has asked for it, or whose cursor another has refused. */
   #isRecheck = false;
   #skipsBackoff = false;
+  /** The first exchange let its router refuse for mere slowness. null before that exchange. */
+  #canFailOver = null;
   /** Of the cursor, since the last progress. Excludes attach-only exchanges. */
   #refusalCount = 0;
 
@@ -90,7 +97,9 @@ export class ResumableCall {
     const factor = this.#isRecheck ? 1 : Math.min(MAX_SILENCE_FACTOR, 1 + countItem(triedUrls, this.routerUrl));
     // A recheck of a silent router would cost a timeout, so only an otherwise lost answer waits for one.
     this.#isAttachOnly = ![null, this.routerUrl].includes(this.#sourceUrl) && !this.#wasSourceSilent;
-    const { header, body } = this.response.beginExchange(this.#isAttachOnly);
+    const isFirst = this.#canFailOver === null;
+    this.#canFailOver ??= this.#routers.hasAlternative(this.routerUrl, now);
+    const { header, body } = this.response.beginExchange(this.#isAttachOnly, isFirst && this.#canFailOver);
     this.#startedAt = now + delayMs;
     this.#hasProgress = false;
     this.#readAt = Infinity;
@@ -175,10 +184,16 @@ export class ResumableCall {
 
   #shouldRetryReply({ status, headers }) {
     const isRetryable = headers["x-should-retry"] !== "false";
-    const hasUntriedRouter = new Set(this.#triedUrls).size < Math.min(this.#routers.size, MAX_ASKED_ROUTERS);
     // The claim of an exchange that was cut lasts until the ledger notices its router's failure.
     if (status === 409 && isRetryable) return this.#wasCut;
-    if (!this.response.cursor) return ROUTER_FAULT_STATUSES.includes(status) && isRetryable && hasUntriedRouter;
+    if (!this.response.cursor) {
+      // The first router may only be slow, so it counts as untried if the second refuses too.
+      const isSecond = this.#canFailOver && this.#triedUrls.length === 2;
+      const askedCount = new Set(this.#triedUrls).size;
+      const hasUntriedRouter = isSecond || askedCount < Math.min(this.#routers.size, MAX_ASKED_ROUTERS);
+      this.#skipsBackoff = this.#triedUrls.length === 1;
+      return ROUTER_FAULT_STATUSES.includes(status) && isRetryable && hasUntriedRouter;
+    }
     if (CURSOR_REFUSAL_STATUSES.includes(status)) {
       // Another router may still reach the replica that retains the answer. A single URL may be a load balancer.
       const hasOtherRouter = new Set(this.#triedUrls).size < this.#routers.size || this.#routers.size === 1;

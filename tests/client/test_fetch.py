@@ -11,6 +11,7 @@ from aiohttp import web
 from playwright.async_api import async_playwright
 
 from spotmesh.config.base import split_address
+from tests.client.test_slow_router import slow_down_router
 from tests.client.test_transport import EXPECTED_TEXT, REQUEST, wait_for_tokens
 from tests.support.data_plane import API_KEY, wait_until
 from tests.support.etcd import reserve_address
@@ -94,6 +95,13 @@ async def test_text_continues_after_a_silent_router_and_a_dead_replica(tmp_path)
         pair.first.freeze()
         pair.plane.get_busy_replica().kill()
         assert join_text(await fetching) == EXPECTED_TEXT
+
+
+async def test_slow_router_sends_the_request_to_another(tmp_path, monkeypatch):
+    async with start_router_pair(tmp_path) as pair:
+        refusals = slow_down_router(pair.first, monkeypatch)
+        assert join_text(await run_in_node(pair, REQUEST | {"stream": True})) == EXPECTED_TEXT
+        assert refusals == ["router_overloaded"]
 
 
 async def test_offsets_count_bytes_of_any_text(tmp_path):

@@ -94,6 +94,16 @@ def test_new_request_goes_to_other_routers_only_after_a_routers_fault(result, ro
     assert "".join(each.router_url for each in run_call(lambda _: result)[0]) == router_urls
 
 
+def test_only_the_first_exchange_offers_a_failover_and_its_router_is_the_last_resort():
+    pool = RouterPool("ab")
+    exchanges, _ = run_call(lambda _: create_reply(503), pool=pool)
+    expected = [("a", "new.failover"), ("b", "new"), ("a", "new")]
+    assert [(each.router_url, each.resume_header) for each in exchanges] == expected
+    assert exchanges[1].delay_s == 0
+    assert [each.resume_header for each in run_call(lambda _: create_reply(503), pool=pool)[0]] == ["new"] * 2
+    assert [each.resume_header for each in run_call(lambda _: create_reply(503), "a")[0]] == ["new"]
+
+
 @pytest.mark.parametrize("status", [409, 410])
 def test_refused_cursor_is_offered_to_other_routers_before_the_call_fails(status):
     exchanges, _ = run_call(lambda index: create_reply(status, False) if index else CURSOR + RECORD)

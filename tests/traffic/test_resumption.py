@@ -52,7 +52,7 @@ async def play_with_routers(directory, respond, **traffic):
 def cut_after_two_tokens(finish, cut_part=lambda records, marker: records[2][:-3], is_silent=False):
     async def respond(call):
         records, marker = create_records(call)
-        if call.resume_header != "new":
+        if not call.resume_header.startswith("new"):
             finish(call, records, marker)
             return
         call.writer.write(HEAD)
@@ -91,7 +91,7 @@ async def test_cut_stream_continues_at_another_router_as_one_response(
         assert attempt.max_gap_s >= 1.5 * is_silent
     for call in calls:
         offset = len(b"".join(create_records(call)[0][:2]))
-        assert call.resume_header == "new" or call.resume_header.startswith(f"c.{offset}.1.")
+        assert call.resume_header.startswith(("new", f"c.{offset}.1."))
 
 
 async def test_token_that_a_reconnect_repeats_is_wrong_text(directory):
@@ -142,7 +142,7 @@ async def test_refusal_inside_the_envelope_is_an_attempt_of_its_own(directory):
 
 async def test_client_that_hangs_up_cancels_its_cursor_at_its_own_position(directory):
     async def respond(call):
-        if call.resume_header == "new":
+        if call.resume_header.startswith("new"):
             call.writer.write(HEAD)
             call.send_events([CURSOR])
             for record in create_records(call)[0]:

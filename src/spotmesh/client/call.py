@@ -62,6 +62,8 @@ class ResumableCall:
         self._is_recheck = False
         """The exchange goes to _source_url, which has asked for it, or whose cursor another has refused."""
         self._skips_backoff = False
+        self._can_fail_over: bool | None = None
+        """The first exchange let its router refuse for mere slowness. None before that exchange."""
         self._refusal_count = 0
         """Of the cursor, since the last progress. Excludes attach-only exchanges."""
 
@@ -77,7 +79,11 @@ class ResumableCall:
         delay_s = self._rng.uniform(0, max_delay_s) if tried_urls and not self._skips_backoff else 0.0
         # A recheck of a silent router would cost a timeout, so only an otherwise lost answer waits for one.
         self._is_attach_only = self._source_url not in (None, self.router_url) and not self._was_source_silent
-        header, body = self.response.begin_exchange(is_attach_only=self._is_attach_only)
+        if is_first := self._can_fail_over is None:
+            self._can_fail_over = self._routers.has_alternative(self.router_url, now)
+        header, body = self.response.begin_exchange(
+            is_attach_only=self._is_attach_only, can_fail_over=is_first and bool(self._can_fail_over)
+        )
         self._started_at, self._has_progress, self._read_at = now + delay_s, False, math.inf
         # If every router is slow, fixed timeouts would send each request to all of them, again and again.
         head_factor = 1 if self._is_recheck else max(factor, 2**self._head_timeout_count)
@@ -157,7 +163,11 @@ class ResumableCall:
             # The claim of an exchange that was cut lasts until the ledger notices its router's failure.
             return self._was_cut
         if not self.response.cursor:
-            has_untried_router = len(set(self._tried_urls)) < min(len(self._routers), MAX_ASKED_ROUTERS)
+            # The first router may only be slow, so it counts as untried if the second refuses too.
+            is_second = bool(self._can_fail_over) and len(self._tried_urls) == 2
+            asked_count = len(set(self._tried_urls))
+            has_untried_router = is_second or asked_count < min(len(self._routers), MAX_ASKED_ROUTERS)
+            self._skips_backoff = len(self._tried_urls) == 1
             return reply.status in ROUTER_FAULT_STATUSES and is_retryable and has_untried_router
         if reply.status in CURSOR_REFUSAL_STATUSES:
             # Another router may still reach the replica that retains the answer.

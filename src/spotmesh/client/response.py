@@ -12,6 +12,7 @@ from spotmesh.protocol.envelope import (
     CURSOR_PREFIX,
     END_COMMENT,
     ERROR_COMMENT,
+    FAILOVER_SUFFIX,
     KEEP_ALIVE_COMMENT,
     NEW_RESPONSE,
     REDIRECT_COMMENT,
@@ -69,14 +70,16 @@ class ResumableResponse:
     def has_new_cursor(self) -> bool:
         return self.cursor != self._initial_position[0]
 
-    def begin_exchange(self, *, is_attach_only: bool = False) -> tuple[str, bytes]:
+    def begin_exchange(
+        self, *, is_attach_only: bool = False, can_fail_over: bool = False
+    ) -> tuple[str, bytes]:
         """Return the Spotmesh-Resume header and the body of the next request."""
         self.reply, self._initial_position = None, (self.cursor, self.offset)
         self.needs_acknowledgment = self.is_redirected = False
         self._partial_block.clear()
         self._pending_events.clear()
         if not self.cursor:
-            return NEW_RESPONSE, self._request_body
+            return NEW_RESPONSE + FAILOVER_SUFFIX * can_fail_over, self._request_body
         self._attach_number += 1
         header = f"{self.cursor}.{self.offset}.{self._attach_number}.{len(self._transcript)}"
         return header + ATTACH_ONLY_SUFFIX * is_attach_only, self._request_body + self._transcript

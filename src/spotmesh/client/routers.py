@@ -28,6 +28,10 @@ class RouterPool:
             self._failed_at[url] = now
         return url
 
+    def has_alternative(self, url: str, now: float) -> bool:
+        """Return whether another router has not failed recently."""
+        return any(each != url and now - at > AVOIDANCE_S for each, at in self._failed_at.items())
+
     def record_failure(self, url: str, now: float) -> None:
         self._failed_at[url] = now
 

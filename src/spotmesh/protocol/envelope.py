@@ -5,6 +5,8 @@ Clients import this module, so it uses only the standard library.
 
 RESUME_HEADER = "Spotmesh-Resume"
 NEW_RESPONSE = "new"
+FAILOVER_SUFFIX = ".failover"
+"""The client has another router, so one that cannot keep streams smooth refuses."""
 CANCEL_SUFFIX = ".cancel"
 ATTACH_ONLY_SUFFIX = ".attach"
 """A router that cannot reach the cursor's replica refuses, and does not continue from the transcript."""

@@ -17,9 +17,10 @@ import uvloop
 
 from spotmesh.config.base import split_address
 from spotmesh.config.router import LimitsConfig
+from spotmesh.router.http.client_socket import _TCP_INPUT_INFO
 from spotmesh.router.http.memory_budget import WorkerMemory
 from spotmesh.router.http.tls_handshake import ClientTls
-from spotmesh.router.process.listener import _TCP_INFO, MIN_ABANDONED_AGE_MS, Listener, _is_abandoned
+from spotmesh.router.process.listener import MIN_ABANDONED_AGE_S, Listener, _is_abandoned
 from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.scheduling.client_poller import ClientPoller
 from spotmesh.runtime.certificates import create_authority
@@ -118,10 +119,10 @@ async def test_only_connections_that_were_closed_long_before_their_accept_are_di
         for _ in range(300):
             router.connect(b"/abandoned").shutdown(socket.SHUT_WR)
         router.connect(b"/waiting")
-        time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)  # Blocks the event loop, as a pause does.
+        time.sleep(1.1 * MIN_ABANDONED_AGE_S)  # Blocks the event loop, as a pause does.
         await router.wait_for_requests(b"/waiting", 1)
         # The kernel measures the age, so a stall of this process would add to it.
-        monkeypatch.setattr("spotmesh.router.process.listener.MIN_ABANDONED_AGE_MS", 60_000)
+        monkeypatch.setattr("spotmesh.router.process.listener.MIN_ABANDONED_AGE_S", 60)
         router.connect(b"/half-closed").shutdown(socket.SHUT_WR)
         await router.wait_for_requests(b"/half-closed", 1)
         assert sorted(router.applications[0].paths) == [b"/half-closed", b"/waiting"]
@@ -130,7 +131,7 @@ async def test_only_connections_that_were_closed_long_before_their_accept_are_di
 @pytest.mark.parametrize(("age_ms", "expected"), [(0, False), (999, False), (1000, True)])
 def test_half_closed_connection_is_abandoned_after_one_second(age_ms, expected):
     close_wait_state = 8
-    accepted = Mock(getsockopt=lambda *_: _TCP_INFO.pack(close_wait_state, age_ms))
+    accepted = Mock(getsockopt=lambda *_: _TCP_INPUT_INFO.pack(close_wait_state, age_ms))
     assert _is_abandoned(accepted) == expected
 
 
@@ -444,7 +445,7 @@ async def test_half_closed_client_that_waited_for_its_accept_gets_a_refusal():
     with start_router() as router:
         client = router.connect(b"/path")
         client.shutdown(socket.SHUT_WR)
-        time.sleep(1.1 * MIN_ABANDONED_AGE_MS / 1000)
+        time.sleep(1.1 * MIN_ABANDONED_AGE_S)
         reply = await asyncio.to_thread(client.recv, 4096)
     assert reply.startswith(b"HTTP/1.1 503") and b"Retry-After" in reply
 

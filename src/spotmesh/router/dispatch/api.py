@@ -15,9 +15,10 @@ from spotmesh.protocol.ledger import RequestKey, make_request_key
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, CompletionRequest, parse_request
 from spotmesh.router import errors
+from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.auth.api_keys import describe_key
 from spotmesh.router.dispatch.dispatcher import Dispatcher
-from spotmesh.router.dispatch.resume_api import ResumeApi, has_cursor, is_resumable
+from spotmesh.router.dispatch.resume_api import ResumeApi, can_fail_over, has_cursor, is_resumable
 from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.memory_budget import WorkerMemory
@@ -164,7 +165,7 @@ class Api:
         self, connection: HttpConnection, request: HttpRequest, key: RequestKey | None, serial_number: int
     ) -> None:
         admission, dispatcher = self._admission, self._dispatcher
-        if admission.is_overloaded():
+        if admission.is_overloaded() or self._should_fail_over(connection, request):
             is_flex = request.api_key.is_flex or b'"flex"' in request.body
             if not is_flex and _is_demand(request, key):
                 self._counters.totals["prompt_tokens"] += len(request.body) // BYTES_PER_TOKEN
@@ -192,6 +193,11 @@ class Api:
             stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
         stream.demand_token_count = demand_token_count
         dispatcher.add_stream(stream, link, key)
+
+    def _should_fail_over(self, connection: HttpConnection, request: HttpRequest) -> bool:
+        """This worker could still serve the request, with long gaps, so its refusal must never be late."""
+        is_slow = self._admission.capacity.load > 1
+        return is_slow and can_fail_over(request) and connection.read_input_age_s() < TICK_INTERVAL_S
 
     def _parse_request(self, request: HttpRequest) -> CompletionRequest:
         endpoint = cast(Endpoint, request.endpoint)

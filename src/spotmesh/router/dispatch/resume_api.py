@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable
 
-from spotmesh.protocol.envelope import NEW_RESPONSE, RESUME_HEADER
+from spotmesh.protocol.envelope import FAILOVER_SUFFIX, NEW_RESPONSE, RESUME_HEADER
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
@@ -15,6 +15,7 @@ from spotmesh.router.streams.cursor import CursorCodec, create_binding
 from spotmesh.router.streams.resumable import ResumableStream
 
 _HEADER_NAME, _NEW_RESPONSE = RESUME_HEADER.lower().encode(), NEW_RESPONSE.encode()
+_NEW_WITH_FAILOVER = _NEW_RESPONSE + FAILOVER_SUFFIX.encode()
 
 
 def is_resumable(request: HttpRequest) -> bool:
@@ -22,7 +23,11 @@ def is_resumable(request: HttpRequest) -> bool:
 
 
 def has_cursor(request: HttpRequest) -> bool:
-    return request.headers.get(_HEADER_NAME, _NEW_RESPONSE).strip() != _NEW_RESPONSE
+    return request.headers.get(_HEADER_NAME, _NEW_RESPONSE).strip() not in (_NEW_RESPONSE, _NEW_WITH_FAILOVER)
+
+
+def can_fail_over(request: HttpRequest) -> bool:
+    return request.headers.get(_HEADER_NAME, b"").strip() == _NEW_WITH_FAILOVER
 
 
 def _get_client_id(request: HttpRequest, key: RequestKey | None) -> bytes:

@@ -16,6 +16,9 @@ WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 _TCP_INFO = struct.Struct("=B119xQ16xI")
 """tcpi_state, tcpi_bytes_acked and tcpi_notsent_bytes of Linux's struct tcp_info."""
+_TCP_INPUT_INFO = struct.Struct("B51xI")
+"""tcpi_state and tcpi_last_data_recv."""
+_TCP_ESTABLISHED = 1
 _TCP_CLOSE = 7
 _TCP_CLOSE_WAIT = 8
 _KEEP_ALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 2, socket.TCP_KEEPINTVL: 1, socket.TCP_KEEPCNT: 120}
@@ -23,6 +26,13 @@ _LINGER_RESET = struct.pack("ii", 1, 0)
 _TLS_RECORD_BYTES = 16 << 10
 _MAX_RECORDS_PER_WRITE = 8
 """OpenSSL may write this many records at once, and reports none of them until the kernel has taken all."""
+
+
+def read_input_state(client: socket.socket) -> tuple[bool, float]:
+    """Return whether the client's side is open, and the seconds since the kernel received its last data."""
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INPUT_INFO.size)
+    state, age_ms = _TCP_INPUT_INFO.unpack(info)
+    return state == _TCP_ESTABLISHED, age_ms / 1000
 
 
 class ClientSocket:
@@ -132,6 +142,10 @@ class ClientSocket:
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         state, acknowledged_size, queued_size = _TCP_INFO.unpack(info)
         return state == _TCP_CLOSE, bool(self.unsent or queued_size), acknowledged_size
+
+    def read_input_age_s(self) -> float:
+        """Unlike the poller's wait, this includes a stall of the process."""
+        return read_input_state(self._socket)[1]
 
     def is_unreachable(self) -> bool:
         """Return whether the client has left data or a probe unacknowledged until TCP's timeout."""

@@ -6,12 +6,12 @@ import logging
 import math
 import resource
 import socket
-import struct
 from collections.abc import Iterator
 from functools import partial
 
 from spotmesh.protocol.openai import ApiError
 from spotmesh.router.errors import ROUTER_OVERLOADED
+from spotmesh.router.http.client_socket import read_input_state
 from spotmesh.router.http.connection import Application, HttpConnection
 from spotmesh.router.http.responses import format_error_headers, format_response
 from spotmesh.router.http.tls_handshake import ClientTls
@@ -24,14 +24,11 @@ ACCEPT_QUEUE_LENGTH = 4096
 """Linux's default maximum. While the queue is full, as after a pause, a new client loses a second."""
 HANDOFF_QUEUE_BYTES = 16 << 10
 """About 40 connections, or two time slices. A worker that falls behind gets no more."""
-MIN_ABANDONED_AGE_MS = 1000
+MIN_ABANDONED_AGE_S = 1.0
 """A client may close its side right after its request, as `nc` does, and still read the response.
 After this time it has more likely given up, so it gets only a refusal."""
 KERNEL_UNSENT_BYTES = 64 << 10
 """Without this bound, the kernel would buffer megabytes for each client that does not read."""
-_TCP_INFO = struct.Struct("B51xI")
-"""tcpi_state and tcpi_last_data_recv of Linux's struct tcp_info."""
-_TCP_ESTABLISHED = 1
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks the name."""
 
@@ -40,8 +37,8 @@ logger = logging.getLogger(__name__)
 
 def _is_abandoned(accepted: socket.socket) -> bool:
     """Return whether the client closed the connection while it waited in the accept queue."""
-    state, age_ms = _TCP_INFO.unpack(accepted.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
-    return bool(state != _TCP_ESTABLISHED and age_ms >= MIN_ABANDONED_AGE_MS)
+    is_open, age_s = read_input_state(accepted)
+    return not is_open and age_s >= MIN_ABANDONED_AGE_S
 
 
 class Listener:

@@ -45,6 +45,9 @@ class _ScenarioRouters(RouterPool):
             excluded_indexes = round_indexes
         return str(self._selector.choose_router(self._request.arrival, self._router_index, excluded_indexes))
 
+    def has_alternative(self, url: str, now: float) -> bool:
+        return len({int(url), *self._request.failed_routers}) < len(self)
+
     def record_failure(self, url: str, now: float) -> None:
         self._request.record_router_failure(int(url))
 
