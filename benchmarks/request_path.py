@@ -8,6 +8,7 @@ The caches are evicted once per batch of requests that arrive together.
 """
 
 import asyncio
+import contextlib
 import json
 import os
 import statistics
@@ -16,6 +17,7 @@ import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy
 import uvloop
@@ -91,6 +93,8 @@ async def measure_requests(directory, batch_size):
 
 if __name__ == "__main__":
     with (
+        # That clock requires asyncio's own event loop.
+        patch("tests.support.data_plane.use_stall_free_clock", contextlib.nullcontext),
         tempfile.TemporaryDirectory() as directory,
         asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner,
     ):
