@@ -159,3 +159,20 @@ def test_empty_harmony_response_is_incomplete_only_at_its_token_limit(token_coun
     reply |= {"max_output_tokens": 3, "usage": {"output_tokens": token_count}}
     with pytest.raises(EngineError) if is_abort else contextlib.nullcontext():
         ResponseEvents({}).read_reply(reply)
+
+
+async def test_whole_reply_of_another_server_is_complete_although_its_token_ids_omit_the_end():
+    class OtherServer(ParsingServer):
+        def create_answer(self, path, fields):
+            if isinstance(answer := super().create_answer(path, fields), dict) and fields.get(
+                "return_token_ids"
+            ):
+                del answer["choices"][0]["stop_reason"], answer["choices"][0]["token_ids"][-1]
+            return answer
+
+    server, body = (
+        OtherServer(is_vllm=True, script=CALLS_SCRIPT),
+        build_body("chat", stream=False, tools=TOOLS),
+    )
+    async with server.serve() as url, attach_engine(url) as engine:
+        check_answer(server, "chat", body, await run_attempts(engine, "chat", body, 1))

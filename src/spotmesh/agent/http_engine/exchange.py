@@ -273,11 +273,12 @@ class Exchange:
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
 
     async def _confirm_choice(self, choice: JsonObject, prompt_token_count: int) -> bool:
-        if (token_ids := choice.get("token_ids")) is None:
+        # Only vLLM, which has stop_reason, is known to include the end-of-turn token in token_ids.
+        if (token_ids := choice.get("token_ids")) is None or "stop_reason" not in choice:
             return False
         free_count = (self._max_model_len or math.inf) - prompt_token_count
         token_limit = min(self._request.get_token_limit() or math.inf, free_count)
-        if choice.get("stop_reason") is not None or len(token_ids) >= token_limit:
+        if choice["stop_reason"] is not None or len(token_ids) >= token_limit:
             return True
         return await confirm_by_tokens(self._client, token_ids, self._request.fields)
 
