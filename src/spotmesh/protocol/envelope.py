@@ -30,6 +30,6 @@ KEEP_ALIVE_COMMENT = b": keep-alive"
 BLOCK_END = b"\n\n"
 
 HEARTBEAT_INTERVAL_S = 0.4
-"""A response gets an empty comment before it has been silent for two intervals, or four on a slow worker."""
+"""A response gets an empty comment before it has been silent for two intervals."""
 SILENCE_TIMEOUT_S = 1.75
 RECONNECT_TIMEOUT_S = 15.0

@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S, SILENCE_TIMEOUT_S
+from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S
 from spotmesh.router.dispatch.heartbeats import Heartbeats
 
 TICK_S = 0.1
@@ -21,29 +21,38 @@ class FakeStream:
         pass
 
 
-def run_ticks(stream, flush_interval_s, output_ticks):
-    """Return the ticks of all writes to the client."""
-    heartbeats, write_ticks = Heartbeats({stream}, set()), [0]
+def list_gaps(stream, output_ticks, tick_step=1, send_wait_ticks=0):
+    """Return the ticks between writes to the client. The worker runs only every tick_step ticks."""
+    heartbeats, write_ticks = Heartbeats({stream}, set()), {0, 100}
     for tick in range(1, 100):
         previous_count = stream.heartbeat_count
         stream.transcript += b"a" * (tick in output_ticks)
-        heartbeats.run_tick(tick * TICK_S, TICK_S, flush_interval_s)
-        if stream.heartbeat_count > previous_count or (tick in output_ticks and stream.has_head):
-            write_ticks.append(tick)
-    return [*write_ticks, 100]
+        if tick % tick_step == 0:
+            heartbeats.run_tick(tick * TICK_S, TICK_S, send_wait_ticks * TICK_S)
+        if stream.heartbeat_count > previous_count or (
+            stream.has_head and tick - send_wait_ticks in output_ticks
+        ):
+            write_ticks.add(tick)
+    return [later - earlier for earlier, later in pairwise(sorted(write_ticks))]
 
 
-@pytest.mark.parametrize("flush_tick_count", range(1, 11))
-def test_stream_with_output_in_every_flush_gets_no_heartbeat(flush_tick_count):
-    run_ticks(stream := FakeStream(), flush_tick_count * TICK_S, range(1, 100, flush_tick_count))
+@pytest.mark.parametrize("flush_tick_count", range(1, 5))
+def test_stream_with_output_in_every_interval_gets_no_heartbeat(flush_tick_count):
+    list_gaps(stream := FakeStream(), range(1, 100, flush_tick_count))
     assert stream.heartbeat_count == 0
 
 
 @pytest.mark.parametrize("has_head", [True, False])
 @pytest.mark.parametrize("last_output_tick", range(1, 9))
-@pytest.mark.parametrize(("flush_interval_s", "interval_count"), [(0.0, 2), (0.2, 2), (1.0, 4)])
-def test_no_silence_reaches_the_clients_timeout(flush_interval_s, interval_count, last_output_tick, has_head):
-    ticks = run_ticks(stream := FakeStream(has_head), flush_interval_s, range(last_output_tick + 1))
-    longest_gap_s = max(later - earlier for earlier, later in pairwise(ticks)) * TICK_S
-    assert longest_gap_s <= interval_count * HEARTBEAT_INTERVAL_S < SILENCE_TIMEOUT_S
+def test_silent_stream_gets_a_heartbeat_every_two_intervals(last_output_tick, has_head):
+    gaps = list_gaps(stream := FakeStream(has_head), range(last_output_tick + 1))
+    assert max(gaps) * TICK_S <= 2 * HEARTBEAT_INTERVAL_S
     assert stream.heartbeat_count <= 100 * TICK_S / (2 * HEARTBEAT_INTERVAL_S)
+
+
+@pytest.mark.parametrize("tick_step", [1, 3, 5, 7, 9, 13])
+@pytest.mark.parametrize("send_wait_ticks", [0, 3, 10, 30])
+@pytest.mark.parametrize("flush_tick_count", [1, 10, 25])
+def test_slow_worker_stays_within_the_clients_timeout(tick_step, send_wait_ticks, flush_tick_count):
+    gaps = list_gaps(FakeStream(), range(1, 100, flush_tick_count), tick_step, send_wait_ticks)
+    assert max(gaps) * TICK_S < 4 * HEARTBEAT_INTERVAL_S

@@ -168,7 +168,7 @@ class Dispatcher:
         is_moving_streams = not self._batches.is_idle
         self.resumer.run_tick(interval_s, len(self.streams))
         self.reconnector.run_tick(now)
-        self._heartbeats.run_tick(now, interval_s, self.flush_interval_s)
+        self._heartbeats.run_tick(now, interval_s, self.send_queue.get_longest_wait_s(now))
         if self.reconnector.streams and not self.ledger.is_responsive():
             self._release_uncommittable_streams()
         if not is_moving_streams:

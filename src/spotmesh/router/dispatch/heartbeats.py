@@ -1,6 +1,9 @@
-"""Keeps every resumable stream audible to its client, and its cursor current."""
+"""Keeps every resumable stream audible to its client, and its cursor current.
 
-import math
+A client that leaves a slow router may find no other that answers. So the slower a worker is, the less it
+relies on tokens to reach the client in time (journal/decisions/slow-routers-and-transports.md).
+"""
+
 import time
 
 from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S
@@ -17,33 +20,33 @@ class Heartbeats:
         self._streams = streams
         self._links = links
         self._sizes: dict[ResumableStream, int] = {}
-        self._silent_counts: dict[ResumableStream, int] = {}
-        """The whole intervals since each silent stream's last write."""
-        self._heartbeat_at = self._renewal_at = 0.0
+        """At the previous check, without the streams that it gave a heartbeat."""
+        self._checked_at = self._renewal_at = 0.0
 
-    def run_tick(self, now: float, tick_s: float, flush_interval_s: float) -> None:
-        if now >= self._heartbeat_at and (self._streams or self._sizes):
-            self._heartbeat_at = now + HEARTBEAT_INTERVAL_S - tick_s / 2
-            # A slow worker has long flush intervals. Heartbeats within them would double its sends.
-            self._send_heartbeats(math.ceil((flush_interval_s + tick_s) / HEARTBEAT_INTERVAL_S))
+    def run_tick(self, now: float, tick_s: float, send_wait_s: float) -> None:
+        """send_wait_s is the longest time for which output has been waiting in the send queue."""
+        if (elapsed_s := now - self._checked_at) >= HEARTBEAT_INTERVAL_S - tick_s / 2:
+            self._checked_at = now
+            # A stream with output since the previous check may have been silent for this long.
+            if elapsed_s + send_wait_s < 2 * HEARTBEAT_INTERVAL_S - tick_s / 2:
+                self._send_to_silent_streams()
+            else:
+                self._sizes.clear()
+                self._send_to_streams(list(self._streams))
         if now >= self._renewal_at:
             self._renewal_at, wall_time = now + RENEWAL_CHECK_INTERVAL_S, time.time()
             for stream in self._streams:
                 stream.renew_cursor_if_due(wall_time)
 
-    def _send_heartbeats(self, max_silent_count: int) -> None:
-        for link in self._links:
+    def _send_to_silent_streams(self) -> None:
+        for link in self._links if self._streams else ():
             link.update_transcripts()
-        get_previous_size, get_count = self._sizes.get, self._silent_counts.get
+        get_previous_size = self._sizes.get
         # Without the head, a growing transcript sends nothing to the client.
-        self._sizes = {stream: len(stream.transcript) * stream.has_head for stream in self._streams}
-        self._silent_counts = counts = {
-            stream: get_count(stream, 0) + 1
-            for stream, size in self._sizes.items()
-            if size == get_previous_size(stream)
-        }
-        for stream, count in counts.items():
-            if count >= max_silent_count:
-                # Output can precede a check by a whole interval, but a heartbeat's time is exact.
-                counts[stream] = min(0, max_silent_count - 2)
-                stream.send_heartbeat()
+        self._sizes = sizes = {stream: len(stream.transcript) * stream.has_head for stream in self._streams}
+        self._send_to_streams([stream for stream, size in sizes.items() if size == get_previous_size(stream)])
+
+    def _send_to_streams(self, streams: list[ResumableStream]) -> None:
+        for stream in streams:
+            self._sizes.pop(stream, None)
+            stream.send_heartbeat()
