@@ -145,7 +145,7 @@ class ResumableStream(Stream):
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
         self.is_awaiting_replica = self.needs_admission = False
-        self._owner.counters.totals["replays"] += 1
+        self._counters.totals["replays"] += 1
         self._repeat_claim()
         self.write_output(attached.output)
 

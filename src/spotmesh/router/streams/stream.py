@@ -20,12 +20,11 @@ from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
 from spotmesh.router.http.connection import HttpConnection
-from spotmesh.router.streams.assignment import Assignment
+from spotmesh.router.streams.accounting import AccountedStream
 from spotmesh.router.streams.assignment import StreamLink as StreamLink
 from spotmesh.router.streams.attempt import Attempt
 from spotmesh.router.streams.responder import Responder
 from spotmesh.router.telemetry.counters import Counters
-from spotmesh.router.telemetry.request_log import Outcome
 
 CLAIM_TIMEOUT_S = 0.4
 """Output waits this long after admission for the claim, so that a duplicate gets a 409, not an event."""
@@ -64,7 +63,7 @@ class StreamOwner(Protocol):
     def remove_stream(self, stream: "Stream") -> None: ...
 
 
-class Stream(Assignment):
+class Stream(AccountedStream):
     __slots__ = (
         "_attempt",
         "_claim_timer",
@@ -77,14 +76,9 @@ class Stream(Assignment):
         "_is_sealed",
         "_owner",
         "_responder",
-        "_ttft_s",
-        "admitted_at",
         "completion_id",
         "created",
-        "demand_token_count",
         "has_head",
-        "request",
-        "request_id",
         "state",
         "tenant",
     )
@@ -99,15 +93,10 @@ class Stream(Assignment):
         tenant: Tenant,
         completion_id: str,
     ) -> None:
-        super().__init__()
-        self.request = request
-        self.request_id = request_id
+        super().__init__(owner.counters, request, request_id)
         self.tenant = tenant
         self.completion_id = completion_id
         self.created = int(time.time())
-        self.demand_token_count = 0
-        """Counted as demand at the first token or the end, unless the engine rejects the prompt."""
-        self.admitted_at = self.attached_at
         self.state = State.WAITING
         self._owner = owner
         self._connection = connection
@@ -116,7 +105,6 @@ class Stream(Assignment):
         self._has_client_output = False
         """The client has the head, or output from an earlier exchange, so the answer cannot start again."""
         self._held_output = b""
-        self._ttft_s: float | None = None
         self._finish: Finish | None = None
         self._attempt: Attempt | None = None
         self._claim_timer: asyncio.TimerHandle | None = None
@@ -126,10 +114,6 @@ class Stream(Assignment):
     @property
     def key(self) -> RequestKey | None:
         return self._attempt.key if self._attempt else None
-
-    @property
-    def has_first_token(self) -> bool:
-        return self._ttft_s is not None
 
     @property
     def has_progress(self) -> bool:
@@ -193,10 +177,7 @@ class Stream(Assignment):
             self._held_output += data
             self._begin_response()
         if self._ttft_s is None:
-            self._ttft_s = time.monotonic() - self.admitted_at
-            self._count_demand()
-            if not self.request.is_flex:
-                self._owner.counters.record_ttft(self._ttft_s)
+            self._count_first_token()
         return connection.send if self.has_head and self._has_output and not connection.unsent else None
 
     def send_keep_alive(self) -> None:
@@ -215,12 +196,7 @@ class Stream(Assignment):
             self.write_output(finish.last_output)
         self._move_to(State.COMMITTING)
         self._finish = finish
-        totals = self._owner.counters.totals
-        totals["tokens"] += finish.completion_tokens
-        if not self.request.is_flex:
-            # Controllers apply this hit rate to the demand, which excludes flex.
-            totals["engine_prompt_tokens"] += finish.prompt_tokens
-            totals["cached_prompt_tokens"] += finish.cached_tokens or 0
+        self._count_tokens(finish)
         if self._attempt is None:
             self._handle_commit_verdict(Verdict.GRANTED)
         else:
@@ -269,24 +245,6 @@ class Stream(Assignment):
         """End a flex request. Held output goes first, since a refusal would be too late by now."""
         self._stop_holding()
         self.fail(errors.FLEX_EVICTED)
-
-    def count_event(self, name: str) -> None:
-        self._owner.counters.totals["flex_" + name if self.request.is_flex else name] += 1
-
-    def log_event(self, outcome: Outcome, cause: str) -> None:
-        self._owner.counters.log_request(
-            outcome,
-            cause,
-            self.request_id,
-            self.request,
-            replica=self.slot_id,
-            elapsed_s=time.monotonic() - self.admitted_at,
-            ttft_s=self._ttft_s,
-        )
-
-    def _count_demand(self) -> None:
-        self._owner.counters.totals["prompt_tokens"] += self.demand_token_count
-        self.demand_token_count = 0
 
     def _move_to(self, state: State) -> None:
         if state not in TRANSITIONS[self.state]:
@@ -368,9 +326,7 @@ class Stream(Assignment):
         self.fail(errors.CLIENT_TOO_SLOW)
 
     def _end_with_error(self, error: ApiError) -> None:
-        is_refusal = error in (errors.OVER_CAPACITY, errors.CURRENT_ID_REFUSED, errors.LEDGER_UNAVAILABLE)
-        self.log_event("refused" if is_refusal else "failed", error.code)
-        self._owner.counters.errors[error.code] += 1
+        self._count_error(error)
         self._end_as_failed()
 
     def _end_as_failed(self) -> None:
@@ -378,8 +334,7 @@ class Stream(Assignment):
 
     def _end(self, outcome: str) -> None:
         self._move_to(State.ENDED)
-        self._owner.counters.totals[outcome] += 1
-        self._count_demand()
+        self._count_end(outcome)
         if self._claim_timer is not None:
             self._claim_timer.cancel()
         if self._attempt is not None:
