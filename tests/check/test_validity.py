@@ -71,6 +71,7 @@ def test_late_generator_makes_the_run_invalid(run):
     [
         ({"is_finished": False}, "did not finish"),
         ({"local_error_count": 1}, "lacked"),
+        ({"forwarded_count": 1}, "did not take"),
         ({"stalled_s": 21}, "overloaded"),
     ],
 )

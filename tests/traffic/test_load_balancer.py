@@ -39,9 +39,10 @@ class PolledRouters:
             port = server.sockets[0].getsockname()[1]
             endpoints.append(RouterEndpoint(name=region, url=router.url, region=region, weight_port=port))
         metadata = RunMetadata(start_time=0, api_key="", model="", routers=endpoints, generator_hosts=[])
-        balancer = LoadBalancer(endpoints, None)
+        balancer = LoadBalancer(endpoints, None, random.Random(0), backup_indexes=[NORTH])
+        self.balancer = balancer
         self._selector = RouterSelector(create_scenario(), metadata, balancer)
-        stack.callback(asyncio.create_task(balancer.poll_routers(random.Random(0))).cancel)
+        stack.callback(asyncio.create_task(balancer.poll_routers()).cancel)
 
     def count_choices(self, failed_indexes=()):
         return Counter(self._selector.choose_router(ARRIVAL, EAST, failed_indexes) for _ in range(10))
@@ -62,6 +63,15 @@ async def test_requests_follow_the_reported_weights_within_their_geography(fleet
     assert fleet.count_choices([EAST]) == {WEST: 10}
     fleet.replies[EAST] = b"ready up 25%\n"
     await wait_until(lambda: fleet.count_choices() == {EAST: 2, WEST: 8})
+
+
+async def test_preference_for_a_uniformly_drawn_router_keeps_the_weighted_shares(fleet):
+    assert {fleet.balancer.choose_router([EAST, WEST], EAST) for _ in range(100)} == {EAST}
+    fleet.replies[EAST] = b"ready up 25%\n"
+    await wait_until(lambda: fleet.count_choices() == {EAST: 2, WEST: 8})
+    choices = [fleet.balancer.choose_router([EAST, WEST], index) for index in [EAST, WEST] * 5000]
+    assert set(choices[1::2]) == {WEST}
+    assert choices.count(EAST) / len(choices) == pytest.approx(0.2, abs=0.02)
 
 
 async def test_clients_leave_their_geography_only_while_it_has_no_ready_router(fleet):

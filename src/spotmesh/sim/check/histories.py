@@ -37,7 +37,7 @@ class History:
     """Sorted, each once."""
     request_indexes: NDArray[np.intp]
     """For each attempt, the index of its request in request_keys."""
-    cpu_s: float
+    progress: TrafficProgress
 
     @property
     def is_sent(self) -> Mask:
@@ -100,6 +100,7 @@ def _describe_tokens(attempt: AttemptRecord) -> str:
 
 def read_histories(run: Run) -> Iterator[History]:
     request_keys = [np.zeros(0, np.uint64)]
+    lost_count = 0
     for index in range(len(run.metadata.generator_hosts)):
         directories = [item for item in run.directories if item.get_history_file(index).exists()]
         if len(directories) != 1:
@@ -107,7 +108,10 @@ def read_histories(run: Run) -> Iterator[History]:
         for directory in directories:
             history = _read_history(run, directory, index)
             request_keys.append(history.request_keys)
+            lost_count += history.progress.forwarded_count
             yield history
+    if lost_count:
+        run.problems.append(f"{lost_count} requests were forwarded to a generator that did not take them")
     keys = np.sort(np.concatenate(request_keys))
     if shared_count := np.count_nonzero(keys[1:] == keys[:-1]):
         run.problems.append(f"{shared_count} request IDs are in more than one history")
@@ -129,7 +133,7 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
         progress = read_json(directory.get_progress_file(index), TrafficProgress)
     except RecordError as error:
         run.problems.append(str(error))
-        return History(index, attempts, exchanges, request_keys, request_indexes, 0.0)
+        return History(index, attempts, exchanges, request_keys, request_indexes, TrafficProgress())
     if not progress.is_finished:
         run.problems.append(f"generator {index} did not finish")
     elif (len(data), len(request_keys)) != (progress.attempt_count * RECORD.size, progress.request_count):
@@ -147,4 +151,4 @@ def _read_history(run: Run, directory: RunDirectory, index: int) -> History:
         run.problems.append(
             f"generator {index} lacked descriptors, ports or memory {progress.local_error_count} times"
         )
-    return History(index, attempts, exchanges, request_keys, request_indexes, progress.cpu_s)
+    return History(index, attempts, exchanges, request_keys, request_indexes, progress)

@@ -98,7 +98,7 @@ class RequestScores:
             received_tokens=int(last.received_tokens.sum(dtype=np.int64)),
             regenerated_calls=int(np.count_nonzero(exposure.is_call_regenerated)),
         )
-        self._cpu_times_s.append(history.cpu_s)
+        self._cpu_times_s.append(history.progress.cpu_s)
         self.good_streams += self._compute_occupancy(last.compress(is_scored & (causes == _GOOD)))
         self.hang_up_streams += self._compute_occupancy(last[~is_scored & (last.received_tokens > 0)])
         self._add_served(last.compress(scores["is_complete"] & (causes != CAUSES.index("wrong"))))

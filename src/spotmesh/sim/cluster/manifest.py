@@ -60,6 +60,7 @@ def write_run_metadata(plan: RunPlan, time_zero: float) -> None:
                 host=router.host_name,
                 worker_count=plan.config.routers[router.name].worker_count,
                 weight_port=plan.config.routers[router.name].weight_port,
+                forwarding_port=router.get_port("peer") if plan.options.hosts else None,
             )
             for router in plan.layout.list_instances("router")
         ],

@@ -123,6 +123,8 @@ class TrafficProgress(Record, frozen=True, kw_only=True):
     attempt_count: int = 0
     """Attempts in the history."""
     exchange_count: int = 0
+    forwarded_count: int = 0
+    """Requests passed to other generators, less those taken from them."""
     good_count: int = 0
     """Like bad_count, without flex requests."""
     bad_count: int = 0

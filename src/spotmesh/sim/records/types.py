@@ -20,6 +20,8 @@ class RouterEndpoint(Record, frozen=True, kw_only=True):
     worker_count: int = 1
     """Clients of a geography choose among its routers in proportion to this."""
     weight_port: int | None = None
+    forwarding_port: int | None = None
+    """With several hosts, the generators on its host take other generators' requests for it here."""
 
 
 class RunMetadata(Record, frozen=True, kw_only=True):

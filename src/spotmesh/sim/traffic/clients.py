@@ -57,6 +57,7 @@ class Clients:
         history: HistoryWriter,
         zero_time: float,
         generator_index: int,
+        forward_arrival: Callable[[Arrival], bool],
     ) -> None:
         self._scenario = scenario
         self._metadata = metadata
@@ -74,6 +75,7 @@ class Clients:
             for router in metadata.routers
         ]
         self._routers = routers
+        self._forward_arrival = forward_arrival
         self._watcher = ArrivalWatcher()
         self._exchanges: set[Exchange] = set()
         self._unverified_answers = DeferredQueue()
@@ -85,7 +87,7 @@ class Clients:
         self.open_request_count = 0
         self.good_count = 0
         self.bad_count = 0
-        self.pacer = Pacer(arrivals, zero_time, self._start_request)
+        self.pacer = Pacer(arrivals, zero_time, self._route_arrival)
 
     @property
     def open_stream_count(self) -> int:
@@ -129,7 +131,8 @@ class Clients:
             pool.close_idle(0)
         self._watcher.close()
 
-    def _start_request(self, arrival: Arrival) -> None:
+    def start_request(self, arrival: Arrival) -> None:
+        """The first attempt goes to the arrival's router."""
         has_duplicate = arrival.duplicate_delay_s >= 0
         request = Request(
             arrival,
@@ -145,6 +148,13 @@ class Clients:
             router_index = random.Random(arrival.seed).randrange(len(self._pools))
             self._schedule_attempt(request, router_index, request.due_time + arrival.duplicate_delay_s, True)
 
+    def _route_arrival(self, arrival: Arrival) -> None:
+        router_index = self._routers.choose_router(arrival, arrival.router_index, ())
+        if router_index != arrival.router_index:
+            arrival = arrival._replace(router_index=router_index)
+        if not self._forward_arrival(arrival):
+            self.start_request(arrival)
+
     def _schedule_attempt(self, request: Request, router_index: int, time: float, is_duplicate: bool) -> None:
         self._loop.call_later(
             max(0.0, time - monotonic()), self._start_attempt, request, router_index, is_duplicate
@@ -153,12 +163,12 @@ class Clients:
     def _start_attempt(self, request: Request, router_index: int, is_duplicate: bool) -> None:
         if self._is_closed:
             return
+        if not is_duplicate and (request.retry_count or request.failed_routers):
+            router_index = self._routers.choose_router(request.arrival, router_index, request.failed_routers)
         body = self._encoder.encode_body(request.arrival, request.answer.prompt)
         if request.arrival.resumes:
             self._plan_exchange(ResumingClient(self._routers, request, body, router_index, is_duplicate))
             return
-        if not is_duplicate:
-            router_index = self._routers.choose_router(request.arrival, router_index, request.failed_routers)
         attempt = self._create_attempt(request, router_index, is_duplicate)
         exchange = self._create_exchange(request, router_index, body, "", partial(self._end_attempt, attempt))
         if not self._metadata.is_streaming:

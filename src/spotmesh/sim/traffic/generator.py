@@ -18,9 +18,10 @@ from spotmesh.sim.scenario import Scenario, read_scenario
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.traffic.arrivals import ArrivalSchedule, GeneratorShare
 from spotmesh.sim.traffic.clients import Clients
+from spotmesh.sim.traffic.forwarding import MAX_TRANSIT_S, ArrivalForwarder
 from spotmesh.sim.traffic.load_balancer import LoadBalancer
 from spotmesh.sim.traffic.polling import LoopPoller
-from spotmesh.sim.traffic.routing import RouterSelector
+from spotmesh.sim.traffic.routing import RouterSelector, list_distant_routers
 
 TOKENS_PER_GENERATOR_S = 75_000
 """About 2,300 streams, or two thirds of a core at three tokens per read
@@ -64,10 +65,16 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     zero_time = monotonic() + metadata.start_time - time.time()
     history = HistoryWriter(directory.get_history_file(generator_index))
     is_weighted = scenario.traffic.balancing == "weighted"
-    load_balancer = LoadBalancer(metadata.routers, metadata.ca_file) if is_weighted else None
+    distant_indexes = list_distant_routers(scenario, metadata)
+    load_balancer = (
+        LoadBalancer(metadata.routers, metadata.ca_file, random.Random(generator_index), distant_indexes)
+        if is_weighted
+        else None
+    )
     routers = RouterSelector(scenario, metadata, load_balancer)
+    arrivals, forwarder = schedule.iterate_arrivals(share), ArrivalForwarder(metadata, zero_time)
     clients = Clients(
-        scenario, metadata, routers, schedule.iterate_arrivals(share), history, zero_time, generator_index
+        scenario, metadata, routers, arrivals, history, zero_time, generator_index, forwarder.forward_arrival
     )
     poller = LoopPoller(lambda: clients.open_stream_count)
     stall_log = StallLog(directory.get_stall_file(f"generator-{generator_index}", os.getpid()))
@@ -80,6 +87,7 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
             request_count=clients.request_count,
             attempt_count=history.record_count,
             exchange_count=history.exchange_count,
+            forwarded_count=forwarder.forwarded_count,
             good_count=clients.good_count,
             bad_count=clients.bad_count,
             open_stream_count=clients.open_stream_count,
@@ -96,10 +104,20 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     # A busy disk blocks a write for up to a second, which clients would record as gaps in their streams.
     disk_thread = ThreadPoolExecutor(1)
     writing = disk_thread.submit(write_progress, get_progress(is_finished=False))
-    sender = asyncio.create_task(clients.pacer.run())
+    has_forwarding = is_weighted and len(metadata.hosts) > 1
+
+    async def send_requests() -> None:
+        await clients.pacer.run()
+        if has_forwarding:
+            await asyncio.sleep(zero_time + scenario.duration_s + MAX_TRANSIT_S - monotonic())
+
+    sender = asyncio.create_task(send_requests())
     polling = [asyncio.create_task(poller.run())]
     if load_balancer:
-        polling.append(asyncio.create_task(load_balancer.poll_routers(random.Random(generator_index))))
+        polling.append(asyncio.create_task(load_balancer.poll_routers()))
+    if has_forwarding:
+        near_indexes = set(range(len(metadata.routers))).difference(distant_indexes)
+        polling.append(asyncio.create_task(forwarder.run(near_indexes, clients.start_request)))
     is_finished, progress_time = False, 0.0
     try:
         while not sender.done() or (sender.exception() is None and not clients.is_idle):

@@ -24,19 +24,18 @@ _BACKOFF_RANDOM = random.Random(0)
 class _ScenarioRouters(RouterPool):
     """Lists every router, in the order of the scenario's balancing. A router's URL is its index."""
 
-    def __init__(
-        self, selector: RouterSelector, request: Request, router_index: int, is_duplicate: bool
-    ) -> None:
+    def __init__(self, selector: RouterSelector, request: Request, router_index: int) -> None:
         self._selector = selector
         self._request = request
         self._router_index = router_index
-        self._is_duplicate = is_duplicate
+        self._is_first_exchange = True
 
     def __len__(self) -> int:
         return self._selector.router_count
 
     def choose_router(self, now: float, tried_urls: Sequence[str]) -> str:
-        if self._is_duplicate and not tried_urls:
+        if self._is_first_exchange:
+            self._is_first_exchange = False
             return str(self._router_index)
         # Each round tries every router once.
         round_indexes = {int(url) for url in tried_urls[len(tried_urls) // len(self) * len(self) :]}
@@ -67,7 +66,7 @@ class ResumingClient:
         self.attempt: Attempt | None = None
         self._chain: list[tuple[Exchange, ExchangeRecord]] = []
         """The ended exchanges of the attempt."""
-        routers = _ScenarioRouters(selector, request, router_index, is_duplicate)
+        routers = _ScenarioRouters(selector, request, router_index)
         self._call = ResumableCall(body, routers, _BACKOFF_RANDOM)
         self._events = bytearray()
 

@@ -10,12 +10,24 @@ from spotmesh.sim.traffic.arrivals import Arrival
 from spotmesh.sim.traffic.load_balancer import LoadBalancer
 
 
+def list_distant_routers(scenario: Scenario, metadata: RunMetadata) -> list[int]:
+    """Return the indexes of the routers in geographies for which this host sends no request."""
+    geographies = [scenario.regions[router.region].geography for router in metadata.routers]
+    own_geographies = {
+        geography
+        for router, geography in zip(metadata.routers, geographies, strict=True)
+        if router.host == metadata.host or router.host not in metadata.generator_hosts
+    }
+    return [index for index, geography in enumerate(geographies) if geography not in own_geographies]
+
+
 class RouterSelector:
     """Without load_balancer, clients are static."""
 
     def __init__(self, scenario: Scenario, metadata: RunMetadata, load_balancer: LoadBalancer | None) -> None:
         self.router_count = len(metadata.routers)
         self._load_balancer = load_balancer
+        self._is_single_host = len(metadata.hosts) == 1
         self._geographies = [scenario.regions[router.region].geography for router in metadata.routers]
         self._round_trips_s = {
             pair: round_trip_ms / 1000
@@ -38,8 +50,10 @@ class RouterSelector:
         if failed_indexes:
             groups = [[index for index in group if index not in failed_indexes] for group in groups]
         if self._load_balancer:
+            # With several hosts, the arrival's router is the one on this generator's host.
+            preferred_index = None if self._is_single_host else arrival.router_index
             for group in groups:
-                if (index := self._load_balancer.choose_router(group)) is not None:
+                if (index := self._load_balancer.choose_router(group, preferred_index)) is not None:
                     return index
         if previous_index not in failed_indexes:
             return previous_index
