@@ -50,3 +50,15 @@ async def test_times_show_withheld_cpu_time_but_not_idle_time(clock):
     times = queue.take_times()
     assert times.busy_wall_s / times.busy_cpu_s == pytest.approx(2)
     assert times.interval_cpu_s2 / times.cpu_s == pytest.approx(TOKEN_INTERVAL_S)
+
+
+@pytest.mark.parametrize(("gap_s", "is_sent_at_once"), [(0.08, False), (0.2, True), (0.3, False)])
+async def test_only_a_late_frame_that_can_still_keep_its_streams_smooth_skips_the_queue(
+    clock, gap_s, is_sent_at_once
+):
+    queue, log = SendQueue(TOKEN_INTERVAL_S), []
+    queue.flush_interval_s = 2 * TOKEN_INTERVAL_S
+    queue.add_sender(RecordingSender(log, "sender", -gap_s, clock))
+    assert log == ["sender"] * is_sent_at_once
+    await wait_until(lambda: log == ["sender", "other work"])
+    assert queue.take_times().cpu_s == pytest.approx(0.05)

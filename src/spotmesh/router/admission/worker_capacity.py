@@ -19,6 +19,7 @@ from spotmesh.router.admission.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_
 from spotmesh.router.admission.fair_share import HISTORY_WINDOW_S
 from spotmesh.router.scheduling.client_poller import TIME_SLICE_S
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S
+from spotmesh.router.scheduling.send_queue import MAX_TOKEN_GAP_S
 
 MAX_UTILIZATION = 0.8
 """The rest of the core absorbs bursts of requests and variations of the machine's speed."""
@@ -26,7 +27,6 @@ BUSY_LOAD = 0.75
 """Below this a worker has room: its demand may grow by a third before it reaches its limit."""
 MAX_FLUSH_INTERVAL_S = 1.0
 """Of a slow worker. It delays an answer's end by half of the 2 s that a good request may lose."""
-MAX_TOKEN_GAP_S = 0.25
 TOLERATED_STALL_S = 0.15
 """Of any one process on a token's path, while its worker has no more than the load that it is sized for."""
 STALL_SAFE_INTERVAL_S = MAX_TOKEN_GAP_S - TOLERATED_STALL_S - POLL_INTERVAL_S
@@ -130,17 +130,18 @@ class CapacityModel:
     def _find_smooth_interval_s(self, costs: Costs, round_s: float) -> float:
         """An interval adds to every stall, so it exceeds STALL_SAFE_INTERVAL_S only if the sends need that.
 
-        Withheld time lengthens it only to round_s, the gap that the send queue's own merging would cause.
+        Withheld time lengthens it only to save frames: the send queue merges for round_s by itself.
         Contention counts in full, since fewer flushes leave CPU time to the agents and clients that cause it.
         """
-        step_s = self._token_interval_s
-        # Below half of the full load, no send is worth saving.
-        useful_s = _compute_round_s(costs, MAX_UTILIZATION / 2 / costs.slowdown)
-        # A round of sends should end a time slice before the next begins.
-        unsaturated_s = _compute_round_s(costs, 1 / costs.contention, idle_s=TIME_SLICE_S)
+        # Agents, clients and the network also pay for each flush, so only a light worker merges nothing.
+        is_light = self._predict_utilization(costs, 0.0) / costs.slowdown < MAX_UTILIZATION / 4
         # Subtracting a step rounds down.
-        interval_s = max(STALL_SAFE_INTERVAL_S - step_s, unsaturated_s, round_s - step_s)
-        return min(self.smooth_interval_s, self._round_up_interval_s(min(useful_s, interval_s)))
+        stall_safe_s = 0.0 if is_light else STALL_SAFE_INTERVAL_S - self._token_interval_s
+        # A round of sends should end a time slice before the next begins.
+        unsaturated_s = max(_compute_round_s(costs, 1 / costs.contention, idle_s=TIME_SLICE_S), round_s / 2)
+        half_load_s = _compute_round_s(costs, MAX_UTILIZATION / 2 / costs.slowdown)
+        interval_s = max(stall_safe_s, min(unsaturated_s, half_load_s))
+        return min(self.smooth_interval_s, self._round_up_interval_s(interval_s))
 
     def _find_long_interval_s(self, costs: Costs, round_s: float, backlog_s: float) -> float:
         """Return 0 unless gaps exceed MAX_TOKEN_GAP_S anyway. A long interval then protects the deadlines."""

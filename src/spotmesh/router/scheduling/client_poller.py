@@ -88,11 +88,19 @@ class ClientPoller:
     def _poll_sockets(self) -> None:
         self.batch_count += 1
         events = self._epoll.poll(0)
-        if len(events) == 1 and not self._backlog:
+        if self._backlog:
+            self._extend_backlog(dict(events))
+            self._schedule_backlog()
+        elif len(events) == 1:
             # A single read needs no CPU clock, which costs a system call.
             self._read_socket(events[0][0])
-            return
-        descriptors = iter(dict(events))
+        elif events:
+            # The links go first. After a stall, their tokens are closer to a deadline than any request.
+            self._loop.call_soon(self._read_ready_sockets)
+
+    def _read_ready_sockets(self) -> None:
+        self.batch_count += 1
+        descriptors = iter(dict(self._epoll.poll(0)))
         if not self._backlog:
             _run_slice(map(self._read_socket, descriptors), TIME_SLICE_S)
         self._extend_backlog(descriptors)

@@ -10,6 +10,10 @@ import msgspec
 
 from spotmesh.router.scheduling.client_poller import TIME_SLICE_S
 
+MAX_TOKEN_GAP_S = 0.25
+MIN_STALL_S = 0.05
+"""A frame that is this much later than its interval was delayed by a stall, and not by polling in batches."""
+
 
 class Sender(Protocol):
     sent_at: float
@@ -46,8 +50,16 @@ class SendQueue:
         self._loop = asyncio.get_running_loop()
 
     def add_sender(self, sender: Sender) -> None:
-        """Add a sender at most once until its send_chunks() runs."""
-        heapq.heappush(self._heap, (sender.sent_at, next(self._serial_numbers), time.monotonic(), sender))
+        """Add a sender at most once until its send_chunks() runs, which may be during this call.
+
+        After a stall, reading the frames of all other links first would add 10 ms or more to its gap.
+        """
+        now = time.monotonic()
+        interval_s = max(self.flush_interval_s, self._token_interval_s)
+        if interval_s + MIN_STALL_S < now - sender.sent_at < MAX_TOKEN_GAP_S:
+            self._serve_sender(sender, now, now, time.thread_time())
+            return
+        heapq.heappush(self._heap, (sender.sent_at, next(self._serial_numbers), now, sender))
         if not self.is_scheduled:
             self.is_scheduled = True
             self._loop.call_soon(self._send_batch)
@@ -59,6 +71,16 @@ class SendQueue:
         times, self._times = self._times, SendTimes()
         return times
 
+    def _serve_sender(self, sender: Sender, added_at: float, now: float, started_cpu_s: float) -> float:
+        """Return the CPU clock after its sends."""
+        interval_s = min(now - sender.sent_at, self.flush_interval_s + now - added_at)
+        sender.sent_at = now
+        sender.send_chunks()
+        cpu_s, times = time.thread_time(), self._times
+        times.cpu_s += cpu_s - started_cpu_s
+        times.interval_cpu_s2 += (cpu_s - started_cpu_s) * max(interval_s, self._token_interval_s)
+        return cpu_s
+
     def _send_batch(self) -> None:
         heap, times = self._heap, self._times
         now, cpu_s = time.monotonic(), time.thread_time()
@@ -67,13 +89,9 @@ class SendQueue:
         deadline = cpu_s + TIME_SLICE_S / 2
         try:
             while heap and cpu_s < deadline:
-                sent_at, _, added_at, sender = heapq.heappop(heap)
-                interval_s = min(now - sent_at, self.flush_interval_s + now - added_at)
-                sender.sent_at, started_cpu_s = now, cpu_s
-                sender.send_chunks()
-                now, cpu_s = time.monotonic(), time.thread_time()
-                times.cpu_s += cpu_s - started_cpu_s
-                times.interval_cpu_s2 += (cpu_s - started_cpu_s) * max(interval_s, self._token_interval_s)
+                _, _, added_at, sender = heapq.heappop(heap)
+                cpu_s = self._serve_sender(sender, added_at, now, cpu_s)
+                now = time.monotonic()
         finally:
             times.busy_wall_s += now - busy_since
             times.busy_cpu_s += cpu_s - busy_since_cpu_s
