@@ -56,6 +56,7 @@ def parse_options():
     parser.add_argument("--seed", type=int)
     parser.add_argument("--recovery-s", type=int, default=40, help="played after an event is over")
     parser.add_argument("--known-lengths", action="store_true", help="max_tokens is each answer's length")
+    parser.add_argument("--cold", action="store_true", help="play the scenario's ramp on empty caches")
     parser.add_argument("--text", action="store_true", help="parse and index real prompts, which is slower")
     parser.add_argument("--verbose", action="store_true", help="log the totals of each interval")
     return parser.parse_intermixed_args()
@@ -70,7 +71,9 @@ def main():
     traffic = replace(scenario.traffic, answer_limit=answer_limit, max_output_tokens=max_output_tokens)
     counts = round(options.replicas * options.scale), round(options.workers * options.scale)
     labels = {name: getattr(options, name) for name in ("replicas", "scale", "seed", "known_lengths")}
-    with start_run(replace(scenario, traffic=traffic), *counts, has_text=options.text) as run:
+    with start_run(
+        replace(scenario, traffic=traffic), *counts, has_text=options.text, is_cold=options.cold
+    ) as run:
         labels["bad_in_warm_up"] = [interval["bad"] for interval in run.play_intervals(WARM_UP_S)]
         for name in options.events:
             # The last event needs no copy of the fleet.

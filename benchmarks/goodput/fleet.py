@@ -9,7 +9,6 @@ from unittest.mock import patch
 from msgspec.structs import asdict, replace
 
 from benchmarks.goodput.engine import TokenFreeEngine
-from spotmesh.agent.admission.credit import CREDIT_LIFETIME_S
 from spotmesh.agent.links import WorkerLink
 from spotmesh.agent.progress import SAMPLE_INTERVAL_S
 from spotmesh.agent.replica import Replica
@@ -89,7 +88,7 @@ class Machine:
         self.links = {}
         """The worker's end by the agent's end."""
         self._fleet, self._loop = fleet, fleet.loop
-        self._loop.call_later(random.uniform(0, SAMPLE_INTERVAL_S), self._run_tick, 0)
+        self._loop.call_later(random.uniform(0, SAMPLE_INTERVAL_S), self._run_tick)
         if self.engine.kv_capacity_tokens:
             self._memory_task = self._loop.create_task(self.replica.watch_memory())
 
@@ -146,7 +145,7 @@ class Machine:
             agent_end.close()
         self._fleet.publish_update(DirectoryUpdate([], [self.entry.slot_id]))
 
-    def _run_tick(self, tick_count):
+    def _run_tick(self):
         """The agent's tick, without its measurement of speed, and a flush to each worker with streams."""
         if not self.is_alive:
             return
@@ -156,14 +155,12 @@ class Machine:
         replica.meter._ended.clear()
         replica.evict_flex_streams()
         replica.report_blocked_streams(now)
-        if tick_count % round(CREDIT_LIFETIME_S / SAMPLE_INTERVAL_S) == 0:
-            replica.capacity.expire_grants()
         for session in replica.sessions:
             if session.generations and session.outbox.flush_handle is None:
                 session.outbox.flush()
             else:
                 session.outbox.send_heartbeat_if_due(now)
-        self._loop.call_later(SAMPLE_INTERVAL_S, self._run_tick, tick_count + 1)
+        self._loop.call_later(SAMPLE_INTERVAL_S, self._run_tick)
 
 
 class Fleet:

@@ -112,10 +112,7 @@ class EmptyPrompts:
         index.add_prompt(SimpleNamespace(segments=request.body.call.segments))
 
     def replace_parser(self):
-        def parse_prompt(request):
-            return b"" if request.workload.kind == "balanced" else request.body
-
-        return patch("spotmesh.agent.session._parse_prompt", parse_prompt)
+        return patch("spotmesh.agent.session._parse_prompt", lambda request: request.body)
 
 
 def _count_opening_segments(turn):

@@ -62,17 +62,23 @@ class Run:
 
 
 @contextlib.contextmanager
-def start_run(scenario, replica_count, worker_count, *, has_text=False):
-    random_state, loop = random.getstate(), VirtualLoop(HISTORY_S - LINK_SETUP_S)
+def start_run(scenario, replica_count, worker_count, *, has_text=False, is_cold=False):
+    """is_cold starts at the scenario's time 0, with empty caches and its own rates."""
+    random_state, loop = random.getstate(), VirtualLoop(HISTORY_S * (not is_cold) - LINK_SETUP_S)
     random.seed(scenario.seed)
     gc.disable()
     try:
         with loop.activate():
-            fleet = Fleet(hold_final_rate(scenario), loop, replica_count, worker_count)
+            fleet = Fleet(
+                scenario if is_cold else hold_final_rate(scenario), loop, replica_count, worker_count
+            )
             clients = Clients(fleet, TextPrompts if has_text else EmptyPrompts)
             with fleet.replace_network(), clients.prompts.replace_parser():
                 loop.run_until(loop.now + LINK_SETUP_S / 2)
-                replay_history(fleet, clients)
+                if is_cold:
+                    loop.run_until(0.0)
+                else:
+                    replay_history(fleet, clients)
                 yield Run(fleet, clients)
     finally:
         gc.enable()

@@ -3,7 +3,7 @@
 Each variant is a module whose `patch_worker` and `patch_agent` replace product classes in that process.
 """
 
-VARIANTS = ("product", "credit_only", "reports_only", "unbounded")
+VARIANTS = ("product", "credit_only", "unbounded")
 
 
 def get_entry_points(variant):

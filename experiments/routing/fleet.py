@@ -4,15 +4,17 @@ import heapq
 import itertools
 import math
 from collections import Counter
+from functools import partial
 
 from spotmesh.agent.admission.capacity import Capacity
-from spotmesh.protocol.bounds import TARGET_UTILIZATION, derive_replica_bounds
+from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S, derive_replica_bounds
 from spotmesh.protocol.load import Status, Tenant
 from spotmesh.router.admission.fair_share import LoadShedder
 from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.capacity_rules import Client
 from spotmesh.router.balancing.cells import Cell
 from spotmesh.router.dispatch.subset import RETIREMENT_MARGIN
-from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S, ReplicaLoad
+from spotmesh.router.replicas.load import ReplicaLoad
 from spotmesh.router.streams.failure_history import FailureHistory
 from spotmesh.sim.prefill_queue import PrefixCache
 
@@ -49,6 +51,10 @@ class Stream:
         self.lost_region = self.failed_link = self.failures = self.link = self.first_token_at = None
         self.revision = "1"
 
+    @property
+    def has_first_token(self):
+        return self.first_token_at is not None
+
     def has_left(self, link):
         return link is self.failed_link
 
@@ -67,6 +73,7 @@ class Replica:
 
     def start_stream(self, link, stream, workload):
         now, totals = self._clock.now, self._fleet.totals
+        link.account.add_workload(workload)
         if now >= self.handover_at or not self.capacity.admit_stream(
             stream, workload, stream.prompt, link.account, now
         ):
@@ -229,9 +236,8 @@ class Worker:
 
     def run_tick(self):
         self.balancer.set_links(list(self._links.values()))
-        utilization, occupancy = self.balancer.get_utilization()
-        counts = self.balancer.count_free_and_total_streams()
-        self._shedder.update_fleet(REPORT_INTERVAL_S, utilization / TARGET_UTILIZATION, occupancy, *counts)
+        self.balancer.advance_lags(REPORT_INTERVAL_S)
+        self._shedder.run_tick(REPORT_INTERVAL_S)
         for stream in self.balancer.list_early_handovers(REPORT_INTERVAL_S):
             stream.link.replica.hand_over_stream(stream)
 
@@ -240,20 +246,15 @@ class Worker:
         self.fleet.totals["requests"] += 1
         tenant = Tenant(0, request.user)
         shedder = self._shedder
-        prefill_pressure = 0.0 if self.balancer.assign_key(request) else shedder.prefill_pressure
-        excesses = (
-            shedder.is_over_fair_share(tenant, shedder.get_pressure()),
-            shedder.is_over_prefill_share(tenant, prefill_pressure),
+        self.balancer.assign_key(request)
+        client = Client(
+            partial(shedder.get_stream_priority, tenant, False), partial(shedder.get_prefill_priority, tenant)
         )
-        link = self.balancer.choose_spare_link(request, *excesses) if any(excesses) else None
-        if any(excesses) and not link:
-            self.fleet.totals.update(refused=1, shed=1)
-        elif link := link or self.balancer.choose_for_request(request):
+        if link := self.balancer.choose_for_request(request, client):
             self._shedder.add_stream(tenant)
             self.balancer.handle_admission(stream)
             link.start_stream(stream)
         else:
-            self._shedder.record_capacity_refusal(tenant)
             self.fleet.totals["refused"] += 1
 
     def remove_stream(self, stream):
@@ -291,11 +292,9 @@ class Fleet:
         self.max_wait_s = max(self.max_wait_s, wait_s)
         self.totals["overdue"] += wait_s > self.config.ttft_target_s
 
-    def run_steps(self, count=0):
+    def run_steps(self):
         for replica in self.replicas:
             replica.run_step()
-            if count % 8 == 0:
-                replica.capacity.expire_grants()
         for worker in self.workers:
             worker.run_tick()
-        self.clock.call_later(REPORT_INTERVAL_S, self.run_steps, count + 1)
+        self.clock.call_later(REPORT_INTERVAL_S, self.run_steps)

@@ -8,7 +8,6 @@ Clients do not retry. Replicas are spread evenly over the geographies.
 import argparse
 import itertools
 import json
-import math
 import random
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -120,7 +119,10 @@ def simulate(scenario, options):
     run = Run(scenario, options.replicas, options.workers)
     for module in ("balancing.balancer", "replicas.load"):
         patch(f"spotmesh.router.{module}.time", run.clock).start()
-    patch("spotmesh.agent.admission.capacity.BATCH_S", math.inf).start()
+    patch(
+        "spotmesh.agent.admission.scheduler.PrefillScheduler.take_prompt",
+        lambda scheduler, now: scheduler._queue.take_prompt(now),
+    ).start()
     totals, workers, logged = run.fleet.totals, run.fleet.workers, {"at_s": 0}
     for arrival, request in iterate_requests(scenario, run.regions):
         run.clock.run_until(arrival.due_s)

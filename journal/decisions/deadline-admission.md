@@ -52,7 +52,7 @@ That was checked only on the simulated engine, and for correctness on llama.cpp.
 
 ## Credit stays
 
-The model's design has no credit. `experiments/admission/without_credit.py` is that variant, on the deadline queue. Its agents admit a far request whenever it would start in time.
+The model's design has no credit. A variant without it ran on the deadline queue. Its agents admit a far request whenever it would start in time.
 Both ran `large-prompts-far.yaml` for 100 s in virtual time, with 8 workers and about 9,500 requests. Cells list seeds 1 to 3.
 
 | Replicas | Variant | Bad requests, % | Refusals over 200 ms | Prefill used, % |

@@ -11,7 +11,6 @@ from unittest.mock import patch
 
 import msgspec
 
-from spotmesh.agent.admission.credit import CREDIT_LIFETIME_S
 from spotmesh.agent.links import WorkerLink
 from spotmesh.agent.replica import Replica
 from spotmesh.protocol.control import MachineIdentity
@@ -84,14 +83,18 @@ class SimulatedDataPlane:
         self._tasks = []
         self._serial_numbers = itertools.count()
 
-    def add_replicas(self, count, kv_tokens=None, **rated_figures):
+    def add_replicas(self, count, kv_tokens=None, engine_spec=None, **rated_figures):
         """Call before add_worker(). rated_figures replace the configured ones for these agents only."""
         replace = msgspec.structs.replace
         config = replace(self.config, replica=replace(self.config.replica, **rated_figures))
         for index in range(len(self.replicas), len(self.replicas) + count):
             identity = MachineIdentity(f"slot-{index}", f"machine-{index}", Offering("r", "a", "spot"), "1")
             engine = SleepingEngine(
-                config.replica, self._directory / identity.slot_id, 0, CACHE_TOKENS, kv_tokens=kv_tokens
+                engine_spec or config.replica,
+                self._directory / identity.slot_id,
+                0,
+                CACHE_TOKENS,
+                kv_tokens=kv_tokens,
             )
             replica = Replica(config, identity, engine)
             self.loop.create_task(engine.wait_until_ready())
@@ -100,7 +103,6 @@ class SimulatedDataPlane:
             self.replicas.append(replica)
             self._links[replica] = []
             self._repeat(0.05, self._send_heartbeats, replica)
-            self._repeat(CREDIT_LIFETIME_S, replica.capacity.expire_grants)
         self.loop.run_for(0.1)
 
     def add_worker(self, round_trips_s=(0.002,), *, has_reuse=False):

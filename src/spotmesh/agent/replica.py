@@ -39,7 +39,7 @@ class Replica:
         self.meter = ProgressMeter(config.replica, self.capacity.prefill, time.monotonic())
         self.sessions: list[WorkerSession] = []
         self.answers = AnswerStore(
-            engine, lambda: self.stream_count >= self.bounds.target_streams, time.monotonic
+            engine, lambda: self.stream_count >= self.bounds.rated_streams, time.monotonic
         )
         self.checkpoint_backups: dict[tuple[int, int], CheckpointBackup] = {}
         self.start_counts: Counter[str] = Counter()
@@ -100,15 +100,6 @@ class Replica:
             self.capacity.index.clear()
             self.capacity.conversations.clear()
 
-    def expects_prefill(self, request: Start) -> bool:
-        """Return False if the request will probably be returned or rejected at once."""
-        return (
-            self.is_engine_ready
-            and not self.has_handed_over
-            and request.workload.prompt_token_count <= (self.engine.max_model_len or math.inf)
-            and self.has_time_for(request)
-        )
-
     def keep_checkpoint_backup(self, backup: CheckpointBackup) -> None:
         shard = (backup.shard_index, backup.shard_count)
         if backup.checkpoint >= self.checkpoint_backups.get(shard, backup).checkpoint:
@@ -159,7 +150,7 @@ class Replica:
         if self._start_timer is not None:
             self._start_timer.cancel()
             self._start_timer = None
-        if (start_at := self.capacity.get_next_start_time(now)) is not None:
+        if (start_at := self.capacity.scheduler.get_next_start_time(now)) is not None:
             delay_s = max(0.0, start_at - now)
             self._start_timer = asyncio.get_running_loop().call_later(delay_s, self.start_queued_streams)
 

@@ -7,7 +7,6 @@ import logging
 import os
 import time
 
-from spotmesh.agent.admission.credit import CREDIT_LIFETIME_S
 from spotmesh.agent.engine import Engine, MonitoredEngine
 from spotmesh.agent.links import ControllerLink, WorkerLink
 from spotmesh.agent.probe import Prober
@@ -28,6 +27,7 @@ CONFIRMATION_TIMEOUT_S = 45.0
 HANDOVER_MARGIN_S = 2.0
 """How long before the machine's death the remaining streams move. Covers a notice that was read late."""
 SHUTDOWN_TIMEOUT_S = 20.0
+REPORT_INTERVAL_S = 1.0
 TICKS_PER_STALL_CHECK = 4
 WORK_POLL_INTERVAL_S = 0.25
 
@@ -232,8 +232,7 @@ class Agent:
 
     async def _report_periodically(self) -> None:
         while True:
-            await asyncio.sleep(CREDIT_LIFETIME_S)
-            self._replica.capacity.expire_grants()
+            await asyncio.sleep(REPORT_INTERVAL_S)
             self._report_to_controllers()
 
 

@@ -10,6 +10,7 @@ from spotmesh.agent.answer.errors import end_with_error
 from spotmesh.agent.replica import Replica
 from spotmesh.agent.streams.generation import ForwardedGeneration, NonStreamingGeneration
 from spotmesh.agent.streams.outbox import Outbox
+from spotmesh.protocol.bounds import BATCH_S
 from spotmesh.protocol.frames import AgentFrame, Attach, Cut, Start
 from spotmesh.protocol.load import Status, Warm
 from spotmesh.protocol.openai import parse_segments
@@ -20,9 +21,7 @@ logger = logging.getLogger(__name__)
 
 
 def _parse_prompt(request: Start) -> bytes:
-    """Return what the prefix index should hold. Traffic without reuse would only fill it."""
-    if request.workload.kind == "balanced":
-        return b""
+    """Return what the prefix index should hold."""
     # A predicted hit changes admission, so the index must not match another cache group's prompts either.
     group_id = request.workload.get_cache_group_id()
     scope = group_id.to_bytes(8) if group_id else b""
@@ -37,7 +36,7 @@ def _parse_prompt(request: Start) -> bytes:
 
 
 class WorkerSession:
-    """The streams and the credit of one router worker. Implements GenerationOwner."""
+    """Implements GenerationOwner."""
 
     def __init__(self, replica: Replica, send: Callable[[AgentFrame], None]) -> None:
         self.outbox = Outbox(send, self._take_status, self._fail_stream)
@@ -46,64 +45,34 @@ class WorkerSession:
         self._account = replica.capacity.open_account()
         self._warm_outbox = Outbox(lambda frame: None, self._build_status)
         self._warm_stream_ids = itertools.count(-1, -1)
-        self._reservation: tuple[Start, asyncio.TimerHandle] | None = None
         self._last_stream_id = 0
         self._has_sent_status = False
-        self._refill_stream_count = 0
-        self._refill_token_count = 0
         replica.sessions.append(self)
         self.outbox.schedule_status()
 
     def start_stream(self, request: Start) -> None:
-        replica, prompt = self._replica, _parse_prompt(request)
+        replica, workload = self._replica, request.workload
         self.cancel_stream(request.stream_id)
         self._last_stream_id = request.stream_id
         self.outbox.accepts_fragments = request.accepts_fragments
-        if replica.expects_prefill(request) and replica.capacity.reserve_queue(
-            request.workload, prompt, self._account, time.monotonic()
-        ):
-            timer = asyncio.get_running_loop().call_later(
-                replica.bounds.max_round_trip_s, self._start_reserved_stream, request, prompt
-            )
-            self._reservation = (request, timer)
-            replica.schedule_statuses()
-        else:
-            self._admit_stream(request, prompt)
-
-    def _start_reserved_stream(self, request: Start, prompt: bytes) -> None:
-        self._reservation = None
-        self._replica.capacity.release_queue()
-        self._admit_stream(request, prompt, was_reserved=True)
-
-    def _cancel_reservation(self) -> None:
-        if self._reservation:
-            (request, timer), self._reservation = self._reservation, None
-            timer.cancel()
-            self._replica.capacity.release_queue()
-            self._replica.capacity.charge_account(self._account, request.workload)
-            self._replica.schedule_statuses()
-
-    def _admit_stream(self, request: Start, prompt: bytes, *, was_reserved: bool = False) -> None:
-        replica, account = self._replica, self._account
+        self._account.add_workload(workload)
         if replica.has_handed_over or not replica.is_engine_ready:
-            replica.capacity.charge_account(account, request.workload)
             self.outbox.add_message(Cut(request.stream_id, "handover"), is_urgent=True)
-        elif not self._start_generation(request, prompt, self.outbox, was_reserved=was_reserved):
+        elif not self._start_generation(request, self.outbox):
             replica.start_counts["rejected"] += 1
             self.outbox.add_message(Cut(request.stream_id, "rejected"), is_urgent=True)
         else:
             replica.start_counts["resumed" if request.is_resume else "new"] += 1
             # If a resumed request takes this machine down too, the worker must know that it had arrived.
-            if (
-                request.is_resume
-                or account.streams.used > self._refill_stream_count
-                or account.prompt_tokens.used > self._refill_token_count
-            ):
+            # Otherwise the next tokens carry the report, unless the worker's estimate must be corrected now.
+            is_long = workload.charged_token_count > BATCH_S * replica.capacity.prefill.tokens_per_s
+            if request.is_resume or is_long or len(self.generations) == 1:
                 self.outbox.schedule_status()
 
     def warm_cache(self, warm: Warm) -> None:
         """Run the request up to its first token, and discard that."""
         replica = self._replica
+        self._account.add_workload(warm.workload)
         request = Start(
             stream_id=next(self._warm_stream_ids),
             request_id=WARM_REQUEST_ID,
@@ -113,15 +82,11 @@ class WorkerSession:
             completion_id=WARM_REQUEST_ID,
             created=0,
         )
-        if replica.state == "ready" and self._start_generation(
-            request, _parse_prompt(request), self._warm_outbox
-        ):
+        if replica.state == "ready" and self._start_generation(request, self._warm_outbox):
             replica.start_counts["warmed"] += 1
 
     def cancel_stream(self, stream_id: int) -> None:
         self.outbox.backlog.discard_stream(stream_id)
-        if self._reservation and self._reservation[0].stream_id == stream_id:
-            self._cancel_reservation()
         if generation := self.generations.get(stream_id):
             self._replica.engine.cancel(generation)
             self.handle_end(generation)
@@ -136,7 +101,6 @@ class WorkerSession:
             self.cancel_stream(stream_id)
 
     def close(self) -> None:
-        self._cancel_reservation()
         if any(stream_id >= 0 for stream_id in self.generations):
             self._replica.streams_lost_at = time.monotonic()
         for stream_id in list(self.generations):
@@ -168,21 +132,16 @@ class WorkerSession:
         replica.capacity.release_stream(generation, now)
         replica.meter.record_end(generation, now)
         replica.schedule_starts(now)
-        if replica.capacity.get_wait_s(now) <= replica.bounds.credit_prefill_wait_s < previous_wait_s:
+        if replica.capacity.get_wait_s(now) <= replica.bounds.max_prefill_wait_s < previous_wait_s:
             replica.schedule_statuses()
 
-    def _start_generation(
-        self, request: Start, prompt: bytes, outbox: Outbox, *, was_reserved: bool = False
-    ) -> bool:
+    def _start_generation(self, request: Start, outbox: Outbox) -> bool:
         replica, capacity, now = self._replica, self._replica.capacity, time.monotonic()
         generation_type = ForwardedGeneration if request.is_streaming else NonStreamingGeneration
         generation = generation_type(request, outbox, replica.meter, self)
-        if not replica.has_time_for(request):
-            capacity.charge_account(self._account, request.workload)
-            return False
         previous_wait_s = capacity.get_wait_s(now)
-        if not capacity.admit_stream(
-            generation, request.workload, prompt, self._account, now, was_reserved=was_reserved
+        if not replica.has_time_for(request) or not capacity.admit_stream(
+            generation, request.workload, _parse_prompt(request), self._account, now
         ):
             return False
         self.generations[request.stream_id] = generation
@@ -193,8 +152,8 @@ class WorkerSession:
             # It can be cut, but is not measured until the engine has it.
             generation.record_start(now)
             replica.meter.record_end(generation, now)
-        if previous_wait_s <= replica.bounds.credit_prefill_wait_s < capacity.get_wait_s(now):
-            # A prompt that an idle queue took may exceed every bound, which voids the others' credit.
+        if previous_wait_s <= replica.bounds.max_prefill_wait_s < capacity.get_wait_s(now):
+            # A prompt that an idle queue took may exceed every bound, so all workers must know at once.
             replica.schedule_statuses()
         return True
 
@@ -224,8 +183,6 @@ class WorkerSession:
         replica, now = self._replica, time.monotonic()
         replica.capacity.prefill.apply_measured_rate(replica.engine.prefill_tokens_per_s)
         load = replica.capacity.report_load(self._account, now)
-        self._refill_stream_count = (load.received_stream_count + load.stream_limit) // 2
-        self._refill_token_count = (load.received_token_count + load.token_limit) // 2
         monitored = replica.monitored_engine
         return Status(
             slot_id=replica.identity.slot_id,

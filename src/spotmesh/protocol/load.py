@@ -54,13 +54,12 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     prompt_token_count: int
     """Estimated from the size of the prompt and of the answer so far, cached or not."""
     kind: WorkloadKind = "balanced"
-    """`balanced` is placed against credit. `conversation` needs none, since only the agent can tell how
-    much of it is cached. `committed` can no longer be refused, and uses the agent's slack. `warm` only
-    fills the cache."""
+    """`conversation` has a key, and `balanced` has none. `committed` can no longer be refused, and uses the
+    agent's slack. `warm` only fills the cache."""
     stream_count: int = 1
     is_flex: bool = False
     max_delay_s: float = 0.0
-    """The queueing and prefill that this attempt can afford within the TTFT target."""
+    """The queueing and prefill that this attempt can afford within the TTFT target, or as a pause."""
     is_far: bool = False
     """A rejection would take much of the time within which the request may be refused."""
     conversation_key: int = 0
@@ -71,6 +70,8 @@ class Workload(msgspec.Struct, array_like=True, gc=False):
     api_key_id: int = 0
     tenant_id: int = 0
     cache_group_id: int = 0
+    max_prefill_s: float = math.inf
+    """The agent rejects a longer uncached prefill, so that the replica stays open to short prompts."""
 
     def get_cache_group_id(self) -> int:
         """Routers of 0.3.0 know no groups, so each of their keys is its own."""
@@ -114,10 +115,10 @@ class Load(msgspec.Struct, array_like=True, gc=False):
     received_stream_count: int
     received_token_count: int
     stream_limit: int
-    """Credit: the agent accepts requests until the link's total of streams reaches this number."""
     token_limit: int
+    """Routers of 0.3.0 send requests to a far replica until the link's totals reach these two."""
     queued_stream_count: int = 0
-    """Of stream_count, the requests whose prefill has not ended."""
+    """Of stream_count, the requests that the engine has not been given yet."""
     unevictable_stream_count: int = 0
     """Of flex_stream_count, the requests whose client has no output yet."""
     client_shares: ClientShares | None = None

@@ -1,11 +1,9 @@
-"""The agent's bounds hold whatever routers send, and what credit promises is accepted."""
+"""The agent's bounds hold whatever routers send."""
 
 import asyncio
-import random
 
 import pytest
 
-from spotmesh.agent.admission.credit import CreditPool
 from spotmesh.agent.replica import Replica
 from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.frames import Cut, Start
@@ -34,16 +32,18 @@ def create_start(stream_id, prompt_token_count=1, is_resume=False, kind="balance
     return Start(stream_id, "id", "completions", BODY, workload, "cmpl", 0, is_resume)
 
 
-@pytest.mark.parametrize("is_resume", [False, True])
-async def test_flood_that_ignores_credit_cannot_overload_the_engine(tmp_path, is_resume):
+@pytest.mark.parametrize(
+    ("options", "max_count"), [({}, 25), ({"is_far": True}, 30), ({"is_resume": True}, 30)]
+)
+async def test_flood_of_streams_cannot_overload_the_engine(tmp_path, options, max_count):
     replica, frames = create_replica(tmp_path, rated_streams=20), []
     session = WorkerSession(replica, frames.append)
     for stream_id in range(200):
-        session.start_stream(create_start(stream_id, is_resume=is_resume))
+        session.start_stream(create_start(stream_id, **options))
     await asyncio.sleep(0)
-    assert len(replica.engine.generations) == 30
+    assert len(replica.engine.generations) == max_count
     assert [message for frame in frames for message in frame.messages] == [
-        Cut(stream_id, "rejected") for stream_id in range(30, 200)
+        Cut(stream_id, "rejected") for stream_id in range(max_count, 200)
     ]
 
 
@@ -78,28 +78,3 @@ async def test_closed_link_cancels_its_streams_only(tmp_path):
     sessions[0].close()
     assert [each.generation for each in replica.engine.generations] == [sessions[1].generations[1]]
     assert replica.stream_count == 1
-
-
-@pytest.mark.parametrize("seed", range(50))
-def test_workers_that_use_any_unexpired_grant_never_exceed_the_capacity(seed):
-    rng, pool, capacity, used_count = random.Random(seed), CreditPool(), 50, 0
-    accounts = [pool.open_account() for _ in range(rng.randint(1, 12))]
-    grants = {account: [] for account in accounts}
-    period, peak_count = 0, 0
-    for _ in range(1500):
-        account, action = rng.choice(accounts), rng.random()
-        if action < 0.3:
-            grants[account].append((period, pool.grant_credit(account, capacity - used_count)))
-        elif action < 0.8:
-            if any(granted >= period - 1 and limit > account.used for granted, limit in grants[account]):
-                pool.charge_account(account, 1)
-                used_count += 1
-        elif action < 0.98:
-            used_count = max(0, used_count - 1)
-        else:
-            pool.expire_grants()
-            period += 1
-        peak_count = max(peak_count, used_count)
-        others = [other.get_reserved() for other in accounts if other is not account]
-        assert pool.get_reserved_by_others(account) == sum(others)
-    assert 0.7 * capacity <= peak_count <= capacity

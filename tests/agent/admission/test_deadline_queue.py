@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from spotmesh.agent.admission.capacity import BATCH_S
 from spotmesh.agent.admission.deadline_queue import RESUME_SHARE, DeadlineQueue
+from spotmesh.protocol.bounds import BATCH_S
 from tests.support.simulated_data_plane import count_outcomes, simulate_data_plane
 
 

@@ -9,8 +9,8 @@ from spotmesh.protocol.load import Tenant
 from tests.support.simulated_data_plane import simulate_data_plane
 
 HEAVY_USER, LIGHT_USER, IDLE_USER = "heavy", "1", "no open stream"
-HALF_PRESSURE_COUNT, LOW_PRESSURE_COUNT = 1039, 1019
-"""Open streams. Shedding begins at 1,018, and is total at 1,060."""
+BURST_COUNT, LOW_BURST_COUNT = 1039, 1019
+"""Open streams."""
 
 
 class BusyWorker:
@@ -21,6 +21,8 @@ class BusyWorker:
         self.dispatcher = plane.add_worker()
         self.admission = self.dispatcher.admission
         self._plane, self._serial_numbers = plane, itertools.count()
+        # Without any overload, the heaviest tenant's limit rises from 1,000 streams to 1,050 in this time.
+        self.run_for(9)
         for _ in range(15):
             self.send_request(HEAVY_USER)
         self.fill_streams(400)
@@ -59,13 +61,13 @@ def worker(tmp_path):
 @pytest.mark.parametrize(
     ("stream_count", "user", "age_s", "is_shed"),
     [
-        (HALF_PRESSURE_COUNT, HEAVY_USER, 5, True),
-        (HALF_PRESSURE_COUNT, HEAVY_USER, 0.5, False),
-        (HALF_PRESSURE_COUNT, HEAVY_USER, 0, False),
-        (HALF_PRESSURE_COUNT, HEAVY_USER, None, False),
-        (HALF_PRESSURE_COUNT, LIGHT_USER, 5, False),
-        (HALF_PRESSURE_COUNT, IDLE_USER, 5, False),
-        (LOW_PRESSURE_COUNT, HEAVY_USER, 5, True),
+        (BURST_COUNT, HEAVY_USER, 5, True),
+        (BURST_COUNT, HEAVY_USER, 0.5, False),
+        (BURST_COUNT, HEAVY_USER, 0, False),
+        (BURST_COUNT, HEAVY_USER, None, False),
+        (BURST_COUNT, LIGHT_USER, 5, False),
+        (BURST_COUNT, IDLE_USER, 5, False),
+        (LOW_BURST_COUNT, HEAVY_USER, 5, True),
         (1010, HEAVY_USER, 5, True),
         (1010, HEAVY_USER, 0, False),
         (1010, IDLE_USER, 5, False),
@@ -79,22 +81,22 @@ def test_overdue_request_is_shed_only_above_the_rated_streams_and_of_a_heavy_ten
     assert worker.send_request(user, age_s) == ("over_fair_share" if is_shed else "open")
 
 
-def test_retries_of_the_heavier_key_are_admitted_at_a_low_pressure(worker):
+def test_retries_of_an_idle_tenant_of_the_heavier_key_are_admitted(worker):
     worker.send_request("sole", api_key_id=1)
-    worker.fill_streams(LOW_PRESSURE_COUNT)
+    worker.fill_streams(LOW_BURST_COUNT)
     assert all(worker.send_request(IDLE_USER, age_s=5, max_tokens=1) == "open" for _ in range(100))
 
 
 def test_overdue_request_of_a_key_below_its_equal_share_is_admitted(worker):
     for _ in range(50):
         worker.send_request("sole", api_key_id=1)
-    worker.fill_streams(HALF_PRESSURE_COUNT)
+    worker.fill_streams(BURST_COUNT)
     assert worker.send_request("sole", age_s=5, api_key_id=1) == "open"
 
 
 def test_flex_is_refused_before_any_standard_request_when_the_fleet_fills(worker):
     assert worker.send_request(service_tier="flex", max_tokens=1) == "open"
-    worker.fill_streams(LOW_PRESSURE_COUNT)
+    worker.fill_streams(LOW_BURST_COUNT)
     assert worker.send_request(service_tier="flex") == "over_capacity"
     assert worker.send_request(HEAVY_USER) == "open"
 
@@ -139,7 +141,7 @@ def test_single_stall_refuses_nothing_but_a_lasting_backlog_of_requests_does(wor
 
 
 def test_request_that_can_no_longer_be_refused_in_time_is_not_shed_for_fairness(worker):
-    worker.fill_streams(1052)
+    worker.fill_streams(1100)
     assert worker.send_request(HEAVY_USER) == "over_fair_share"
     with worker.delay_reads(0.3):
         assert worker.send_request(HEAVY_USER) == "open"

@@ -9,15 +9,7 @@ from tests.support.simulated_data_plane import compute_refused_share, count_outc
 
 
 @pytest.mark.parametrize("has_reuse", [False, True])
-@pytest.mark.parametrize(
-    "tier",
-    [
-        "flex",
-        pytest.param(
-            "default", marks=pytest.mark.xfail(reason="loads-4", raises=AssertionError, strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("tier", ["flex", "default"])
 def test_batches_of_long_prompts_leave_replicas_for_another_keys_short_ones(tmp_path, tier, has_reuse):
     with simulate_data_plane(tmp_path, 8, prefill_tokens_per_s=1000) as plane:
         workers = [plane.add_worker(has_reuse=has_reuse) for _ in range(4)]
@@ -50,16 +42,7 @@ def test_long_flex_prompt_on_the_only_replica_causes_no_standard_refusal(tmp_pat
         assert compute_refused_share([plane.send_request(worker)]) == 0
 
 
-@pytest.mark.parametrize(
-    ("light_token_count", "longest_round_trip_s"),
-    [
-        (50, 0.0),
-        (700, 0.0),
-        pytest.param(
-            700, 0.23, marks=pytest.mark.xfail(reason="loads-2", raises=AssertionError, strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize(("light_token_count", "longest_round_trip_s"), [(50, 0.0), (700, 0.0), (700, 0.23)])
 def test_light_key_is_served_in_a_prefill_shortage(tmp_path, light_token_count, longest_round_trip_s):
     with simulate_data_plane(
         tmp_path, 6, longest_round_trip_s=longest_round_trip_s, prefill_tokens_per_s=1000
@@ -72,13 +55,16 @@ def test_light_key_is_served_in_a_prefill_shortage(tmp_path, light_token_count, 
 
 
 @pytest.mark.parametrize(
-    "shared_token_count",
+    ("shared_token_count", "earlier_count"),
     [
-        1,
-        pytest.param(1200, marks=pytest.mark.xfail(reason="loads-8", raises=AssertionError, strict=True)),
+        (1, 1),
+        (1200, 2),
+        pytest.param(1200, 1, marks=pytest.mark.xfail(reason="loads-8", raises=AssertionError, strict=True)),
     ],
 )
-def test_cached_system_prompt_of_single_turns_causes_no_refusal(tmp_path, shared_token_count):
+def test_cached_system_prompt_of_single_turns_causes_no_refusal(tmp_path, shared_token_count, earlier_count):
+    """After one earlier request, the agent has never seen its engine hit the cache."""
+
     def send_cached_request():
         system_message = {"role": "system", "content": "word" * shared_token_count}
         messages = [system_message, {"role": "user", "content": str(random.random())}]
@@ -86,14 +72,14 @@ def test_cached_system_prompt_of_single_turns_causes_no_refusal(tmp_path, shared
 
     with simulate_data_plane(tmp_path, 1, prefill_tokens_per_s=1000) as plane:
         worker = plane.add_worker()
-        plane.send_requests(1, 2, send_cached_request)
-        plane.send_requests(20, 1, lambda: plane.send_request(worker, 400))
+        for _ in range(earlier_count):
+            plane.send_requests(1, 2, send_cached_request)
+            plane.send_requests(20, 1, lambda: plane.send_request(worker, 400))
         attempts = plane.send_requests(10, 0.01, send_cached_request)
         plane.loop.run_for(2)
     assert count_outcomes(attempts) == {"complete": 10}
 
 
-@pytest.mark.xfail(reason="prefills-3", raises=AssertionError, strict=True)
 def test_long_follow_ups_of_flex_conversations_leave_replicas_for_standard_requests(tmp_path):
     with simulate_data_plane(tmp_path, 4, prefill_tokens_per_s=1000) as plane:
         worker = plane.add_worker(has_reuse=True)
@@ -104,7 +90,6 @@ def test_long_follow_ups_of_flex_conversations_leave_replicas_for_standard_reque
         assert compute_refused_share([plane.send_request(worker, api_key_id=1)]) == 0
 
 
-@pytest.mark.xfail(reason="prefills-5", raises=AssertionError, strict=True)
 def test_flex_requests_with_a_cached_long_prefix_use_every_idle_replica(tmp_path):
     def send_request(**fields):
         contents = ["word" * 800, str(random.random())]
@@ -118,10 +103,7 @@ def test_flex_requests_with_a_cached_long_prefix_use_every_idle_replica(tmp_path
         assert all(replica.stream_count for replica in plane.replicas)
 
 
-@pytest.mark.parametrize(
-    "flex_requests_per_s",
-    [0.1, pytest.param(60, marks=pytest.mark.xfail(reason="prefills-6", raises=AssertionError, strict=True))],
-)
+@pytest.mark.parametrize("flex_requests_per_s", [0.1, 60])
 def test_flex_prompts_below_the_queue_target_cause_no_standard_refusal(tmp_path, flex_requests_per_s):
     with simulate_data_plane(tmp_path, 4, prefill_tokens_per_s=1000) as plane:
         worker = plane.add_worker()
@@ -136,7 +118,7 @@ def test_flex_prompts_below_the_queue_target_cause_no_standard_refusal(tmp_path,
     "replica_count",
     [8, 9],
 )
-def test_idle_fleet_takes_a_medium_flex_prompt_beyond_a_workers_credit(tmp_path, replica_count):
+def test_idle_fleet_takes_a_medium_flex_prompt_beside_many_workers(tmp_path, replica_count):
     with simulate_data_plane(tmp_path, replica_count, prefill_tokens_per_s=1000) as plane:
         workers = [plane.add_worker() for _ in range(6)]
         plane.loop.run_for(3)

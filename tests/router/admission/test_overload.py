@@ -21,7 +21,7 @@ async def test_burst_fills_the_rated_streams_and_the_excess_is_refused_with_a_ji
         results = await asyncio.gather(*calls, return_exceptions=True)
         refusals = [result for result in results if isinstance(result, openai.RateLimitError)]
         streams = [result for result in results if isinstance(result, openai.AsyncStream)]
-        assert 40 <= len(streams) <= 42 and len(streams) + len(refusals) == 80
+        assert 40 <= len(streams) <= 50 and len(streams) + len(refusals) == 80
         assert all(int(refusal.response.headers["retry-after"]) >= 1 for refusal in refusals)
         assert len({refusal.response.headers["retry-after-ms"] for refusal in refusals}) > 10
         assert not any(handle.replica.start_counts["rejected"] for handle in plane.replicas)

@@ -66,8 +66,9 @@ def test_long_prompt_that_ends_before_its_start_leaves_the_replica_free(tmp_path
             next(iter(worker.streams))._handle_hang_up()
         else:
             replica.has_handed_over = True
+            replica.cut_streams("handover")
         plane.loop.run_for(0.2)
-        assert not replica.start_counts["new"]
+        assert not replica.stream_count and not replica.engine._prefill.entries
         for each in [worker] * (ending == "cancel") + [other_worker] * (ending != "handover"):
             assert [(link.load.prefill_wait_s, link.load.stream_count) for link in each.links] == [(0, 0)]
 

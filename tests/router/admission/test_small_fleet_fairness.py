@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 import pytest
 
 from spotmesh.protocol.bounds import derive_replica_bounds
-from spotmesh.protocol.load import Tenant
+from spotmesh.protocol.load import ClientShares, Tenant, compute_tenant_id
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
@@ -36,7 +36,6 @@ class SimulatedLink:
 
     def __init__(self, bounds):
         self.load = ReplicaLoad(bounds, 0.0)
-        self.load.stream_credit = self.load.prompt_credit = 1
 
 
 class SimulatedWorker(Admission):
@@ -56,6 +55,7 @@ class SimulatedFleet:
         self.workers = [SimulatedWorker(config, replica_count) for _ in range(WORKER_COUNT)]
         self.attempt_counts, self.refusal_counts = Counter(), Counter()
         self.stream_counts = [0] * replica_count
+        self._tenant_counts = [Counter() for _ in range(replica_count)]
         self._replica_indexes = {}
         self._endings = defaultdict(list)
         self._step = 0
@@ -68,12 +68,21 @@ class SimulatedFleet:
         for worker, tenant, index in self._endings.pop(self._step, []):
             worker.shedder.remove_stream(tenant)
             self.stream_counts[index] -= 1
+            self._tenant_counts[index][worker, tenant] -= 1
         for phase, worker in enumerate(self.workers):
             for index, link in enumerate(worker.links):
                 if (self._step + phase + index) % STEPS_PER_REPORT == 0:
                     link.load.stream_count = link.load.cost = self.stream_counts[index]
+                    link.load.client_shares = self._report_shares(worker, index)
             if (self._step + 3 * phase) % STEPS_PER_TICK == 0:
                 worker.run_tick(worker.shedder.open_count, loop_lag_s=0.0)
+
+    def _report_shares(self, receiver, index):
+        shares, self._tenant_counts[index] = ClientShares(), +self._tenant_counts[index]
+        for (worker, tenant), count in self._tenant_counts[index].items():
+            if worker is not receiver:
+                shares.streams.add_amount(tenant.api_key_id, compute_tenant_id(*tenant), count)
+        return shares
 
     def send_request(self, tenant):
         """Retry at once, each time at a random worker."""
@@ -87,6 +96,7 @@ class SimulatedFleet:
             worker.shedder.add_stream(tenant)
             link.load.stream_count = link.load.cost = link.load.stream_count + 1
             self.stream_counts[index] += 1
+            self._tenant_counts[index][worker, tenant] += 1
             end_step = self._step + random.randrange(1, 2 * MEAN_STREAM_STEPS)
             self._endings[end_step].append((worker, tenant, index))
             return

@@ -36,7 +36,7 @@ def test_long_prompts_on_most_replicas_leave_the_idle_ones_usable(
 
 @pytest.mark.parametrize("round_trip_s", [0.14, 0.23])
 @pytest.mark.parametrize("worker_count", [2, 8])
-def test_prompts_beyond_credit_reach_far_idle_replicas(tmp_path, round_trip_s, worker_count):
+def test_long_prompts_reach_far_idle_replicas(tmp_path, round_trip_s, worker_count):
     with simulate_data_plane(
         tmp_path, 8, longest_round_trip_s=round_trip_s, rated_streams=8, prefill_tokens_per_s=20_000
     ) as plane:
@@ -48,9 +48,7 @@ def test_prompts_beyond_credit_reach_far_idle_replicas(tmp_path, round_trip_s, w
 
 @pytest.mark.parametrize("has_reuse", [False, True])
 @pytest.mark.parametrize(("round_trip_s", "burst_size"), [(0.002, 16), (0.14, 4), (0.23, 4)])
-def test_worker_is_served_although_idle_workers_hold_all_credit(
-    tmp_path, round_trip_s, burst_size, has_reuse
-):
+def test_burst_is_served_beside_idle_workers(tmp_path, round_trip_s, burst_size, has_reuse):
     with simulate_data_plane(tmp_path, 4, longest_round_trip_s=round_trip_s, rated_streams=4) as plane:
         for _ in range(5):
             plane.add_worker()
@@ -61,7 +59,7 @@ def test_worker_is_served_although_idle_workers_hold_all_credit(
     assert count_outcomes(attempts) == {"complete": 3 * burst_size}
 
 
-def test_far_worker_without_credit_fills_partly_used_replicas(tmp_path):
+def test_far_worker_fills_partly_used_replicas(tmp_path):
     with simulate_data_plane(
         tmp_path, 4, longest_round_trip_s=0.23, rated_streams=4, tokens_per_s=1
     ) as plane:
@@ -113,7 +111,6 @@ def test_conversations_keep_their_caches_on_a_fleet_that_a_loss_has_filled(tmp_p
     assert sum(each.ttft_s > 0.75 for each in served) < 0.15 * len(served)
 
 
-@pytest.mark.xfail(reason="known-1", strict=True)
 def test_loss_of_replicas_refuses_no_more_cached_conversations_than_short_prompts(tmp_path):
     def measure_refused_share(prompt_token_count):
         (directory := tmp_path / str(prompt_token_count)).mkdir()

@@ -27,7 +27,7 @@ def test_request_is_refused_at_the_stream_target(fleet):
 
 
 def test_choices_count_as_streams(fleet):
-    (replica,) = fleet.start({"streams": 95})
+    (replica,) = fleet.start({"streams": 90})
     assert fleet.find_replica(fleet.send_request(choice_count=16)) is None
     attempts = [fleet.send_request(choice_count=8, max_tokens=100) for _ in range(2)]
     assert list(map(fleet.find_replica, attempts)) == [replica, None]

@@ -160,7 +160,7 @@ def test_conversation_leaves_a_replica_at_its_rated_streams_only_if_prefill_is_s
 
 @pytest.mark.parametrize(
     ("other_count", "holder_count", "expected"),
-    [(80, 110, "moved"), (97, 101, "stayed"), (97, 120, "stayed"), (97, 125, "moved"), (106, 110, "refused")],
+    [(80, 110, "moved"), (97, 101, "stayed"), (97, 120, "stayed"), (97, 125, "moved"), (115, 120, "refused")],
 )
 def test_conversation_stays_on_a_busy_replica_while_the_fleet_is_nearly_full(
     fleet, other_count, holder_count, expected
@@ -187,7 +187,7 @@ def test_only_a_lost_replicas_conversations_move_when_the_fleet_changes(fleet):
 
 
 def test_streams_that_would_outlast_a_notice_leave_gradually(fleet):
-    replica, *others = start_fleet(fleet, {}, *[{"streams": 106}] * 3)
+    replica, *others = start_fleet(fleet, {}, *[{"streams": 125}] * 3)
     attempts = [
         fleet.send_turn(str(index), system_prompt="a", max_tokens=10_000 if index % 2 else 400)
         for index in range(80)
@@ -220,7 +220,7 @@ def test_long_answer_leaves_an_impaired_replica_only_for_spare_prefill(fleet, lo
     replicas = start_fleet(fleet, {}, {})
     holder = serve_cached_turn(fleet)
     fleet.set_loads({each: load if each is holder else {"wait_s": other_wait_s} for each in replicas})
-    assert (serve_turn(fleet, "topic", 3, max_tokens=32_000) is holder) == stays
+    assert (fleet.get_replica(fleet.send_turn("topic", 3, max_tokens=32_000)) is holder) == stays
 
 
 def test_resume_does_not_wait_behind_a_long_prompt_for_its_cache(fleet):

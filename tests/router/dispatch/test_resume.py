@@ -7,10 +7,10 @@ from unittest.mock import Mock, patch
 import openai
 import pytest
 
+from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S
 from spotmesh.protocol.frames import AgentFrame
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.directory import DirectoryUpdate
-from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S
 from spotmesh.router.streams.failure_history import MAX_REJECTIONS
 from spotmesh.router.telemetry.counters import Counters
 from tests.support.data_plane import (

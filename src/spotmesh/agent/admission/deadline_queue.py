@@ -11,6 +11,8 @@ from collections.abc import Hashable
 from operator import attrgetter
 from typing import NamedTuple
 
+from spotmesh.protocol.bounds import BATCH_S
+
 RESUME_SHARE = 1 / 8
 """Of the prefill time, for a backlog of resumes, besides all idle time. A late resume is bad once, whereas a
 displaced turn returns and displaces another (journal/decisions/deadline-admission.md)."""
@@ -77,5 +79,6 @@ class DeadlineQueue:
             if prompt.prefill_s <= slack_s and prompt.prefill_s < prompts[best_index].prefill_s:
                 best_index = index
             ends_at += prompt.prefill_s
-            slack_s = min(slack_s, prompt.deadline - ends_at)
+            # The estimates of the prompts that pass it may be too low.
+            slack_s = min(slack_s, prompt.deadline - ends_at - BATCH_S)
         return prompts.pop(best_index).key

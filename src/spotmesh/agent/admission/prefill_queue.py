@@ -5,18 +5,19 @@ lasts only while its prompt is pending. A prompt that ends without a token costs
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 from spotmesh.config.service import ReplicaConfig
+from spotmesh.protocol.bounds import BATCH_S
 
 RATE_MEMORY_S = 5.0
-"""Of prefill time, so an idle engine keeps its rate."""
-RATED_FIGURE_WEIGHT_S = 0.5
-MIN_SAMPLE_S = 0.05
-"""A shorter prefill that delays no other prompt measures the engine's fixed latency, not its rate."""
+"""Of prefill time, so an idle engine keeps its rate. The rated figure counts as a tenth of that."""
 MAX_SPEEDUP_PER_SAMPLE = 4.0
 """A prompt that was cached against the prediction must not make cold prompts look free."""
+LATENCY_SAMPLE_COUNT = 32
+"""The engine's fixed latency is the shortest time to a first token of this many short prompts."""
 
 
 @dataclass(slots=True)
@@ -27,6 +28,8 @@ class _Prompt:
     arrived_at: float
     ends_at: float
     is_sampled: bool
+    is_backlogged: bool
+    """The agent had further prompts, which it kept back by the estimated rate."""
     is_silent: bool = False
     """No first token will show the end of its prefill."""
 
@@ -38,18 +41,21 @@ class PrefillQueue:
         self._measured_tokens_per_s = math.inf
         self._first_token_s = replica.first_token_s
         self._prompts: dict[Hashable, _Prompt] = {}
-        self._sampled_s = RATED_FIGURE_WEIGHT_S
+        self._sampled_s = RATE_MEMORY_S / 10
         self._free_at = -math.inf
         """When the engine finished the prompts that have left the queue."""
         self._ends_at = -math.inf
+        self._paced_until = -math.inf
+        """_ends_at by the estimates alone, without the delays that first tokens have shown."""
         self._progressed_at = -math.inf
+        self._latencies_s: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
 
     def apply_measured_rate(self, tokens_per_s: float) -> None:
         """Replace the rated figure by the engine's measurement at its start, which is infinite if unknown."""
         if tokens_per_s != self._measured_tokens_per_s:
             self._measured_tokens_per_s = tokens_per_s
             if tokens_per_s < math.inf:
-                self.tokens_per_s, self._sampled_s = tokens_per_s, RATED_FIGURE_WEIGHT_S
+                self.tokens_per_s, self._sampled_s = tokens_per_s, RATE_MEMORY_S / 10
 
     def get_wait_s(self, now: float) -> float:
         """Return how long a new prompt would queue."""
@@ -60,8 +66,12 @@ class PrefillQueue:
         return 0.0
 
     def get_free_time(self, now: float) -> float:
-        """Return when the prompts end by their estimates. An overdue one may be withholding its output."""
-        return max(now, self._ends_at) if self._prompts else now
+        """Return the earliest time at which the engine could run out of prompts.
+
+        A late first token does not postpone it. The engine may withhold output, or have a longer latency than
+        configured, and waiting for its tokens would then idle it.
+        """
+        return max(now, min(self._ends_at, self._paced_until)) if self._prompts else now
 
     def list_starts_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:
         """Return the start times that result if the oldest prompt has missed the cache.
@@ -82,9 +92,6 @@ class PrefillQueue:
             and now + prompt.cached_token_count / rate < oldest.ends_at + miss_s
         ]
 
-    def count_queued_prompts(self, now: float) -> int:
-        return sum([prompt.ends_at > now for prompt in self._prompts.values()])
-
     def add_prompt(
         self,
         key: Hashable,
@@ -93,12 +100,16 @@ class PrefillQueue:
         *,
         cached_token_count: int = 0,
         is_sampled: bool = True,
+        is_backlogged: bool = False,
     ) -> None:
         """token_count is the uncached part. is_sampled is False if it is too uncertain to give a rate."""
         # The time of a mostly cached prompt is mostly not prefill.
         is_sampled &= token_count >= cached_token_count
-        self._ends_at = self.get_free_time(now) + token_count / self.tokens_per_s
-        self._prompts[key] = _Prompt(token_count, cached_token_count, now, self._ends_at, is_sampled)
+        self._paced_until = self.get_free_time(now) + token_count / self.tokens_per_s
+        self._ends_at = (max(now, self._ends_at) if self._prompts else now) + token_count / self.tokens_per_s
+        self._prompts[key] = _Prompt(
+            token_count, cached_token_count, now, self._ends_at, is_sampled, is_backlogged
+        )
 
     def record_first_token(self, key: Hashable, now: float) -> None:
         if (prompt := self._prompts.get(key)) is None:
@@ -109,6 +120,8 @@ class PrefillQueue:
         self._progressed_at = now
         if is_oldest:
             ended_at = max(now - self._first_token_s, prompt.arrived_at, self._free_at)
+            if prompt.token_count <= BATCH_S * self.tokens_per_s:
+                self._latencies_s.append(now - prompt.arrived_at)
             if prompt.is_sampled:
                 self._sample_rate(prompt, ended_at)
             self._free_at = ended_at
@@ -152,13 +165,13 @@ class PrefillQueue:
 
     def _sample_rate(self, prompt: _Prompt, ended_at: float) -> None:
         expected_s = prompt.token_count / self.tokens_per_s
-        following = next(iter(self._prompts.values()), None)
-        waited_s = max(
-            self._free_at - prompt.arrived_at, ended_at - following.arrived_at if following else 0.0
-        )
-        if max(expected_s, waited_s) < MIN_SAMPLE_S:
+        # A latency above the configured one must not count as prefill, or the rate would fall to the demand.
+        extra_latency_s = max(0.0, min(self._latencies_s, default=0.0) - self._first_token_s)
+        arrived_at = prompt.arrived_at + min(extra_latency_s, 5 * BATCH_S)
+        # A short prefill that did not wait measures only the latency.
+        if max(expected_s, self._free_at - arrived_at) < BATCH_S / 2 and not prompt.is_backlogged:
             return
-        service_s = max(ended_at - max(prompt.arrived_at, self._free_at), expected_s / MAX_SPEEDUP_PER_SAMPLE)
+        service_s = max(ended_at - max(arrived_at, self._free_at), expected_s / MAX_SPEEDUP_PER_SAMPLE)
         history_s = self._sampled_s * math.exp(-max(expected_s, service_s) / RATE_MEMORY_S)
         self._sampled_s = history_s + service_s
         self.tokens_per_s = (history_s * self.tokens_per_s + prompt.token_count) / self._sampled_s

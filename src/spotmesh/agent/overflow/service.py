@@ -16,8 +16,6 @@ from spotmesh.protocol.replicas import OVERFLOW_REVISION, OVERFLOW_SLOT_PREFIX
 from spotmesh.protocol.slots import Offering
 
 LIMIT_INTERVAL_S = 0.25
-UNRESERVED_SHARE = 0.85
-"""Of the limit. As on a replica, the streams above it are kept for the workers that hold credit."""
 PREFILL_TOKENS_PER_S = 1e12
 """The endpoint reads prompts in parallel, so no prompt queues behind another."""
 
@@ -74,8 +72,7 @@ class OverflowAgent(Agent):
         bounds = replace(
             replica.bounds,
             rated_streams=count,
-            target_streams=int(UNRESERVED_SHARE * count),
-            credit_streams=count,
+            burst_streams=count,
             max_streams=count,
         )
         if bounds != replica.bounds:

@@ -2,9 +2,10 @@
 
 import math
 import time
+from functools import partial
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import TARGET_UTILIZATION, ReplicaBounds
+from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S, ReplicaBounds
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
@@ -16,14 +17,15 @@ from spotmesh.router.admission.refusal_history import RefusalHistory
 from spotmesh.router.admission.token_bucket import AdmissionCredit
 from spotmesh.router.admission.worker_capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
 from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.capacity_rules import Client
 from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.replicas.link import ReplicaLink
-from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S
 from spotmesh.router.scheduling.client_poller import ClientPoller
 from spotmesh.router.scheduling.send_queue import SendQueue
 
 MAX_BACKLOG_TTFT_SHARE = 0.5
 """Of the TTFT target, for the wait before a request is read. The rest is for the replica and the link."""
+_UNRANKED_CLIENT = Client(lambda: 2.0, lambda: 2.0)
 
 
 class Admission:
@@ -93,8 +95,10 @@ class Admission:
         return max(self.capacity.load, self._history.mean_load, self._is_at_limit / BUSY_LOAD**2)
 
     def get_pressure(self) -> float:
-        worker_pressure = self._credit.get_pressure(time.monotonic())
-        return max(worker_pressure, self.shedder.get_pressure(), self.shedder.prefill_pressure)
+        """Return 0 while no client is limited, and 1 while every client is."""
+        loads = [link.load for link in self._balancer.links]
+        full_count = sum([load.stream_count >= load.get_stream_limit(1.0) for load in loads])
+        return max(self._credit.get_pressure(time.monotonic()), full_count / max(1, len(loads)))
 
     def run_tick(self, generating_count: int, loop_lag_s: float) -> None:
         now = time.monotonic()
@@ -125,13 +129,8 @@ class Admission:
         self.accepts_handoffs = not self._is_at_limit and max(loop_lag_s, read_wait_s) < TICK_INTERVAL_S
         self._history.record_tick(self.capacity, self._is_at_limit, loop_lag_s)
 
-        stream_utilization, prefill_occupancy = self._balancer.get_utilization()
-        self.shedder.update_fleet(
-            TICK_INTERVAL_S,
-            stream_utilization / TARGET_UTILIZATION,
-            prefill_occupancy,
-            *self._balancer.count_free_and_total_streams(),
-        )
+        self._balancer.advance_lags(TICK_INTERVAL_S)
+        self.shedder.run_tick(TICK_INTERVAL_S)
 
     def _decide_admission(
         self, request: CompletionRequest, tenant: Tenant, is_overdue: bool, now: float
@@ -140,35 +139,23 @@ class Admission:
         worker_pressure = self._credit.get_pressure(now)
         if worker_pressure == 1 or self._is_missing_deadlines(now):
             return errors.ROUTER_OVERLOADED
-        if request.is_flex and (self._is_at_limit or self.capacity.load > BUSY_LOAD):
+        if request.is_flex and (worker_pressure or self._is_at_limit or self.capacity.load > BUSY_LOAD):
             return errors.ROUTER_OVERLOADED
-        # Refusing a cached request would free almost no prefill.
-        prefill_pressure = 0.0 if balancer.assign_key(request) else shedder.prefill_pressure
-        stream_pressure = shedder.get_pressure()
-        has_pressure = worker_pressure or stream_pressure or prefill_pressure
-        if has_pressure and request.is_flex:
-            return errors.OVER_CAPACITY
-        if (has_pressure or is_overdue) and self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
-            if shedder.is_over_worker_share(tenant, worker_pressure, is_overdue):
+        balancer.assign_key(request)
+        # Fairness refuses no request that has waited too long for a refusal in time.
+        client = _UNRANKED_CLIENT
+        if self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
+            if worker_pressure and 1 + worker_pressure > shedder.get_worker_priority(tenant, is_overdue):
                 return self._get_shedding_error(tenant)
-            lacks_streams = shedder.is_over_fair_share(tenant, stream_pressure, is_overdue)
-            lacks_prefill = shedder.is_over_prefill_share(tenant, prefill_pressure, is_overdue)
-            if lacks_streams or lacks_prefill:
-                if link := balancer.choose_spare_link(request, lacks_streams, lacks_prefill):
-                    return link
-                if not shedder.has_free_stream():
-                    shedder.record_capacity_refusal(tenant)
-                return self._overflow.choose_link(request) or self._get_shedding_error(tenant)
-        if link := balancer.choose_for_request(request):
+            get_stream_priority = partial(shedder.get_stream_priority, tenant, is_overdue)
+            get_prefill_priority = partial(shedder.get_prefill_priority, tenant)
+            client = Client(get_stream_priority, get_prefill_priority, 0.0 if is_overdue else 1.0)
+        if link := balancer.choose_for_request(request, client) or self._overflow.choose_link(request):
             return link
-        if not request.is_flex:
-            shedder.record_capacity_refusal(tenant)
-            if shedder.has_dominant_competitor(tenant) and (
-                link := balancer.choose_link_above_target(request)
-            ):
-                return link
-        refusal = errors.OVER_CAPACITY if balancer.links else errors.NO_REPLICAS
-        return self._overflow.choose_link(request) or refusal
+        if not balancer.links:
+            return errors.NO_REPLICAS
+        is_heavy = not request.is_flex and client.get_stream_priority() < 1.5
+        return self._get_shedding_error(tenant) if is_heavy else errors.OVER_CAPACITY
 
     def _get_shedding_error(self, tenant: Tenant) -> ApiError:
         return errors.OVER_FAIR_SHARE if self.shedder.has_competitor(tenant) else errors.OVER_CAPACITY

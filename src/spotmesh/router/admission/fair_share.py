@@ -1,33 +1,17 @@
-"""Decides whose requests are refused while a resource is short: those of the API keys that use the most of
-it, and within such a key, of the tenants that use the most. The resources are this worker's capacity, and
-the streams and the prefill time of its replicas, whose agents report what other workers' clients use.
+"""Ranks clients by their use of a resource: this worker's capacity, or its replicas' streams or prefill.
 
-Pressure runs from 0 (room for everyone) to 1 (none). A tenant may hold key_streams ** (1 - pressure) streams,
-so load settles where exactly the heaviest tenants are capped. That is max-min fairness, with no estimate of
-any tenant's rate, which retries would distort. A client chooses its tenants' names, so while keys compete,
-the cap continues below one stream, as the probability of admitting a tenant that has none.
-
-On a small fleet the range of rising pressure is narrower than one stream. So after a request has found no
-free stream while clients compete, pressure also applies to the last few, which reserves them for the light
-clients (trunk reservation). See journal/decisions/admission.md.
+A client with a lower priority has lower limits, so a shortage settles where exactly the heaviest clients are
+capped. That is max-min fairness, with no estimate of any client's rate, which retries would distort. API keys
+are ranked first, since a client chooses the names of its tenants. See journal/decisions/priority-limits.md.
 """
 
-import random
+import math
 from collections.abc import Callable, Iterable
 
-from spotmesh.protocol.bounds import TARGET_UTILIZATION
 from spotmesh.protocol.load import ClientShares, ResourceShares, Tenant, compute_tenant_id
 
-STREAM_SHEDDING_START = 0.96
-"""Of the replicas' target streams. Lower values refuse the heaviest tenant at 3% spare."""
-PREFILL_SHEDDING_START = 0.5
-"""Of the target for the prefill wait. One prompt moves a queue far more than one stream moves a count."""
-PREFILL_UNIT_S = 0.5
-"""This much recent prefill time counts as one stream does: it is about one replica's queue at its target."""
-RESERVATION_INCREASE = 0.3
-"""Pressure per refusal for capacity. It is large because each worker may see few of them."""
 HISTORY_WINDOW_S = 20.0
-"""A few stream durations. A light tenant is expected back for this long, and longer demand is no surge."""
+"""A few stream durations. A refused tenant is expected back for this long, and longer demand is no surge."""
 
 
 def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
@@ -36,101 +20,71 @@ def normalize_to_range(value: float, value_range: tuple[float, float]) -> float:
     return min(1.0, max(0.0, (value - low) / (high - low)))
 
 
-def _get_mean_key_amount(shares: ResourceShares) -> float:
-    return sum(shares.by_key.values()) / max(1, len(shares.by_key))
+class _Ranking:
+    """The extremes are those at the time of construction. shares may change afterwards."""
+
+    def __init__(self, shares: ResourceShares) -> None:
+        self.shares = shares
+        self._total_amount = sum(shares.by_key.values())
+        self._heaviest_key_id = max(shares.by_key, key=shares.by_key.__getitem__, default=None)
+        self._max_key_amount = max(shares.by_key.values(), default=0.0)
+        self._max_tenant_amount = max(shares.by_tenant.values(), default=0.0)
+
+    def get_priority(self, tenant: Tenant, is_overdue: bool) -> float:
+        """Return from 1 for the heaviest client to 2 for an idle one, or 0 for a heavy one's late retry."""
+        shares, has_several_keys = self.shares, len(self.shares.by_key) > 1
+        if tenant.api_key_id != self._heaviest_key_id:
+            key_amount = shares.by_key.get(tenant.api_key_id, 0.0)
+            return self._compare_with_heaviest(key_amount, self._max_key_amount, 1.5, 2.0)
+        amount = shares.by_tenant.get(compute_tenant_id(*tenant), 0.0)
+        if is_overdue and amount * len(shares.by_tenant) > self._total_amount:
+            return 0.0
+        return self._compare_with_heaviest(amount, self._max_tenant_amount, 1.0, 2 - has_several_keys / 2)
+
+    def _compare_with_heaviest(self, amount: float, max_amount: float, low: float, high: float) -> float:
+        """Beside a client with most of the resource, far lighter ones get every burst, at its expense."""
+        if max_amount > max(1.0, self._total_amount / 2, 1.5 * amount):
+            return math.inf
+        return high - (high - low) * min(1.0, amount / max_amount) if max_amount else high
 
 
 class LoadShedder:
     def __init__(self, list_reports: Callable[[], Iterable[ClientShares]] = tuple) -> None:
         """list_reports returns the latest report of each replica. It is called only in a shortage."""
-        self.prefill_pressure = 0.0
         self.open_count = 0
         """Of requests. Each may have several streams."""
         self._list_reports = list_reports
         self._worker_shares = ResourceShares()
-        self._fleet_shares: ClientShares | None = None
-        self._free_count = 0
-        self._stream_occupancy = 0.0
-        self._total_count = 1
-        self._refusal_pressure = 0.0
-        self._reserved_count = 0.0
+        self._worker_ranking: _Ranking | None = None
+        self._fleet_rankings: tuple[_Ranking, _Ranking] | None = None
+        self._last_tenant: Tenant | None = None
         self._competition_s = 0.0
-        """Positive while more than one key is active."""
+        """Positive while several tenants have met long prefill queues. A refused one is in no report."""
 
-    def update_fleet(
-        self,
-        elapsed_s: float,
-        stream_occupancy: float,
-        prefill_occupancy: float,
-        free_count: int,
-        total_count: int,
-    ) -> None:
-        """Take the state of the worker's replicas. An occupancy is 1 where every request is refused."""
-        self._fleet_shares = None
-        self._refusal_pressure = max(0.0, self._refusal_pressure - elapsed_s / HISTORY_WINDOW_S)
-        self._reserved_count *= 1 - elapsed_s / HISTORY_WINDOW_S
-        has_several_keys = len(self._worker_shares.by_key) > 1
-        self._competition_s = HISTORY_WINDOW_S if has_several_keys else self._competition_s - elapsed_s
-        self.prefill_pressure = normalize_to_range(prefill_occupancy, (PREFILL_SHEDDING_START, 1.0))
-        self._free_count = free_count
-        self._stream_occupancy, self._total_count = stream_occupancy, max(1, total_count)
+    def run_tick(self, interval_s: float) -> None:
+        self._competition_s -= interval_s
+        self._worker_ranking = self._fleet_rankings = None
 
-    def get_pressure(self) -> float:
-        """Return the pressure on the replicas' streams."""
-        pressure = normalize_to_range(self._stream_occupancy, (STREAM_SHEDDING_START, 1.0))
-        if not self._refusal_pressure:
-            return pressure
-        weight = 1 - normalize_to_range(self._free_count, (self._reserved_count / 2, self._reserved_count))
-        return max(pressure, self._refusal_pressure * weight)
+    def get_worker_priority(self, tenant: Tenant, is_overdue: bool) -> float:
+        if self._worker_ranking is None:
+            self._worker_ranking = _Ranking(self._worker_shares)
+        return self._worker_ranking.get_priority(tenant, is_overdue)
 
-    def has_free_stream(self) -> bool:
-        return self._free_count > 0
+    def get_stream_priority(self, tenant: Tenant, is_overdue: bool) -> float:
+        return self._get_fleet_rankings()[0].get_priority(tenant, is_overdue)
 
-    def record_capacity_refusal(self, tenant: Tenant) -> None:
-        """Any client's refusal counts, since the light ones may use other workers. A sole one does not."""
-        shares = self._get_fleet_shares().streams
-        if shares.by_key.keys() - {tenant.api_key_id}:
+    def get_prefill_priority(self, tenant: Tenant) -> float:
+        """A sole tenant may fill the queues."""
+        if self._last_tenant not in (None, tenant):
             self._competition_s = HISTORY_WINDOW_S
-        amounts = shares.by_key if self._competition_s > 0 else shares.by_tenant
-        if self._competition_s > 0 or len(amounts) > (compute_tenant_id(*tenant) in amounts):
-            self._refusal_pressure = min(1.0, self._refusal_pressure + RESERVATION_INCREASE)
-            heaviest_count = max(amounts.values(), default=0.0)
-            light_count = sum(shares.by_key.values()) - heaviest_count
-            # Full pressure leaves room for the light clients to double from their recent peak, and an
-            # occasional one costs one stream. Two standard deviations of all streams is the limit.
-            reserved_count = max(self._reserved_count, 2.0, 3 * light_count - 1)
-            self._reserved_count = min(reserved_count, 2 * self._total_count**0.5)
+        self._last_tenant, ranking = tenant, self._get_fleet_rankings()[1]
+        is_sole = self._competition_s <= 0 and len(ranking.shares.by_tenant) <= 1
+        return 2.0 if is_sole else ranking.get_priority(tenant, is_overdue=False)
 
     def has_competitor(self, tenant: Tenant) -> bool:
-        """Return whether another tenant has streams, or another key has lately had some."""
-        amounts = self._get_fleet_shares().streams.by_tenant
-        return self._competition_s > 0 or len(amounts) > (compute_tenant_id(*tenant) in amounts)
-
-    def has_dominant_competitor(self, tenant: Tenant) -> bool:
-        """Return whether another key, or another tenant of the same key, holds most of all streams."""
-        shares, min_count = self._get_fleet_shares().streams, self._total_count / 2
-        own_key_count = shares.by_key.get(tenant.api_key_id, 0)
-        if own_key_count <= min_count:
-            return max(shares.by_key.values(), default=0) > min_count
-        own_count = shares.by_tenant.get(compute_tenant_id(*tenant), 0)
-        return own_count <= min_count < max(shares.by_tenant.values(), default=0)
-
-    def is_over_fair_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
-        """Judge the tenant's share of the replicas' streams. Only their limits refuse a sole tenant."""
-        is_short = pressure > 0 or (is_overdue and self._stream_occupancy * TARGET_UTILIZATION > 1)
-        return (
-            is_short
-            and (self._refusal_pressure > 0 or self.has_competitor(tenant))
-            and self._is_over_limit(self._get_fleet_shares().streams, 1, tenant, pressure, is_overdue)
-        )
-
-    def is_over_prefill_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
-        return bool(pressure) and self._is_over_limit(
-            self._get_fleet_shares().prefill_s, PREFILL_UNIT_S, tenant, pressure, is_overdue
-        )
-
-    def is_over_worker_share(self, tenant: Tenant, pressure: float, is_overdue: bool = False) -> bool:
-        return bool(pressure) and self._is_over_limit(self._worker_shares, 1, tenant, pressure, is_overdue)
+        """Return whether another tenant has streams."""
+        amounts = self._get_fleet_rankings()[0].shares.by_tenant
+        return len(amounts) > (compute_tenant_id(*tenant) in amounts)
 
     def add_stream(self, tenant: Tenant, choice_count: int = 1) -> None:
         self.open_count += 1
@@ -141,41 +95,17 @@ class LoadShedder:
         self._add_to_shares(tenant, -choice_count)
 
     def _add_to_shares(self, tenant: Tenant, stream_count: int) -> None:
-        # In a surge, this worker's admissions since the update would cross the whole range of pressure.
-        self._stream_occupancy += stream_count / (TARGET_UTILIZATION * self._total_count)
-        self._free_count -= stream_count
         tenant_id = compute_tenant_id(*tenant)
         self._worker_shares.add_amount(tenant.api_key_id, tenant_id, stream_count)
-        if self._fleet_shares is not None:
-            self._fleet_shares.streams.add_amount(tenant.api_key_id, tenant_id, stream_count)
+        if self._fleet_rankings is not None:
+            self._fleet_rankings[0].shares.add_amount(tenant.api_key_id, tenant_id, stream_count)
 
-    def _get_fleet_shares(self) -> ClientShares:
-        if self._fleet_shares is None:
-            shares = self._fleet_shares = ClientShares()
+    def _get_fleet_rankings(self) -> tuple[_Ranking, _Ranking]:
+        if self._fleet_rankings is None:
+            shares = ClientShares()
             shares.streams.add_shares(self._worker_shares)
             for report in self._list_reports():
                 shares.streams.add_shares(report.streams)
                 shares.prefill_s.add_shares(report.prefill_s)
-            if len(shares.streams.by_key) > 1:
-                self._competition_s = HISTORY_WINDOW_S
-        return self._fleet_shares
-
-    def _is_over_limit(
-        self, shares: ResourceShares, unit: float, tenant: Tenant, pressure: float, is_overdue: bool
-    ) -> bool:
-        """unit is what one tenant may use at full pressure, unless keys compete."""
-        if not (key_amount := shares.by_key.get(tenant.api_key_id)):
-            return False
-        # The heaviest key is shed first, and at full pressure every key with at least an equal share.
-        max_amount = max(shares.by_key.values())
-        if key_amount < max_amount - pressure * (max_amount - _get_mean_key_amount(shares)):
-            return False
-        exponent = 1 - (2 * pressure if self._competition_s > 0 else pressure)
-        limit: float = max(1.0, key_amount / unit) ** exponent
-        if (unit_count := shares.by_tenant.get(compute_tenant_id(*tenant), 0) / unit) >= 1:
-            # A heavy tenant's share goes to its requests that can still meet the TTFT target.
-            return unit_count >= limit or (
-                is_overdue and unit_count * unit > sum(shares.by_key.values()) / len(shares.by_tenant)
-            )
-        # The probability must reach 0, or enough attempts would take the reserved streams too.
-        return limit < 1 and random.random() >= limit * (1 + exponent)
+            self._fleet_rankings = _Ranking(shares.streams), _Ranking(shares.prefill_s)
+        return self._fleet_rankings

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import ReplicaBounds
+from spotmesh.protocol.bounds import BATCH_S, ReplicaBounds
 from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.balancing.cell_links import CellLinks
@@ -48,7 +48,7 @@ class CacheWarmer:
             self._retained_bytes += len(request.body)
             while self._retained_bytes > MAX_RETAINED_BYTES:
                 self._discard_request(next(iter(self._retained)))
-        elif successor := self._find_free_successor(request, self._bounds.spare_prefill_wait_s):
+        elif successor := self._find_free_successor(request, self._bounds.short_prefill_wait_s):
             _send_warming(request, successor)
 
     def warm_idle_conversations(self, noticed_links: list[ReplicaLink], now: float) -> None:
@@ -60,7 +60,7 @@ class CacheWarmer:
             while keys:
                 retained, holder = self._retained.get(keys[-1]), self._placements.get_holder(keys[-1])
                 if retained and holder and holder.entry.slot_id == slot_id:
-                    successor = self._find_free_successor(retained[0], self._bounds.idle_prefill_wait_s / 2)
+                    successor = self._find_free_successor(retained[0], BATCH_S / 2)
                     if successor is None:
                         break
                     _send_warming(retained[0], successor)
@@ -94,7 +94,7 @@ class CacheWarmer:
         if link is None or link.load.backlog_s >= max_wait_s:
             return None
         load = link.load
-        has_streams = load.has_stream_room(request.choice_count, load.bounds.target_streams)
+        has_streams = load.has_stream_room(request.choice_count, load.bounds.rated_streams)
         return link if has_streams and load.has_spare_memory(request.prompt_token_count) else None
 
     def _discard_request(self, key: int) -> None:

@@ -1,68 +1,157 @@
-"""Whether a replica has the streams, the memory, the speed and the time left for a request. No I/O."""
+"""Whether one replica should be given one request, by its last load report. No I/O."""
 
+import enum
 import math
+from collections.abc import Callable
+from dataclasses import dataclass
 
+from spotmesh.protocol.bounds import BATCH_S, MAX_SLOWDOWN_S
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import FAR_DELAY_S, NO_NOTICE
 
 ASSUMED_MAX_TOKENS = 512
+"""Many clients set max_tokens far above the answer's length, and a handover costs only a prefill."""
 FINISH_MARGIN_S = 1.0
-MAX_SLOWDOWN_S = 2.0
-"""A slow replica gets the answers that it delays by at most this much, beyond the prefill that its cache
-saves. It gets others only as a last resort."""
+
+
+@dataclass(slots=True)
+class Client:
+    """The priorities are those of admission.fair_share: 1 for the heaviest client, and more for the others.
+
+    They are functions, since they cost a pass over all reports and matter only in a shortage.
+    """
+
+    get_stream_priority: Callable[[], float]
+    get_prefill_priority: Callable[[], float]
+    min_priority: float = 1.0
+    """0 for a late retry, whose stream priority is 0 if its client is heavy."""
+
+
+ADMITTED_CLIENT = Client(lambda: 1.0, lambda: 2.0)
+"""For a further attempt. A rejection was probably for its prompt, so it may have all the prefill time."""
+
+
+@dataclass(slots=True)
+class Placement:
+    """One attempt to find a replica for a request."""
+
+    request: CompletionRequest
+    client: Client
+    output_count: int
+    """The tokens that the answer is assumed to have."""
+    elapsed_s: float = 0.0
+    failed_link: object = None
+
+
+class Impairment(enum.IntEnum):
+    """Why a replica would serve an answer badly. Lower values are preferred."""
+
+    NONE = 0
+    SLOW = 1
+    NOTICE = 2
+    """The answer would probably have to be handed over."""
+    UNUSABLE = 3
 
 
 class CapacityRules:
-    """output_count is the number of tokens that the answer is assumed to have left."""
-
     def __init__(self, max_tokens: int) -> None:
+        self.can_absorb_handovers = False
         self._max_tokens = max_tokens
-
-    def can_finish(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
-        if request.endpoint not in link.load.resumable_endpoints:
-            output_count = request.max_tokens or self._max_tokens
-        load = link.load
-        return link.is_ready and load.remaining_s > output_count / load.bounds.tokens_per_s + FINISH_MARGIN_S
-
-    def has_capacity(
-        self,
-        link: ReplicaLink,
-        request: CompletionRequest,
-        output_count: int,
-        saved_s: float = 0.0,
-        uses_slack: bool = False,
-    ) -> bool:
-        load = link.load
-        if not self.can_finish(link, request, output_count):
-            return False
-        if request.is_flex:
-            return load.has_flex_room(request.choice_count) and load.has_spare_memory(
-                request.prompt_token_count
-            )
-        if not load.has_memory_room(request.prompt_token_count):
-            return False
-        max_count = load.bounds.credit_streams if uses_slack else load.bounds.target_streams
-        if request.affinity_key:
-            max_count = max(max_count, load.bounds.target_streams + load.queued_stream_count)
-        duration_s = output_count / load.bounds.tokens_per_s
-        return load.has_stream_room(request.choice_count, max_count) and (
-            load.relative_speed == 1 or duration_s * (1 / load.relative_speed - 1) <= MAX_SLOWDOWN_S + saved_s
-        )
-
-    def has_slow_room(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
-        """Late answers get a part of a slow replica. The rest stays free for those that are short enough."""
-        max_count = math.ceil(link.load.relative_speed * link.load.bounds.target_streams)
-        return (
-            self.can_finish(link, request, output_count)
-            and link.load.has_stream_room(request.choice_count, max_count)
-            and link.load.has_memory_room(request.prompt_token_count)
-        )
 
     def estimate_output_tokens(self, request: CompletionRequest, done_token_count: int) -> int:
         """Return how many tokens a replica under notice must have time for to be given this request."""
         # done_token_count is an estimate, which can exceed the limit.
         token_count = max(1, (request.max_tokens or self._max_tokens) - done_token_count)
-        if request.can_resume:
-            # Many clients set max_tokens far above the answer's length, and a handover costs only a prefill.
-            token_count = min(token_count, ASSUMED_MAX_TOKENS)
-        return token_count
+        return min(token_count, ASSUMED_MAX_TOKENS) if request.can_resume else token_count
+
+    def can_finish(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
+        load = link.load
+        if request.endpoint not in load.resumable_endpoints:
+            output_count = request.max_tokens or self._max_tokens
+        return link.is_ready and load.remaining_s > output_count / load.bounds.tokens_per_s + FINISH_MARGIN_S
+
+    def get_impairment(self, link: ReplicaLink, placement: Placement, *, is_holder: bool) -> Impairment:
+        load, request = link.load, placement.request
+        if load.remaining_s == NO_NOTICE and load.relative_speed == 1 and link.is_ready:
+            return Impairment.NONE
+        if not self.can_finish(link, request, placement.output_count):
+            can_hand_over = request.can_resume and self.can_absorb_handovers and not request.is_flex
+            return (
+                Impairment.NOTICE
+                if can_hand_over and self.can_finish(link, request, 0)
+                else Impairment.UNUSABLE
+            )
+        saved_s = load.estimate_prefill_s(request.prompt_token_count) * is_holder
+        delay_s = placement.output_count / load.bounds.tokens_per_s * (1 / load.relative_speed - 1)
+        if request.is_flex or delay_s <= MAX_SLOWDOWN_S + saved_s:
+            return Impairment.NONE
+        # Late answers get a part of a slow replica. The rest stays free for those that are short enough.
+        max_count = math.ceil(load.relative_speed * load.bounds.rated_streams)
+        has_room = is_holder or load.has_stream_room(request.choice_count, max_count)
+        return Impairment.SLOW if has_room else Impairment.UNUSABLE
+
+
+def has_capacity(link: ReplicaLink, placement: Placement, *, is_holder: bool) -> bool:
+    """Return whether the replica has the streams, the KV memory and the prefill time for the request.
+
+    For a holder, which has the prompt cached, the caller must also check has_streams() of the fleet.
+    """
+    load, request = link.load, placement.request
+    token_count, stream_count = request.prompt_token_count, request.choice_count
+    if request.is_flex:
+        has_room = load.has_flex_room(stream_count) and load.has_spare_memory(token_count)
+    elif is_holder:
+        max_count = load.bounds.burst_streams + load.queued_stream_count
+        has_room = load.has_memory_room(token_count) and load.has_stream_room(stream_count, max_count)
+    else:
+        has_room = load.has_memory_room(token_count) and has_streams([link], placement)
+    if is_holder or not has_room:
+        return has_room and load.meets_deadline(0, placement.elapsed_s)
+    prefill_s = load.estimate_prefill_s(token_count)
+    is_last_attempt = 2 * placement.elapsed_s > FAR_DELAY_S
+    if not is_last_attempt and not _has_short_queue(link, placement, prefill_s):
+        return False
+    is_near = placement.elapsed_s + link.round_trip_s <= FAR_DELAY_S
+    if is_near and not placement.elapsed_s and load.prefill_wait_s <= load.bounds.warm_prefill_wait_s:
+        # Only the agent knows how much of the prompt is cached, and there is time to ask it.
+        return True
+    return (
+        load.meets_deadline(token_count, placement.elapsed_s)
+        and prefill_s <= load.get_max_prefill_s(request)
+        and (is_near or load.has_room_for_all_workers())
+    )
+
+
+def has_streams(links: list[ReplicaLink], placement: Placement, *, is_cached: bool = False) -> bool:
+    """Return whether the links together are below the client's stream limits, or empty.
+
+    A cached turn has twice the priority, so that a full fleet first refuses what would need a prefill.
+    Streams that wait for prefill slow no others. Counting them would turn a backlog into moves, which miss.
+    """
+    client, loads, factor = placement.client, [link.load for link in links], 2 if is_cached else 1
+    if not any(load.stream_count for load in loads):
+        return True
+    count = placement.request.choice_count + sum(
+        [load.stream_count - load.queued_stream_count for load in loads]
+    )
+    if count <= sum([load.get_stream_limit(client.min_priority * factor) for load in loads]):
+        return True
+    priority = client.get_stream_priority() * factor
+    return count <= sum([load.get_stream_limit(priority) for load in loads])
+
+
+def _has_short_queue(link: ReplicaLink, placement: Placement, prefill_s: float) -> bool:
+    """The end of a queue is left to lighter clients, cached turns and requests that are too old to refuse.
+
+    Conversations get more, since a loss fills the queues only until they are cached again.
+    """
+    length = link.load.prefill_wait_s / link.load.bounds.short_prefill_wait_s
+    free_length = 1
+    if placement.request.affinity_key:
+        if prefill_s <= BATCH_S / 2:
+            return True
+        free_length = 2
+    return length <= free_length or (
+        length <= 3 and length <= free_length * placement.client.get_prefill_priority() ** 2
+    )

@@ -19,7 +19,7 @@ from spotmesh.router.directory import CellPlan as CellPlan
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 
 LINK_BUDGET_PER_REPLICA = 64
-"""An agent pays for each link, and divides its credit among them."""
+"""An agent pays for each link."""
 MAX_CELL_WORKERS = LINK_BUDGET_PER_REPLICA
 MAX_CELL_REPLICAS = 350
 """A worker pays for each link too. At 600, its token gaps exceed 250 ms."""

@@ -15,7 +15,7 @@ class OverflowLinks:
         return sum([link.stream_limit for link in self.links])
 
     def choose_link(self, request: CompletionRequest, failed_link: object = None) -> ReplicaLink | None:
-        """Flex never overflows. A far agent needs credit, because its rejection could come too late."""
+        """Flex never overflows. A far agent needs room to spare, since its rejection could come too late."""
         if request.is_flex or not self.links:
             return None
         links = [
@@ -24,7 +24,7 @@ class OverflowLinks:
             if link is not failed_link
             and link.is_ready
             and link.load.stream_count + request.choice_count <= link.stream_limit
-            and link.load.prefill_wait_s < link.load.bounds.target_prefill_wait_s
-            and (link.load.stream_credit >= request.choice_count or link.round_trip_s <= FAR_DELAY_S)
+            and link.load.prefill_wait_s < link.load.bounds.short_prefill_wait_s
+            and (link.round_trip_s <= FAR_DELAY_S or link.load.has_room_for_all_workers())
         ]
         return min(links, key=lambda link: link.load.cost, default=None)

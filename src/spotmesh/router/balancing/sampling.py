@@ -8,9 +8,6 @@ from spotmesh.router.replicas.link import ReplicaLink
 SAMPLE_SIZE = 8
 """The best of a random sample, not of all links: every worker would pick that same one."""
 
-SEARCH_SIZE = 16
-"""The same, for the second look that precedes a refusal, and for resumes."""
-
 get_cost = attrgetter("load.cost")
 
 
@@ -24,4 +21,5 @@ def sample_links(links: list[ReplicaLink], size: int = SAMPLE_SIZE) -> list[Repl
 
 
 def sample_distinct_links(links: list[ReplicaLink]) -> list[ReplicaLink]:
-    return links if len(links) <= SEARCH_SIZE else random.sample(links, SEARCH_SIZE)
+    """Return twice the sample, for a resume or before a refusal."""
+    return links if len(links) <= 2 * SAMPLE_SIZE else random.sample(links, 2 * SAMPLE_SIZE)

@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S
 from spotmesh.protocol.frames import Cut
 from spotmesh.protocol.openai import ApiError
 from spotmesh.protocol.replicas import OVERFLOW_REVISION
@@ -15,7 +16,6 @@ from spotmesh.router.balancing.resume_choice import is_move_worthwhile
 from spotmesh.router.dispatch.attribution import FailureAttribution
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
-from spotmesh.router.replicas.load import REFUSAL_DEADLINE_S
 from spotmesh.router.scheduling.batch_queue import BatchQueue
 from spotmesh.router.streams.failure_history import MAX_FAILURES, FailureHistory
 from spotmesh.router.streams.stream import Stream

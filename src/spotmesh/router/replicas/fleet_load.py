@@ -1,6 +1,5 @@
 """How full a worker's replicas are as a whole. No I/O."""
 
-from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.router.replicas.load import NO_NOTICE, ReplicaLoad
 
 SLOW_RELATIVE_SPEED = 0.8
@@ -22,18 +21,10 @@ def compute_quartile_wait_s(loads: list[ReplicaLoad]) -> float:
     return sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]
 
 
-def compute_prefill_occupancy(wait_s: float, bounds: ReplicaBounds, *, has_reuse: bool) -> float:
-    """Return 1 at the quartile's wait_s at which new requests find no queue that takes them."""
-    if not has_reuse:
-        return wait_s / bounds.target_prefill_wait_s
-    # A wave fills the queues for a few seconds, which ends by itself as conversations become cached.
-    return max(0.0, 1 - 4 * (1 - wait_s / bounds.placement_prefill_wait_s))
-
-
 def can_absorb_handovers(loads: list[ReplicaLoad]) -> bool:
     """Return whether the replicas without a notice have the slack to continue all streams."""
     lasting_loads = [load for load in loads if load.remaining_s == NO_NOTICE]
-    max_count = sum([load.bounds.credit_streams for load in lasting_loads])
+    max_count = sum([load.bounds.burst_streams for load in lasting_loads])
     max_tokens = sum([load.memory_capacity_tokens for load in lasting_loads])
     return (
         sum([load.stream_count for load in loads]) < max_count
@@ -41,23 +32,18 @@ def can_absorb_handovers(loads: list[ReplicaLoad]) -> bool:
     )
 
 
-def has_uncounted_streams(load: ReplicaLoad) -> bool:
-    """Return whether the replica may have room although compute_stream_utilization() shows none."""
-    return load.remaining_s <= MIN_REMAINING_LIFETIME_S or not load.stream_count
-
-
 def compute_stream_utilization(loads: list[ReplicaLoad]) -> float:
     """Return standard streams over rated streams.
 
-    A slow replica counts in proportion to its speed, and full KV memory as the target number of streams.
+    A slow replica counts in proportion to its speed, and full KV memory as the rated streams.
     """
     stream_count = usable_count = 0.0
     for load in [load for load in loads if load.remaining_s > MIN_REMAINING_LIFETIME_S] or loads:
         # What a slow replica or a request with many choices adds beyond this takes no room from the others.
         bounds, is_slow = load.bounds, load.relative_speed < 1
         stream_count += min(
-            max(load.stream_count, min(1.0, load.memory_utilization) * bounds.target_streams),
-            bounds.target_streams * load.relative_speed if is_slow else bounds.credit_streams,
+            max(load.stream_count, min(1.0, load.memory_utilization) * bounds.rated_streams),
+            bounds.rated_streams * load.relative_speed if is_slow else bounds.burst_streams,
         )
         usable_count += bounds.rated_streams * load.relative_speed
     return stream_count / usable_count if usable_count else 0.0

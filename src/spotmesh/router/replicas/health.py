@@ -7,7 +7,7 @@ from spotmesh.protocol.control import HUNG_SPEED
 from spotmesh.router.replicas.load import ReplicaLoad
 
 SILENCE_TIMEOUT_S = 0.65
-"""Two missed heartbeats. With the round trip, this is below the lifetime of credit."""
+"""Two missed heartbeats."""
 SILENCE_EVACUATION_S = 1.1
 EVACUATION_DELAY_S = 0.6
 """Streams move once their replica has delayed them this much. A shorter pause is not worth a prefill."""

@@ -1,11 +1,18 @@
-"""A worker's view of one replica's load and credit: the last Status, plus the Starts not counted in it."""
+"""A worker's view of one replica's load: the last Status, plus the Starts not counted in it."""
 
 import math
-import random
 import time
 from typing import TYPE_CHECKING
 
-from spotmesh.protocol.bounds import ReplicaBounds, meets_deadline, resize_replica_bounds
+from spotmesh.protocol.bounds import (
+    BATCH_S,
+    BURST_SHARE,
+    MAX_SLOWDOWN_S,
+    REFUSAL_DEADLINE_S,
+    ReplicaBounds,
+    meets_deadline,
+    resize_replica_bounds,
+)
 from spotmesh.protocol.load import ClientShares, Status, Workload, WorkloadKind, compute_tenant_id
 from spotmesh.protocol.openai import CompletionRequest
 
@@ -14,9 +21,12 @@ if TYPE_CHECKING:
 
 NO_NOTICE = float("inf")
 _UNTYPED_ENDPOINTS = ["chat", "completions"]
-REFUSAL_DEADLINE_S = 0.15
-"""After this, a refusal might not reach the client within the promised 200 ms if the worker is busy."""
-FAR_DELAY_S = 0.4 * REFUSAL_DEADLINE_S
+FAR_DELAY_S = 0.11
+"""A rejection that returns later than this after admission leaves no time for another try and a refusal."""
+LAG_BUDGET_S = 1.5
+"""Per unit of priority. A client gets no stream above the rated ones once the lag has reached its budget."""
+LAG_MEMORY_S = 40.0
+"""About as long as a long answer. With the budget, it holds a lasting overload at 3 to 6% above rated."""
 EVICTION_COST_S = 0.05
 """Less than a round trip between geographies, so flex streams never push standard ones away from home."""
 SLOWNESS_COST_S = 0.5
@@ -35,15 +45,16 @@ class ReplicaLoad:
         self.deferred_prefill_s = 0.0
         """Queued resumes and warming, which delay only each other."""
         self.queued_stream_count = 0
-        """Streams that wait for prefill. They are gone from the count as soon as the queue is."""
-        self.stream_credit = 0
-        self.prompt_credit = 0
+        """Of stream_count, those that wait in the agent's prefill queue."""
+        self.max_prefill_s = self.max_flex_prefill_s = math.inf
+        """Set by the balancer: the longest uncached prompt that this replica may be given."""
+        self.lag_s = LAG_BUDGET_S
+        """What open streams have lost to those above the rated figure. A new link assumes an overload."""
         self.memory_tokens = 0
         """The KV memory that a standard request cannot have."""
         self.memory_capacity_tokens = math.inf
         self.total_stream_count = 0.0
         """With flex streams."""
-        self.congestion_s = 0.0
         self.cost = 0.0
         self.client_shares = ClientShares()
         self.bounds = bounds
@@ -55,16 +66,9 @@ class ReplicaLoad:
         self._sent_memory_tokens = 0
         self._evictable_tokens = 0
         self._link_count = 1
-        self._busy_at = time.monotonic()
-        self._contender_count = 1
-        self._backoff_s: float | None = None
         self._unreported_count = 0
+        self._unreported_prefill_s = 0.0
         self._unevictable_count = 0
-
-    @property
-    def loss_s(self) -> float:
-        """`cost` without the distance."""
-        return self.prefill_wait_s + self.congestion_s
 
     @property
     def backlog_s(self) -> float:
@@ -75,21 +79,35 @@ class ReplicaLoad:
     def memory_utilization(self) -> float:
         return self.memory_tokens / self.memory_capacity_tokens
 
-    def count_free_streams(self) -> int:
-        """Return how many more streams of the present size fit, up to the target."""
-        max_count = self.bounds.target_streams
-        if self.stream_count and (utilization := self.memory_utilization) > 0:
-            max_count = min(max_count, int(self.stream_count / utilization))
-        return max(0, max_count - self.stream_count)
+    def advance_lag(self, interval_s: float) -> None:
+        running_count = max(1, self.stream_count - self.queued_stream_count)
+        lost_share = max(0.0, 1 - self.bounds.rated_streams / running_count)
+        self.lag_s += interval_s * (lost_share - self.lag_s / LAG_MEMORY_S)
+
+    def get_stream_limit(self, priority: float) -> int:
+        """Streams above the rated figure share the engine, which is harmless in a burst but not for long."""
+        bounds = self.bounds
+        count = bounds.rated_streams * (
+            1 + BURST_SHARE * (1 - self.lag_s / (LAG_BUDGET_S * max(1.0, priority)))
+        )
+        # Beyond its budget, a heavy client leaves a few of the rated streams to the light ones.
+        min_count = bounds.flex_streams if priority < 1.75 else bounds.rated_streams
+        return max(min_count, int(count if priority else min(count, bounds.rated_streams)))
+
+    def get_max_prefill_s(self, request: CompletionRequest) -> float:
+        return self.max_flex_prefill_s if request.is_flex else self.max_prefill_s
 
     def record_start(self, stream: "Stream", is_cached: bool) -> Workload:
         request = stream.request
         token_count = request.prompt_token_count + stream.token_count
-        delay_s = self._round_trip_s + (time.monotonic() - stream.admitted_at if stream.failed_link else 0.0)
+        elapsed_s = time.monotonic() - stream.admitted_at if stream.failed_link else 0.0
+        delay_s = elapsed_s + self._round_trip_s
         kind: WorkloadKind = "conversation" if request.affinity_key else "balanced"
         if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
             kind = "committed"
-        max_delay_s, is_far = self.bounds.max_delay_s - delay_s, delay_s > FAR_DELAY_S
+        max_delay_s, is_far = self.bounds.max_delay_s - delay_s, delay_s + elapsed_s > FAR_DELAY_S
+        if stream.is_resume and stream.has_first_token:
+            max_delay_s = MAX_SLOWDOWN_S
         workload = Workload(
             token_count,
             kind,
@@ -102,7 +120,8 @@ class ReplicaLoad:
             math.inf if stream.is_resume else self.bounds.max_total_wait_s - delay_s,
             request.api_key_id,
             compute_tenant_id(request.api_key_id, request.user),
-            cache_group_id=request.cache_group_id,
+            request.cache_group_id,
+            math.inf if is_far or kind == "committed" else self.get_max_prefill_s(request),
         )
         self._sent_stream_count += request.choice_count
         self._sent_token_count += workload.charged_token_count
@@ -110,9 +129,8 @@ class ReplicaLoad:
         self.memory_tokens += token_count
         self._unreported_count += request.choice_count
         self.stream_count += request.choice_count
-        self.stream_credit -= request.choice_count
-        self.prompt_credit -= workload.charged_token_count
-        self.prefill_wait_s += workload.charged_token_count / self._prefill_tokens_per_s
+        self._unreported_prefill_s += (prefill_s := self.estimate_prefill_s(workload.charged_token_count))
+        self.prefill_wait_s += prefill_s
         self._update_cost()
         return workload
 
@@ -120,7 +138,7 @@ class ReplicaLoad:
         self._sent_token_count += request.prompt_token_count
         self._sent_memory_tokens += request.prompt_token_count
         self.memory_tokens += request.prompt_token_count
-        self.prefill_wait_s += request.prompt_token_count / self._prefill_tokens_per_s
+        self.deferred_prefill_s += self.estimate_prefill_s(request.prompt_token_count)
         self._update_cost()
         return Workload(
             request.prompt_token_count,
@@ -145,11 +163,11 @@ class ReplicaLoad:
         self.stream_count = load.stream_count + self._unreported_count
         self.flex_stream_count = load.flex_stream_count
         self._unevictable_count = load.unevictable_stream_count
+        self._unreported_prefill_s = self.estimate_prefill_s(
+            self._sent_token_count - load.received_token_count
+        )
+        self.prefill_wait_s = load.prefill_wait_s + self._unreported_prefill_s
         self.queued_stream_count, self.deferred_prefill_s = load.queued_stream_count, load.deferred_prefill_s
-        unreported_token_count = self._sent_token_count - load.received_token_count
-        self.prefill_wait_s = load.prefill_wait_s + unreported_token_count / load.prefill_tokens_per_s
-        self.stream_credit = load.stream_limit - self._sent_stream_count
-        self.prompt_credit = load.token_limit - self._sent_token_count
         if memory := load.memory:
             self.memory_capacity_tokens, self._evictable_tokens = (
                 memory.capacity_tokens,
@@ -188,47 +206,34 @@ class ReplicaLoad:
 
     def has_flex_room(self, stream_count: int) -> bool:
         unevictable_count = self._unevictable_count + self._unreported_count * (self._link_count + 1) / 2
+        # Those without output cannot be evicted, so they may be only as many as a burst adds.
+        max_count = self.bounds.burst_streams - self.bounds.rated_streams
         return (
             self.has_spare_streams(stream_count)
-            and (unevictable_count + stream_count <= self.bounds.unevictable_streams or not unevictable_count)
+            and (unevictable_count + stream_count <= max_count or not unevictable_count)
             and self.has_idle_queue()
         )
 
     def has_idle_queue(self) -> bool:
         # Half of the agent's limit, so that the queue may grow while the Start is in flight.
-        return self.backlog_s <= self.bounds.idle_prefill_wait_s / 2
-
-    def has_prefill_room(self, token_count: int, max_wait_s: float) -> bool:
-        return (
-            self.has_idle_queue() or self.prefill_wait_s + self.estimate_prefill_s(token_count) <= max_wait_s
-        )
+        return self.backlog_s <= BATCH_S / 2
 
     def meets_deadline(self, token_count: int, elapsed_s: float) -> bool:
         """Return whether the agent would admit token_count uncached tokens, by the last report."""
         max_delay_s = self.bounds.max_delay_s - elapsed_s - self._round_trip_s
         prefill_s = self.estimate_prefill_s(token_count)
         # On a first attempt, the time to spare also covers the age of a far replica's report.
-        is_far = elapsed_s > FAR_DELAY_S
+        is_far = 2 * elapsed_s > FAR_DELAY_S
         return self.has_idle_queue() or meets_deadline(
             self.prefill_wait_s, prefill_s, max_delay_s, is_far=is_far
         )
 
-    def can_send_start(self) -> bool:
-        """Without credit, one Start at a time bounds the overshoot of workers that see the same room."""
-        return self.stream_credit > 0 or not self._unreported_count
-
-    def is_uncontended(self) -> bool:
-        """Return whether the replica has been idle for so long that no other worker needs it.
-
-        In a shortage every worker would send to a replica that has just become idle, and a far one learns of
-        its rejection too late to refuse. So each waits for a random number of round trips, as in CSMA.
-        """
-        if self._backoff_s is None:
-            self._backoff_s = random.uniform(1, self._contender_count) * self._round_trip_s
-        return (
-            self.has_idle_queue()
-            and self.can_send_start()
-            and time.monotonic() - self._busy_at >= self._backoff_s
+    def has_room_for_all_workers(self) -> bool:
+        """Return whether the replica has room even if each other worker has sent twice as much unreported."""
+        weight, bounds = 2 * (self._link_count - 1), self.bounds
+        return not self._unreported_count or (
+            self.stream_count + weight * self._unreported_count < bounds.burst_streams
+            and self.prefill_wait_s + weight * self._unreported_prefill_s <= bounds.max_prefill_wait_s
         )
 
     def _update_cost(self) -> None:
@@ -239,14 +244,11 @@ class ReplicaLoad:
         so they are assumed to match each unreported Start.
         """
         stream_count = self.stream_count + self._unreported_count * (self._link_count - 1) / 2
-        if not self.has_idle_queue() or self.stream_count >= self.bounds.target_streams:
-            self._busy_at, self._backoff_s = time.monotonic(), None
-            self._contender_count = self._link_count if self.client_shares.streams.by_key else 1
         rated_streams = self.bounds.rated_streams
         utilization = max((stream_count + self._unevictable_count) / rated_streams, self.memory_utilization)
         self.total_stream_count = stream_count + self.flex_stream_count
-        self.congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
+        congestion_s = 0.05 * utilization + utilization**8 + SLOWNESS_COST_S * (1 - self.relative_speed)
         if self.flex_stream_count and self.total_stream_count >= rated_streams:
             would_evict = self.total_stream_count >= self.bounds.eviction_streams
-            self.congestion_s += EVICTION_COST_S if would_evict else EVICTION_COST_S / 2
-        self.cost = self._distance_cost_s + self.prefill_wait_s + self.congestion_s
+            congestion_s += EVICTION_COST_S if would_evict else EVICTION_COST_S / 2
+        self.cost = self._distance_cost_s + self.prefill_wait_s + congestion_s

@@ -1,0 +1,100 @@
+"""Chooses the replica for a request that can still be refused. docs/routing.md has the rules. No I/O."""
+
+from spotmesh.protocol.bounds import BATCH_S
+from spotmesh.router.balancing.capacity_rules import (
+    CapacityRules,
+    Impairment,
+    Placement,
+    has_capacity,
+    has_streams,
+)
+from spotmesh.router.balancing.cell_links import CellLinks
+from spotmesh.router.balancing.sampling import get_cost, sample_distinct_links, sample_links
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.replicas.load import FAR_DELAY_S
+
+
+def _get_total_utilization(link: ReplicaLink) -> float:
+    return link.load.total_stream_count / link.load.bounds.rated_streams
+
+
+class RequestChooser:
+    def __init__(self, rules: CapacityRules, cell: CellLinks) -> None:
+        self._rules = rules
+        self._cell = cell
+
+    def choose_link(
+        self, links: list[ReplicaLink], placement: Placement, holder: ReplicaLink | None
+    ) -> ReplicaLink | None:
+        """holder has the request's conversation cached.
+
+        A move is a cache miss. Beyond the spare prefill, misses displace requests, whose retries miss too.
+        So a turn leaves a holder that has capacity only for a replica that has the time to spare.
+        """
+        if not holder or holder is placement.failed_link:
+            return self._choose_by_cost(links, placement)
+        impairment = self._rules.get_impairment(holder, placement, is_holder=True)
+        if impairment is Impairment.UNUSABLE or not has_capacity(holder, placement, is_holder=True):
+            return self._choose_by_cost(links, placement)
+        # Streams above the rated figure make long answers late, and overflow takes another cell's room.
+        is_busy = holder.load.stream_count >= holder.load.bounds.rated_streams
+        if not (impairment or is_busy or self._cell.is_busy_overflow(holder)):
+            return holder
+        link = self._choose_from_sample(links, placement)
+        if link and _has_spare_capacity(link, placement, impairment):
+            return link
+        # The stream limit applies to the fleet's mean, since chance alone takes a replica above it.
+        groups = [holder], sample_links(links)
+        return holder if any(has_streams(group, placement, is_cached=True) for group in groups) else None
+
+    def _choose_by_cost(self, links: list[ReplicaLink], placement: Placement) -> ReplicaLink | None:
+        if link := self._choose_from_sample(links, placement):
+            return link
+        # A second sample precedes a refusal. It may yield replicas that are slow or under notice.
+        sample = sample_distinct_links(links)
+        ranks = {
+            link: (impairment, link.load.cost)
+            for link in sample
+            if link is not placement.failed_link
+            and has_capacity(link, placement, is_holder=False)
+            and (impairment := self._rules.get_impairment(link, placement, is_holder=False))
+            is not Impairment.UNUSABLE
+        }
+        if 2 * len(ranks) < len(sample):
+            ranks = {link: rank for link, rank in ranks.items() if not _is_contended(link, placement)}
+        return min(ranks, key=ranks.__getitem__, default=None)
+
+    def _choose_from_sample(self, links: list[ReplicaLink], placement: Placement) -> ReplicaLink | None:
+        request = placement.request
+        sample = self._cell.sample_lasting_links() if request.affinity_key else sample_links(links)
+        for link in sorted(sample, key=_get_total_utilization if request.is_flex else get_cost):
+            if (
+                link is not placement.failed_link
+                and has_capacity(link, placement, is_holder=False)
+                and not self._rules.get_impairment(link, placement, is_holder=False)
+                and not _is_contended(link, placement)
+            ):
+                return link
+        return None
+
+
+def _has_spare_capacity(link: ReplicaLink, placement: Placement, impairment: Impairment) -> bool:
+    """Return whether a turn should move to link, from a holder that has that impairment or is only busy."""
+    load, rated_streams = link.load, link.load.bounds.rated_streams
+    if impairment:
+        prefill_s = load.estimate_prefill_s(placement.request.prompt_token_count)
+        return load.prefill_wait_s <= max(BATCH_S / 2, load.bounds.short_prefill_wait_s - prefill_s)
+    # Within a standard deviation of the rated streams, a move only takes that replica above them.
+    return load.has_idle_queue() and load.stream_count < rated_streams - rated_streams**0.5
+
+
+def _is_contended(link: ReplicaLink, placement: Placement) -> bool:
+    """Return whether a few workers' prompts of this size would fill the queue, and cause a late rejection.
+
+    Such a prompt goes to a far replica only while most replicas have room, so that another can follow.
+    """
+    load = link.load
+    return (
+        placement.elapsed_s + link.round_trip_s > FAR_DELAY_S
+        and load.estimate_prefill_s(placement.request.prompt_token_count) > load.bounds.short_prefill_wait_s
+    )

@@ -1,0 +1,27 @@
+"""Wrong rated figures must not limit an engine, although the agent feeds it by its estimates."""
+
+import msgspec
+import pytest
+
+from tests.support.simulated_data_plane import compute_refused_share, simulate_data_plane
+
+
+@pytest.mark.parametrize(
+    ("prompt_token_count", "tokens_per_s", "first_token_s"),
+    [(20, 1000, 0.2), (20, 1000, 0.5), (100, 1000, 0.1), (100, 1000, 0.3), (100, 5000, 0.5)],
+)
+def test_engine_at_70_percent_of_its_rate_refuses_nothing(
+    tmp_path, prompt_token_count, tokens_per_s, first_token_s
+):
+    """tokens_per_s is configured, and is really 5,000. first_token_s is real, and is configured as 0.2."""
+    with simulate_data_plane(
+        tmp_path, 0, rated_streams=1000, prefill_tokens_per_s=tokens_per_s, first_token_s=0.2
+    ) as plane:
+        actual = {"prefill_tokens_per_s": 5000, "first_token_s": first_token_s}
+        plane.add_replicas(1, engine_spec=msgspec.structs.replace(plane.config.replica, **actual))
+        worker = plane.add_worker()
+        attempts = plane.schedule_load(
+            3500 / prompt_token_count, 20, lambda: plane.send_request(worker, prompt_token_count)
+        )
+        plane.loop.run_for(22)
+    assert compute_refused_share(attempts[len(attempts) // 2 :]) == 0
