@@ -10,7 +10,7 @@ from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.verdicts import judge_records
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Verdict
 from spotmesh.store.base import StoreFullError, StoreUnavailableError
-from tests.support.ledger_model import LogFixture, format_uuid7, make_records, run_now
+from tests.support.ledger_model import LogFixture, format_uuid7, make_key, make_records, run_now
 
 
 @pytest.fixture
@@ -284,12 +284,27 @@ def test_no_flipped_bit_in_a_batch_grants_its_id_again(shard):
             assert shard.commit(cold_log, b"id", 9) is Verdict.COMPLETED
 
 
-def test_changed_shard_count_is_refused_until_the_log_is_discarded(shard):
-    shard.commit(shard.start_log(), b"id", 1)
-    with pytest.raises(ConfigError, match="shard 0 of 2, but its log is shard 0 of 1"):
-        shard.commit(shard.start_log(shard_count=2), b"id", 2)
-    recover(shard, shard_count=2, discards_log=True)
-    assert shard.commit(shard.start_log(shard_count=2), b"new", 3) is Verdict.GRANTED
+@pytest.mark.parametrize("count", [1, 3])
+def test_shard_count_that_is_no_multiple_is_refused_until_the_log_is_discarded(shard, count):
+    shard.advance(shard.start_log(shard_count=2), 2)
+    with pytest.raises(ConfigError, match=f"shard 0 of {count}, but its log is shard 0 of 2"):
+        shard.commit(shard.start_log(shard_count=count), b"id", 2)
+    recover(shard, shard_count=count, discards_log=True)
+    request_id = next(
+        item for item in (b"%d" % n for n in range(99)) if not make_key(item).get_shard_index(count)
+    )
+    assert shard.commit(shard.start_log(shard_count=count), request_id, 3) is Verdict.GRANTED
+
+
+def test_longer_list_of_shards_changes_nothing_until_the_seal(shard):
+    assert shard.commit(shard.start_log(), b"id", 1) is Verdict.GRANTED
+    log, request_ids = shard.start_log(shard_count=2), [b"%d" % n for n in range(9)]
+    assert shard.commit(log, b"id", 2) is Verdict.COMPLETED
+    assert {shard.commit(log, request_id, 3) for request_id in request_ids} == {Verdict.GRANTED}
+    assert run_now(log.append_seal())
+    for request_id in request_ids:
+        expected = Verdict.MOVED if make_key(request_id).get_shard_index(2) else Verdict.COMPLETED
+        assert shard.commit(log, request_id, 4) is expected
 
 
 @pytest.mark.parametrize(("value", "message"), [(b"\x02\x00", "format version 2"), (b"\x01\x00", "2 bytes")])

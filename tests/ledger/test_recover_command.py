@@ -21,7 +21,7 @@ from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.factory import open_store
 from spotmesh.store.sqlite import SqliteStore
 from tests.support.ledger_cluster import create_security, create_service_config, create_shard_config
-from tests.support.ledger_model import MemoryStore, format_uuid7, make_records
+from tests.support.ledger_model import MemoryStore, format_uuid7_for_shard, make_records
 from tests.support.store_members import wait_until
 
 ARGUMENTS = [*RECOVERY_COMMAND.split()[1:], "--config", "service.yaml"]
@@ -59,19 +59,19 @@ def test_unknown_shard_is_refused(config):
 
 
 async def test_discarding_the_old_shard_also_protects_an_added_one(config, tmp_path):
-    request_id = format_uuid7(time.time())
+    request_ids = [format_uuid7_for_shard(time.time(), shard_index, 2) for shard_index in range(2)]
 
-    async def commit_id(shard_index, token):
+    async def commit_id(shard_index, request_id, token):
         store = open_store(config.ledger.shards[shard_index].store, config.security)
         log = RequestLog(store, shard_index, len(config.ledger.shards), retention_s=3600)
         (verdict,) = await log.commit_records(make_records([(request_id, token)]))
         await store.close()
         return verdict
 
-    assert await commit_id(0, 1) == Verdict.GRANTED
+    assert [await commit_id(0, request_id, 1) for request_id in request_ids] == [Verdict.GRANTED] * 2
     config.ledger.shards.append(create_shard_config(SqliteConfig(str(tmp_path / "added.db")), 1, "added"))
     await ledger_commands.recover_shard(config, 0, discards_log=True)
-    assert [await commit_id(shard_index, 2) for shard_index in range(2)] == [Verdict.EXPIRED] * 2
+    assert [await commit_id(*item, 2) for item in enumerate(request_ids)] == [Verdict.EXPIRED] * 2
 
 
 @pytest.fixture
@@ -87,7 +87,8 @@ async def commit_id_to_lost_store(config, id_time_s, shard_index=0, shard_count=
     store = open_witness_store(config)
     witness = Witness(store, log, is_required=False)
     await witness._try_read()
-    assert list(await log.commit_records(make_records([(format_uuid7(id_time_s), 1)]))) == [Verdict.GRANTED]
+    request_id = format_uuid7_for_shard(id_time_s, shard_index, shard_count)
+    assert list(await log.commit_records(make_records([(request_id, 1)]))) == [Verdict.GRANTED]
     await witness._try_write()
     await store.close()
 
@@ -103,7 +104,8 @@ async def get_verdict_at_id_time(config, id_time_s):
     log = RequestLog(store, 0, len(config.ledger.shards), 3600, clock)
     await log.commit_records(make_records([]))
     elapsed_s = id_time_s - start_time_s
-    (verdict,) = await log.commit_records(make_records([(format_uuid7(id_time_s), 2)]))
+    request_id = format_uuid7_for_shard(id_time_s, 0, len(config.ledger.shards))
+    (verdict,) = await log.commit_records(make_records([(request_id, 2)]))
     await store.close()
     return verdict
 

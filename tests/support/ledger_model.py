@@ -1,5 +1,6 @@
 """A fake store and clock for the ledger's log, which run without an event loop."""
 
+import itertools
 import random
 import uuid
 
@@ -74,6 +75,11 @@ def format_uuid7(time_s, number=0):
 
 def make_key(request_id):
     return make_request_key(b"api-key", request_id)
+
+
+def format_uuid7_for_shard(time_s, shard_index, shard_count):
+    request_ids = (format_uuid7(time_s, number) for number in itertools.count())
+    return next(item for item in request_ids if make_key(item).get_shard_index(shard_count) == shard_index)
 
 
 def make_records(attempts):

@@ -134,12 +134,15 @@ class Service:
         path.write_text(yaml.safe_dump(self.config | release.overrides))
         return str(path)
 
+    def spawn_process(self, release, role, name):
+        arguments = ["spotmesh", role, "--config", self.write_config(release), "--name", name]
+        self.processes[name] = self._spawn(release, name, arguments)
+
     async def start_processes(self, release, role, names=None):
         """Start the processes, by default all of the role, and wait for their /readyz."""
         names = list(names or self.entries[role])
         for name in names:
-            arguments = ["spotmesh", role, "--config", self.write_config(release), "--name", name]
-            self.processes[name] = self._spawn(release, name, arguments)
+            self.spawn_process(release, role, name)
 
         async def is_ready():
             exited_names = [name for name in names if self.processes[name].poll() is not None]

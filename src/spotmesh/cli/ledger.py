@@ -25,6 +25,7 @@ async def recover_shard(
     import asyncio
 
     from spotmesh.ledger.format import LogFormatError
+    from spotmesh.ledger.layout import has_lost_seal, read_head
     from spotmesh.ledger.recovery import recover_added_shards, recover_log
     from spotmesh.ledger.witness import delete_records, read_max_id_time_ms
     from spotmesh.protocol.ledger import MAX_ID_LEAD_MS
@@ -50,6 +51,8 @@ async def recover_shard(
             typer.echo(
                 f"Shard {index} takes over IDs of shard {shard_index}, and refuses earlier UUIDv7 IDs too."
             )
+        head = None if discards_log else await read_head(stores[shard_index])
+        seals = head is not None and await has_lost_seal(stores, head)
         while True:
             try:
                 header = await recover_log(
@@ -60,6 +63,7 @@ async def recover_shard(
                     discards_log=discards_log,
                     max_id_time_ms=max_id_time_ms,
                     trusts_clocks=trusts_clocks,
+                    seals=seals,
                 )
                 break
             except StoreUnavailableError as error:
@@ -96,7 +100,7 @@ def recover_ledger(
     ] = None,
     discards_log: Annotated[
         bool,
-        typer.Option("--discard-log", help="Forget every ID: for a gap, a full store or resharding."),
+        typer.Option("--discard-log", help="Forget every ID: for a gap, a full store or fewer shards."),
     ] = False,
     discards_checkpoint: Annotated[
         bool,

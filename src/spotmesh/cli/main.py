@@ -16,6 +16,7 @@ from spotmesh.cli import (
     market,
     operate,
     proxy,
+    reshard,
     roles,
     setup,
     simulate,
@@ -28,7 +29,7 @@ MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
     "Set up": (setup,),
     "Run one process": (roles, host, proxy),
-    "Operate": (operate, ledger, store, keys),
+    "Operate": (operate, ledger, reshard, store, keys),
 }
 
 

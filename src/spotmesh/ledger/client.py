@@ -36,6 +36,9 @@ class LedgerClient:
         """Called with a shard's index and head, before the verdicts of the commits up to that head."""
         for index, shard in enumerate(self._shards):
             shard.on_commit = functools.partial(self._report_commit, index)
+            shard.on_layout_change = self._update_owners
+        self._owners = list(self._shards)
+        """For each configured shard, the one that has its IDs now."""
         self.shard_count = len(self._shards)
         # Two attempts of one ID share a token with probability 2**-62.
         self._tokens = itertools.count(1 + secrets.randbits(62))
@@ -46,7 +49,7 @@ class LedgerClient:
 
         False at once if all servers of a shard are blocked, as by a full store, or all of several are lost.
         """
-        return all(shard.is_available for shard in self._shards)
+        return all(shard.is_available for shard in self._owners)
 
     def is_available_for(self, key: RequestKey) -> bool:
         """Like is_available, for the shard of key.
@@ -56,22 +59,27 @@ class LedgerClient:
         """
         shard = self._get_shard(key)
         return shard.is_available and (
-            shard.is_in_use or all(other.is_layout_confirmed for other in self._shards)
+            shard.is_in_use or all(other.is_layout_confirmed for other in self._owners)
         )
 
     def is_responsive(self, key: RequestKey | None = None) -> bool:
         """Whether a server commits for the shard of key, or for every shard. False during a failover."""
-        return all(shard.is_responsive for shard in ([self._get_shard(key)] if key else self._shards))
+        return all(shard.is_responsive for shard in ([self._get_shard(key)] if key else self._owners))
 
     @property
     def has_pending_revocations(self) -> bool:
         """Whether an exit now could leave a commit neither revoked nor confirmed."""
-        return any(shard.revocations or shard.confirmations for shard in self._shards)
+        return any(shard.revocations or shard.confirmations for shard in self._owners)
 
     @property
     def unavailable_reason(self) -> str | None:
         """For operators: the state of each server of the unavailable shards. None if is_available."""
-        return "; ".join(shard.describe_servers() for shard in self._shards if not shard.is_available) or None
+        return (
+            "; ".join(
+                shard.describe_servers() for shard in dict.fromkeys(self._owners) if not shard.is_available
+            )
+            or None
+        )
 
     async def run(self) -> None:
         """Maintain the links until cancelled."""
@@ -154,6 +162,24 @@ class LedgerClient:
     def _report_outage(self) -> None:
         self.on_outage()
 
+    def _update_owners(self) -> None:
+        """Follow a change of a shard's count. A parent keeps its children's IDs until its count grows."""
+        for shard in self._shards:
+            shard.deliver_queued_verdicts()
+        previous_owners, self._owners = (
+            self._owners,
+            [
+                next(shard for shard in self._shards if index % shard.shard_count == shard.shard_index)
+                for index in range(self.shard_count)
+            ],
+        )
+        moves = [pair for pair in zip(previous_owners, self._owners, strict=True) if pair[0] is not pair[1]]
+        for source in {source for source, _ in moves}:
+            successors = {successor for previous, successor in moves if previous is source}
+            for successor in successors if source.is_available else ():
+                successor.expect_server()
+            source.hand_over(successors, lambda encoded_key: self._get_shard(RequestKey(encoded_key)))
+
     def _get_shard(self, key: RequestKey) -> ShardClient:
-        shards = self._shards
-        return shards[0] if len(shards) == 1 else shards[key.get_shard_index(len(shards))]
+        owners = self._owners
+        return owners[0] if len(owners) == 1 else owners[key.get_shard_index(len(owners))]

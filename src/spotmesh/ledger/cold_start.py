@@ -113,6 +113,13 @@ class ColdStartCheck:
         if self.is_trusted:
             self._host.write_checkpoint(log.head.get_checkpoint())
 
+    def update_import(self, has_never_granted: bool, generation: int | None) -> None:
+        """Like update(), for an added shard. A log that has never granted an ID can have lost none."""
+        self.update((), generation)
+        if has_never_granted and (evidence := self._evidence) and evidence.generation == generation:
+            evidence.is_conclusive = evidence.is_trusted = self._was_trusted = True
+            self._host.write_checkpoint(self._log.head.get_checkpoint())
+
     def evaluate_evidence(self, sessions: Collection[Session]) -> None:
         log, evidence = self._log, self._evidence
         if evidence is None or not log.is_current or log.halt_reason:
@@ -176,7 +183,8 @@ class ColdStartCheck:
             evidence.records[self._name] = record
 
     def _has_trusted_peer(self, evidence: _Evidence) -> bool:
-        has_writer = self._log.head.position >= evidence.first_position + TRUSTED_WRITER_BATCH_COUNT
+        first_position = max(evidence.first_position, self._log.import_end_position)
+        has_writer = self._log.head.position >= first_position + TRUSTED_WRITER_BATCH_COUNT
         return has_writer or any(record.is_trusted for record in (evidence.records or {}).values())
 
     def _has_all_servers(self, evidence: _Evidence) -> bool:

@@ -61,6 +61,10 @@ class UnconfirmedCommits:
     def __len__(self) -> int:
         return len(self._tokens)
 
+    @property
+    def tokens(self) -> Tokens:
+        return self._tokens
+
     def contains(self, tokens: Tokens, first_position: int = 0) -> NDArray[np.bool_]:
         """Return for each token whether it has an unconfirmed record at first_position or later."""
         if start := self._offsets.searchsorted(first_position * MAX_BATCH_RECORDS):

@@ -48,6 +48,11 @@ class VerdictQueue:
                 self._is_paused = True
                 asyncio.get_running_loop().call_later(PAUSE_S, self._end_pause)
 
+    def deliver_all_verdicts(self) -> None:
+        while self._entries:
+            _, (callback, verdict) = self._entries.popitem(last=False)
+            callback(verdict)
+
     def _end_pause(self) -> None:
         self._is_paused = False
         self.deliver_verdicts()

@@ -26,6 +26,10 @@ BIRTH_TIMES_KEY = "ledger/store-birth-times"
 """See disks.py."""
 GENERATION_KEY_PREFIX = "ledger/store-generation/"
 """Followed by a server's name; see cold_start.py."""
+IMPORT_KEY = "ledger/import"
+"""An added shard's progress; see layout.py."""
+SEAL_KEY = "ledger/sealed"
+"""Exists once this shard has given IDs to an added one."""
 TRUSTED_CLOCKS_KEY = "ledger/trusted-clocks"
 """The nonce of a recovery that does not wait for a cloud's time."""
 
@@ -48,6 +52,7 @@ class Header(msgspec.Struct, frozen=True):
 
     shard_index: int
     shard_count: int
+    """The log's own, which may be below that of the configuration; see layout.py."""
     is_halted: bool = False
     epoch: int = 0
     """0, or the Unix time in ms of the last recovery."""

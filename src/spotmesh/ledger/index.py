@@ -66,7 +66,7 @@ class _Generation:
         self.record_count += len(digests)
         buckets = (hashes * self._bucket_count) >> 32
         while len(buckets):
-            order = buckets.argsort()
+            order = buckets.argsort(kind="stable")  # Of two records of one ID, lookups find the later.
             buckets = buckets[order]
             # Records of one bucket are adjacent now, and take consecutive slots.
             slots = np.arange(len(buckets)) - buckets.searchsorted(buckets) + self._fill_counts.take(buckets)

@@ -13,7 +13,7 @@ assume that the store never loses a commit; where it evidently has, the log halt
 
 import functools
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from spotmesh.ledger.format import (
     HEAD_KEY,
     NEEDS_CONFIRMATION,
     RECOVERY_PENDING_KEY,
+    SEAL_KEY,
     TIME_MS,
     TOKEN,
     TRIMS_RECORDED_KEY,
@@ -69,23 +70,37 @@ class RequestLog(LogReader):
             await self.catch_up()
         if self.halt_reason or self.is_prefix_missing:
             if not self.halt_reason:
-                await self._append_batch(records[:0])
+                await self.append_batch(records[:0])
             return np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
         verdicts = judge_records(self, records, pending_commits, confirmations)
         rows = np.flatnonzero(verdicts == Verdict.UNAVAILABLE)
         # Of several attempts at one ID, the first is appended, and the retry finds the ID completed.
         rows = rows[np.unique(records[rows, DIGEST_HIGH] >> np.uint64(1), return_index=True)[1]]
-        if await self._append_batch(records[rows], join_tokens(confirmations)):
+        if await self.append_batch(records[rows], join_tokens(confirmations)):
             verdicts[rows] = Verdict.GRANTED
         return verdicts
 
     async def append_fence(self) -> bool:
         """Try once to make the watermark provisional, as a recovery does. Return whether that succeeded."""
-        return await self._append_batch(build_records([], []), is_fence=True)
+        return await self.append_batch(build_records([], []), is_fence=True)
 
-    async def _append_batch(
-        self, records: Records, confirmations: Tokens = NO_TOKENS, *, is_fence: bool = False
+    async def append_seal(self) -> bool:
+        """Try once to give up the IDs of the added shards. Return whether that succeeded."""
+        return await self.append_batch(
+            build_records([], []), shard_count=self.configured_shard_count, extra_writes=[Put(SEAL_KEY, b"")]
+        )
+
+    async def append_batch(
+        self,
+        records: Records,
+        confirmations: Tokens = NO_TOKENS,
+        *,
+        is_fence: bool = False,
+        shard_count: int | None = None,
+        min_watermark_ms: int = 0,
+        extra_writes: Sequence[Put] = (),
     ) -> bool:
+        """Try once, without judging records. shard_count replaces that of the head."""
         if self.is_awaiting_expiry() or self.is_awaiting_clocks():
             return False
         head, log_time_ms = self.head, self.get_log_time_ms()
@@ -101,6 +116,7 @@ class RequestLog(LogReader):
             watermark_ms = max(watermark_ms, compute_loss_watermark_ms(head, wall_time_ms))
         header = replace(
             head,
+            shard_count=shard_count or head.shard_count,
             position=head.position + 1,
             nonce=self._rng.getrandbits(64),
             previous_nonce=head.nonce,
@@ -108,7 +124,7 @@ class RequestLog(LogReader):
             first_position=first_position,
             log_time_ms=log_time_ms,
             max_id_time_ms=int(records[:, TIME_MS].max(initial=head.max_id_time_ms)),
-            watermark_ms=max(head.watermark_ms, watermark_ms),
+            watermark_ms=max(head.watermark_ms, watermark_ms, min_watermark_ms),
         )
         tokens = records[:, TOKEN]
         is_revocation = tokens >= REVOCATION_BIT
@@ -122,6 +138,7 @@ class RequestLog(LogReader):
         writes: list[Put | Delete] = [
             Put(HEAD_KEY, encode_header(header)),
             Put(get_batch_key(header.position), encode_batch(header, rows)),
+            *extra_writes,
         ]
         if first_position > head.first_position:
             writes.append(Delete(get_batch_key(head.first_position), get_batch_key(first_position)))

@@ -11,7 +11,6 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from spotmesh.config.base import ConfigError
 from spotmesh.ledger.clocks import SYSTEM_CLOCK, Clock
 from spotmesh.ledger.format import (
     HEAD_KEY,
@@ -22,6 +21,7 @@ from spotmesh.ledger.format import (
     encode_header,
     get_batch_key,
 )
+from spotmesh.ledger.layout import check_layout
 from spotmesh.ledger.log_view import LogView, halt_head
 from spotmesh.protocol.ledger import (
     RECOVERY_COMMAND,
@@ -68,7 +68,7 @@ class LogReader(LogView):
                 await self._read_to_head()
                 for checkpoint in checkpoints:
                     if not self.contains(checkpoint):
-                        self._epoch = max(self._epoch, checkpoint.epoch)
+                        self.epoch = max(self.epoch, checkpoint.epoch)
                         raise _RollbackError(
                             f"a router, an agent or the control store has seen {checkpoint}, "
                             "which the store lacks"
@@ -94,7 +94,7 @@ class LogReader(LogView):
                 values.pop(HEAD_KEY, None) if is_complete else await read_value(self._store, HEAD_KEY)
             )
             stored_head = self._decode_head(head_value)
-            if stored_head.epoch > self._epoch:
+            if stored_head.epoch > self.epoch:
                 self._reset(stored_head.epoch)
                 continue
             if stored_head.is_halted:
@@ -116,7 +116,7 @@ class LogReader(LogView):
                     self._expired_end_position = first_position
                 self.batches.drop_before(first_position)
             self._apply_stored_batches(values.values())
-            if is_complete and self.head == stored_head and stored_head.epoch == self._epoch:
+            if is_complete and self.head == stored_head and stored_head.epoch == self.epoch:
                 self.is_loaded = self.is_current = True
                 return
             if is_complete or self.batches.next_position == position:
@@ -165,23 +165,13 @@ class LogReader(LogView):
         """Mark the head, which fails every server's compare, or resume if the log has been recovered."""
         value = await read_value(self._store, HEAD_KEY)
         stored_head = self._decode_head(value)
-        if stored_head.epoch > self._epoch:
+        if stored_head.epoch > self.epoch:
             self._reset(stored_head.epoch)
         elif not stored_head.is_halted:
-            halted_head = halt_head(replace(stored_head, epoch=self._epoch), self.wall_clocks.get_latest_ms())
+            halted_head = halt_head(replace(stored_head, epoch=self.epoch), self.wall_clocks.get_latest_ms())
             await self._store.commit([Compare(HEAD_KEY, value)], [Put(HEAD_KEY, encode_header(halted_head))])
 
     def _decode_head(self, value: bytes | None) -> Header:
         head = decode_header(value) if value is not None else self._empty_head
         check_layout(head, self._empty_head.shard_index, self._empty_head.shard_count)
         return head
-
-
-def check_layout(head: Header, shard_index: int, shard_count: int) -> None:
-    """Under another layout, completed IDs would be looked up in shards that never saw them."""
-    if (head.shard_index, head.shard_count) != (shard_index, shard_count):
-        raise ConfigError(
-            f"ledger.shards makes this store shard {shard_index} of {shard_count}, but its log is shard "
-            f"{head.shard_index} of {head.shard_count}. Restore ledger.shards, "
-            f"or run `{RECOVERY_COMMAND} --discard-log`"
-        )

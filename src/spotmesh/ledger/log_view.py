@@ -17,6 +17,7 @@ from spotmesh.ledger.format import (
     Records,
 )
 from spotmesh.ledger.index import Index
+from spotmesh.ledger.layout import IMPORTING
 from spotmesh.ledger.retention import RetainedBatches
 from spotmesh.protocol.ledger import (
     MAX_ID_LEAD_MS,
@@ -35,6 +36,7 @@ class LogView:
         self, shard_index: int, shard_count: int, retention_s: float, clock: Clock, rng: random.Random
     ) -> None:
         self.retention_ms = round(retention_s * 1000)
+        self.configured_shard_count = shard_count
         self.wall_clocks = WallClocks(clock)
         self.has_seen_disputed_id = False
         self._empty_head = Header(shard_index, shard_count)
@@ -55,7 +57,9 @@ class LogView:
         """The last batch with an ID."""
         self.commit_time_s = -math.inf
         """The monotonic time of last_commit, if it was appended after this process had loaded the log."""
-        self._epoch = epoch
+        self.import_end_position = 0
+        """Importers wrote the batches up to this one."""
+        self.epoch = epoch
         self._first_undeleted_position = 0
         self._expired_end_position = 0
         self._recovery_read_ms = 0
@@ -127,8 +131,8 @@ class LogView:
 
     def contains(self, checkpoint: Checkpoint) -> bool:
         """Return whether the checkpoint is applied, trimmed, or from before a recovery."""
-        if checkpoint.epoch != self._epoch:
-            return checkpoint.epoch < self._epoch
+        if checkpoint.epoch != self.epoch:
+            return checkpoint.epoch < self.epoch
         if checkpoint.position < self.batches.first_position:
             return True
         return self.batches.get_nonce(checkpoint.position) == checkpoint.nonce
@@ -137,8 +141,9 @@ class LogView:
         records, bitmap_rows = split_bitmap_rows(rows)
         self.unconfirmed.apply_batch(header.position, records, bitmap_rows)
         self.unconfirmed.drop_before(header.first_position)
-        self.index.insert(records, header.position, header.log_time_ms)
-        self.index.drop_before(header.first_position)
+        self._index_records(header, records)
+        if header.shard_count == IMPORTING:
+            self.import_end_position = header.position + 1
         self.batches.append(header)
         self.batches.drop_before(header.first_position)
         self.head = header
@@ -148,6 +153,10 @@ class LogView:
             self.last_commit = header.get_checkpoint()
             if self.is_loaded:
                 self.commit_time_s = self._clock.get_monotonic_s()
+
+    def _index_records(self, header: Header, records: Records) -> None:
+        self.index.insert(records, header.position, header.log_time_ms)
+        self.index.drop_before(header.first_position)
 
     def _get_latest_clock_ms(self) -> int:
         """Ignore a clock that is over MAX_WATERMARK_LEAD_MS ahead of this server or a median."""

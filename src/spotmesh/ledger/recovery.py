@@ -9,14 +9,15 @@ from spotmesh.ledger.format import (
     BIRTH_TIMES_KEY,
     HEAD_KEY,
     RECOVERY_PENDING_KEY,
+    SEAL_KEY,
     TRUSTED_CLOCKS_KEY,
     Header,
     decode_header,
     encode_header,
     get_batch_key,
 )
+from spotmesh.ledger.layout import check_layout, read_head
 from spotmesh.ledger.log import delete_batches
-from spotmesh.ledger.log_reader import check_layout
 from spotmesh.ledger.log_view import MAX_WATERMARK_LEAD_MS, compute_loss_watermark_ms, halt_head
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreFullError, read_value
 
@@ -38,6 +39,7 @@ async def recover_log(
     discards_log: bool = False,
     max_id_time_ms: int = 0,
     trusts_clocks: bool = False,
+    seals: bool = False,
 ) -> Header:
     """Start a new epoch, which excuses every checkpoint of the earlier ones, and return its first header.
 
@@ -46,6 +48,7 @@ async def recover_log(
     Other IDs in lost or discarded batches can complete again.
     max_id_time_ms is the latest UUIDv7 time in lost batches, or in a shard whose IDs move to this one.
     With trusts_clocks, servers resume without a cloud's time.
+    With seals, the log gives up the IDs of added shards, as it had before the rollback.
     On StoreFullError with discards_log, repeat the call once the store has compacted.
     """
     while True:
@@ -61,7 +64,7 @@ async def recover_log(
         header = replace(
             head,
             shard_index=shard_index,
-            shard_count=shard_count,
+            shard_count=shard_count if discards_log or seals else head.shard_count,
             is_halted=False,
             epoch=max(head.epoch + 1, wall_time_ms),
             position=position,
@@ -79,6 +82,7 @@ async def recover_log(
             Delete(BIRTH_TIMES_KEY),
             Put(TRUSTED_CLOCKS_KEY, b"%d" % header.nonce) if trusts_clocks else Delete(TRUSTED_CLOCKS_KEY),
         ]
+        writes += [Put(SEAL_KEY, b"")] if seals else []
         discards = [Delete(get_batch_key(0), get_batch_key(position))] if discards_log else []
         compares = [Compare(HEAD_KEY, value)]
         try:
@@ -109,5 +113,4 @@ async def recover_added_shards(stores: Sequence[Store], shard_index: int, wall_t
 
 
 async def _read_head(stores: Sequence[Store], shard_index: int) -> Header:
-    value = await read_value(stores[shard_index], HEAD_KEY)
-    return decode_header(value) if value is not None else Header(shard_index, len(stores))
+    return await read_head(stores[shard_index]) or Header(shard_index, len(stores))

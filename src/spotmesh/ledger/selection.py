@@ -23,6 +23,7 @@ from spotmesh.protocol.ledger import (
     ServerState,
     Status,
     Verdicts,
+    is_compatible_layout,
 )
 from spotmesh.runtime.link import Link
 
@@ -66,7 +67,7 @@ class ServerLink(Link[Status | Verdicts]):
             request.stalled_ms = int(self._shard.stalled_s * 1000)
         request.wall_time_ms = int(time.time() * 1000)
         request.router_name, request.is_cold = shard.router_name, shard.is_cold
-        request.sends_confirmations = True
+        request.sends_confirmations, request.configured_shard_count = True, shard.configured_shard_count
         request.witnessed_checkpoint = (
             shard.witnessed_checkpoint if self.has_matching_layout else Checkpoint()
         )
@@ -119,7 +120,11 @@ class ServerSelection(abc.ABC):
         self.stalled_s = 0.0
         self._last_tick_time = self._checkpoint_time = time.monotonic()
         self._last_pause_tick = -math.inf
-        self._layout = (shard_index, len(config.shards))
+        self.shard_index = shard_index
+        self.shard_count = self.configured_shard_count = len(config.shards)
+        """The log's own count, which is lower until the configured shards are added."""
+        self.on_layout_change: Callable[[], None] = lambda: None
+        self._layout_checkpoint = Checkpoint()
         self._selected: ServerLink | None = None
         self._tick_count = 0
         self._last_active_tick = 0
@@ -133,17 +138,26 @@ class ServerSelection(abc.ABC):
         """Called after another server was selected."""
 
     def handle_status(self, link: ServerLink, status: Status) -> None:
-        if (status.shard_index, status.shard_count) != self._layout:
+        layout = (self.shard_index, self.configured_shard_count)
+        if not is_compatible_layout(status.shard_index, status.shard_count, *layout):
+            link.state, link.is_blocked = ServerState.LOADING, status.state is not ServerState.LOADING
             link.reason = (
                 f"it serves shard {status.shard_index} of {status.shard_count}, "
-                f"but the router's ledger.shards makes it {self._layout[0]} of {self._layout[1]}"
+                f"but the router's ledger.shards makes it {layout[0]} of {layout[1]}"
             )
-            logger.error("ignoring ledger %s: %s", link.server_name, link.reason)
+            if link.is_blocked:
+                logger.error("ignoring ledger %s: %s", link.server_name, link.reason)
+            self.select_server()
             return
         if not link.has_matching_layout:
             link.has_matching_layout = True
             link.send_request(Request(self.checkpoint, is_selected=False))
         self.is_layout_confirmed |= status.state is not ServerState.LOADING
+        if status.state is not ServerState.LOADING and status.checkpoint >= self._layout_checkpoint:
+            self._layout_checkpoint = status.checkpoint
+            if status.shard_count != self.shard_count:
+                self.shard_count = status.shard_count
+                self.on_layout_change()
         self.is_in_use |= status.is_in_use
         if status.is_blocked:
             logger.error("ledger %s cannot commit: %s", link.server_name, status.reason)
@@ -225,6 +239,11 @@ class ServerSelection(abc.ABC):
             self.is_available = False
         if self._tick_count % CLOCK_REPORT_TICKS == 0:
             self.report_to_servers()
+
+    def expect_server(self) -> None:
+        """Count the shard as available for as long as during a failover. Its import is about to end."""
+        self.is_available = self.is_layout_confirmed = True
+        self._last_active_tick = self._tick_count
 
     def report_to_servers(self) -> None:
         for link in filter(None, self.links.values()):

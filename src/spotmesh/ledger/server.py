@@ -17,11 +17,13 @@ from spotmesh.ledger.cold_start import ColdStartCheck
 from spotmesh.ledger.disks import DiskRecord
 from spotmesh.ledger.format import MAX_BATCH_RECORDS, RECORD_BYTES, LogFormatError
 from spotmesh.ledger.host_checkpoints import HostCheckpoints
+from spotmesh.ledger.importer import Importer
+from spotmesh.ledger.layout import has_lost_seal
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.metrics import collect_metrics
 from spotmesh.ledger.service import LedgerService
 from spotmesh.ledger.witness import Witness, open_witness_store
-from spotmesh.protocol.ledger import ServerState
+from spotmesh.protocol.ledger import SEAL_PATH, ServerState
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import accept_links
@@ -45,7 +47,12 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     shard_index = find_shard_index(config.ledger, name)
     shard = config.ledger.shards[shard_index]
     credentials = load_credentials(config.security)
-    store = create_store(shard.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES)
+    # Stores connect on their first call. Those of other shards matter only while shards are added.
+    stores = [
+        create_store(item.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES if item is shard else 0)
+        for item in config.ledger.shards
+    ]
+    store = stores[shard_index]
     log = RequestLog(store, shard_index, len(config.ledger.shards), config.ledger.retention_s)
     witness_store = open_witness_store(config)
     witness = Witness(witness_store, log, is_required=isinstance(config.control_store, EtcdConfig))
@@ -54,10 +61,18 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     host = HostCheckpoints(shard, name, credentials.cluster_token)
 
     async def find_restore() -> str | None:
+        if await has_lost_seal(stores, log.head):
+            return "an added shard has taken over IDs that this log still owns"
         return "the store's files are copies" if await disks.has_only_copies() else None
 
     cold_start = ColdStartCheck(store, log, name, shard.servers, worker_counts, host, find_restore)
     service = LedgerService(store, name, log, witness, cold_start, cloud_clock, sum(worker_counts.values()))
+
+    async def request_seal(request: web.Request) -> web.Response:
+        if request.match_info["shard_count"] != str(len(stores)):
+            raise web.HTTPConflict(text=f"this server's ledger.shards has {len(stores)} shards\n")
+        service.is_seal_requested = True
+        return web.Response(status=204)
 
     async def get_status(_: web.Request) -> web.Response:
         return web.json_response(
@@ -68,6 +83,9 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
                 "reason": service.status.get_unready_reason(),
                 "warning": service.status.get_warning(),
                 "shard_index": shard_index,
+                "shard_count": log.head.shard_count,
+                "configured_shard_count": len(stores),
+                "outdated_routers": service.list_outdated_routers(),
                 "epoch": log.head.epoch,
                 "position": log.head.position,
                 "watermark_ms": log.head.watermark_ms,
@@ -79,7 +97,8 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
 
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(host.close)
-        stack.push_async_callback(store.close)
+        for item in stores:
+            stack.push_async_callback(item.close)
         stack.push_async_callback(witness_store.close)
         await stack.enter_async_context(
             serve_admin(
@@ -87,7 +106,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
                 config.security,
                 get_unready_reason=service.status.get_unready_reason,
                 collect_metrics=functools.partial(collect_metrics, service),
-                routes=[web.get("/status", get_status)],
+                routes=[web.get("/status", get_status), web.post(SEAL_PATH, request_seal)],
             )
         )
         stack.push_async_callback(witness.flush)
@@ -96,6 +115,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
         for coroutine in (collect_cycles(), witness.run(), disks.run(log), cloud_clock.run()):
             stack.callback(asyncio.create_task(coroutine).cancel)
         try:
-            await service.run()
+            rank = list(shard.servers).index(name)
+            await service.run(Importer(stores, log, rank, cold_start.update_import) if shard_index else None)
         except LogFormatError as error:
             raise ConfigError(f"the store of ledger shard {shard_index}: {error}") from None

@@ -18,6 +18,8 @@ from spotmesh.ledger.cloud_clock import CloudClock
 from spotmesh.ledger.cold_start import ColdStartCheck
 from spotmesh.ledger.format import MAX_BATCH_RECORDS
 from spotmesh.ledger.forwarding import ForwardedCommits, Forwarder
+from spotmesh.ledger.importer import Importer
+from spotmesh.ledger.layout import IMPORTING
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.status import StatusReporter
@@ -73,6 +75,7 @@ class LedgerService:
         self._forwarded = ForwardedCommits(store, log)
         self._baseline_conflict_count = 0
         self.takeover_count = 0
+        self.is_seal_requested = False
         self.health = StoreHealth()
         self.status = StatusReporter(log, self.health, self.sessions)
         self._worker_count = worker_count
@@ -83,8 +86,14 @@ class LedgerService:
     def create_session(self) -> Session:
         return Session(self.attempts.claim_owners, self._handle_session_change)
 
-    async def run(self) -> None:
-        """Serve until cancelled."""
+    def list_outdated_routers(self) -> list[str]:
+        """Return the linked routers that would not follow a change to the configured shards."""
+        count = self.log.configured_shard_count
+        sessions = [item for item in self.sessions if item.request_count]
+        return sorted({item.router_name for item in sessions if item.configured_shard_count != count})
+
+    async def run(self, importer: Importer | None) -> None:
+        """Serve until cancelled, once importer has finished."""
         tasks = [
             asyncio.create_task(self._monitor_state()),
             asyncio.create_task(self._cold_start.run()),
@@ -92,7 +101,11 @@ class LedgerService:
             asyncio.create_task(self._forwarded.run(self._should_accept_forwarded, self._has_work.set)),
         ]
         try:
+            if importer:
+                await self._import_log(importer)
             while True:
+                if importer and self.log.head.shard_count == IMPORTING and not self.log.halt_reason:
+                    await self._import_log(importer)
                 start_time = time.monotonic()
                 self._has_work.clear()
                 is_success = await self._run_store_step()
@@ -111,6 +124,21 @@ class LedgerService:
                 task.cancel()
             for session in list(self.sessions):
                 session.close()
+
+    async def _import_log(self, importer: Importer) -> None:
+        self.status.get_import_reason = lambda: importer.reason
+        while True:
+            self.health.start_call()
+            try:
+                is_finished = await importer.run_step()
+            except StoreUnavailableError as error:
+                self.health.record_error(error, None)
+            else:
+                self.health.record_success()
+                if is_finished:
+                    self.status.get_import_reason = None
+                    return
+            await asyncio.sleep(importer.get_poll_interval_s())
 
     async def _monitor_state(self) -> None:
         """Also tell idle workers of the last commit, so that they can show a rollback."""
@@ -145,6 +173,8 @@ class LedgerService:
         try:
             if is_append and not self._cold_start.is_trusted:
                 await self._cold_start.protect_log()
+            elif is_append and self._is_seal_due():
+                await log.append_seal()
             elif is_append:
                 await self._commit_attempts()
             else:
@@ -198,13 +228,18 @@ class LedgerService:
         is_waiting = self._cloud_clock.is_pending or self._cold_start.is_awaiting_evidence(self.sessions)
         if is_waiting or self._needs_witness or self._find_append_obstacle():
             return False
-        if self.health.failed_append_head:
+        if self.health.failed_append_head or (
+            self._is_seal_due() and (self.log.is_writer or not self.sessions)
+        ):
             return True
         if self.log.is_writer:
             is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
             has_commits = self.attempts.has_writes() or self._forwarded.has_messages
             return has_commits or (is_idle_append_due and self._is_selected_by_majority())
         return self._should_take_over() and not self._is_awaiting_checkpoints()
+
+    def _is_seal_due(self) -> bool:
+        return self.is_seal_requested and self.log.head.shard_count < self.log.configured_shard_count
 
     def _is_awaiting_checkpoints(self) -> bool:
         # A worker's first request precedes its check of the layout, and so has no checkpoint.
@@ -234,7 +269,7 @@ class LedgerService:
     def _can_answer(self) -> bool:
         """Whether the index is current enough, and its log trusted by this server or by the writer."""
         is_current = self._cold_start.is_trusted if self.log.is_writer else self.forwarder.is_served
-        return is_current and not self._find_append_obstacle()
+        return is_current and not (self.status.get_import_reason or self._find_append_obstacle())
 
     async def _commit_attempts(self) -> None:
         attempts, (forwarded_records, forwarded_confirmations) = (

@@ -9,7 +9,7 @@ from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, TICK_S
 from spotmesh.protocol.ledger import PROTOCOL_VERSION, Checkpoint, Request, Verdict, Verdicts
 from spotmesh.runtime.link import Link
 
-_WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED]), bytes([Verdict.UNAVAILABLE]))
+_WIRE_CODES = bytes.maketrans(bytes([Verdict.DISPUTED, Verdict.MOVED]), bytes([Verdict.UNAVAILABLE] * 2))
 _CODES_WITHOUT_UNCONFIRMED = _WIRE_CODES.replace(bytes([Verdict.UNCONFIRMED]), bytes([Verdict.IN_PROGRESS]))
 
 
@@ -36,6 +36,7 @@ class Session(Link[Request]):
         self.is_selected = False
         self.is_cold = True
         self.router_name = ""
+        self.configured_shard_count = 0
         self.clock_offset_s: float | None = None
         """The worker's wall clock less this process's monotonic clock. A delayed message lowers it."""
         self.unanswered_claims: dict[int, bytes] = {}
@@ -65,6 +66,7 @@ class Session(Link[Request]):
         self.request_count += 1
         self.is_selected = message.is_selected
         self.router_name, self.is_cold = message.router_name, message.is_cold
+        self.configured_shard_count = message.configured_shard_count
         self.sends_confirmations = message.sends_confirmations
         if message.wall_time_ms:
             self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()

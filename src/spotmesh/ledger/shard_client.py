@@ -3,7 +3,7 @@
 import functools
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.ledger.delivery import VerdictCallback, VerdictQueue
@@ -78,10 +78,7 @@ class ShardClient(ServerSelection):
             self._abandon_commit(key, token)
         self._revocation_callbacks.pop(token, None)
         if claim or commit:
-            self._unsent.claims.pop(token, None)
-            self._unsent.commits.pop(token, None)
-            self._unsent.releases.append(token)
-            self._flush_throttle.schedule()
+            self._withdraw_attempt(token)
 
     def confirm(self, token: int) -> None:
         self._confirmation_count += 1
@@ -135,6 +132,40 @@ class ShardClient(ServerSelection):
             if token in self._commits:  # An earlier callback may have released it.
                 self.release(key, token)
                 callback(Verdict.UNAVAILABLE)
+
+    def deliver_queued_verdicts(self) -> None:
+        self._commit_verdicts.deliver_all_verdicts()
+
+    def hand_over(
+        self, successors: Collection["ShardClient"], get_owner: Callable[[bytes], "ShardClient"]
+    ) -> None:
+        """Move the open attempts whose IDs now belong to one of successors. No verdict may be queued.
+
+        A commit keeps its token, so its new shard grants it if this one had appended it.
+        """
+        for token, key in [item for item in self._claims.items() if get_owner(item[1]) is not self]:
+            del self._claims[token]
+            get_owner(key).claim(key, token, self._claim_callbacks.pop(token, lambda _: None))
+            self._withdraw_attempt(token)
+        for token, (key, callback, _) in list(self._commits.items()):
+            if (owner := get_owner(key)) is not self:
+                del self._commits[token]
+                owner.commit(key, token, callback, self._revocation_callbacks.pop(token, None))
+                self._withdraw_attempt(token)
+        for successor in successors:
+            # Neither kind shows its ID, and a shard ignores those of other shards' IDs.
+            successor.revocations |= self.revocations
+            successor._unsent.commits |= self.revocations
+            for token in self.confirmations:
+                successor.confirm(token)
+            # This also makes a release revoke the moved commits, which this shard may have appended.
+            successor._flush()
+
+    def _withdraw_attempt(self, token: int) -> None:
+        self._unsent.claims.pop(token, None)
+        self._unsent.commits.pop(token, None)
+        self._unsent.releases.append(token)
+        self._flush_throttle.schedule()
 
     def _deliver_grant(self, token: int, on_verdict: VerdictCallback, verdict: Verdict) -> None:
         self._revocation_callbacks.pop(token, None)

@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.recovery import can_reset_watermark
@@ -28,11 +28,14 @@ logger = logging.getLogger(__name__)
 class StatusReporter:
     def __init__(self, log: RequestLog, health: StoreHealth, sessions: Collection[Session]) -> None:
         self.state = ServerState.LOADING
+        self.get_import_reason: Callable[[], str] | None = None
+        """Set until the log is known to own IDs."""
         self._log = log
         self._health = health
         self._sessions = sessions
         self._reason = "loading the log"
         self._is_blocked = self._is_in_use = self._is_forwarding = False
+        self._shard_count = log.configured_shard_count
         self._last_use_time = -math.inf
         self._clock_state = ClockState.CURRENT
         self.request_interval_ms = MIN_REQUEST_INTERVAL_MS
@@ -75,6 +78,9 @@ class StatusReporter:
             self.state, self._reason, self._is_blocked = state, reason, is_blocked
         interval_ms = compute_request_interval_ms(len(self._sessions))
         flags = (self._log.get_clock_state(), self._check_use(), is_forwarding, interval_ms)
+        shard_count = self._log.head.shard_count or self._log.configured_shard_count
+        if shard_count != self._shard_count and self._log.is_loaded:
+            is_changed, self._shard_count = True, shard_count
         if is_changed or flags != (
             self._clock_state,
             self._is_in_use,
@@ -90,7 +96,7 @@ class StatusReporter:
             self.state,
             head.get_checkpoint(),
             head.shard_index,
-            head.shard_count,
+            self._shard_count,
             self._reason,
             self._is_blocked,
             self._clock_state,
@@ -107,6 +113,8 @@ class StatusReporter:
         log, health = self._log, self._health
         if log.halt_reason:
             return ServerState.HALTED, log.halt_reason, True
+        if self.get_import_reason:
+            return ServerState.LOADING, health.last_error or self.get_import_reason(), False
         if not log.is_loaded:
             return ServerState.LOADING, health.last_error or "loading the log", False
         if obstacle:

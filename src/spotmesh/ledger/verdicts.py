@@ -17,9 +17,11 @@ from spotmesh.ledger.format import (
     build_records,
     list_revocations,
 )
+from spotmesh.ledger.layout import find_owned_rows
 from spotmesh.ledger.log_view import LogView
 from spotmesh.protocol.ledger import (
     MAX_ID_LEAD_MS,
+    REVOCATION_BIT,
     Verdict,
 )
 
@@ -59,6 +61,9 @@ def judge_records(
         rows = rows[~is_revoked]
         verdicts[rows] = _judge_duplicates(log, tokens[rows], confirmations)
     verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
+    if log.head.shard_count != 1:
+        is_owned = find_owned_rows(records, log.head.shard_index, log.head.shard_count)
+        verdicts[~is_owned & (records[:, TOKEN] < REVOCATION_BIT)] = Verdict.MOVED
     return verdicts
 
 

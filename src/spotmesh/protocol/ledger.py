@@ -23,6 +23,9 @@ DIGEST_BYTES = 16
 KEY_BYTES = DIGEST_BYTES + 8
 MAX_ID_LEAD_MS = 60_000
 RECOVERY_COMMAND = "spotmesh recover-ledger"
+RESHARD_COMMAND = "spotmesh reshard-ledger"
+SEAL_PATH = "/seal/{shard_count}"
+"""POST on a server's admin address: give up the IDs that belong to other shards under that count."""
 CLOUD_TIME_PATH = "/cloud-time"
 """On a controller's admin address: the Unix time by the clouds' APIs, or 404 if none has a clock."""
 CLOUD_TIME_TIMEOUT_S = 2.0
@@ -56,6 +59,8 @@ class Verdict(enum.IntEnum):
     a worker without Request.sends_confirmations."""
     PENDING = 7
     """Like UNCONFIRMED, but the commit is so recent that the server withholds the verdict. Never sent."""
+    MOVED = 8
+    """The ID belongs to another shard. Sent as UNAVAILABLE, after a Status with the new shard_count."""
 
 
 class ClockState(enum.IntEnum):
@@ -91,6 +96,13 @@ class RequestKey(msgspec.Struct, frozen=True, gc=False):
 
     def get_shard_index(self, shard_count: int) -> int:
         return int.from_bytes(self.encoded[8:12], "little") % shard_count
+
+
+def is_compatible_layout(
+    log_index: int, log_count: int, configured_index: int, configured_count: int
+) -> bool:
+    """The configuration may list shards that are not added yet, if it multiplies the log's count."""
+    return configured_index == log_index < log_count and configured_count % log_count == 0
 
 
 def make_request_key(api_key: bytes, request_id: bytes) -> RequestKey:
@@ -161,6 +173,8 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     Unlike checkpoint, it never comes from a log that no server has trusted. None in 0.3.0."""
     is_awaiting_agents: bool = False
     """The worker is cold, and agents may yet raise witnessed_checkpoint."""
+    configured_shard_count: int = 0
+    """The length of the worker's ledger.shards. 0 in 0.3.0, which cannot follow a change of the count."""
 
 
 class Status(msgspec.Struct, array_like=True, gc=False, tag=0):

@@ -54,7 +54,7 @@ async def test_unavailable_ledger_shard_refuses_only_its_own_ids(tmp_path):
     async with start_data_plane(tmp_path) as plane:
         (lost_shard,) = LedgerClient(plane.config.ledger, None)._shards
         lost_shard.is_layout_confirmed = True
-        plane.worker.dispatcher.ledger._shards.append(lost_shard)
+        plane.worker.dispatcher.ledger._owners.append(lost_shard)
         for request_id in "abcdefgh":
             request = format_request(
                 {"prompt": "a", "max_tokens": 1}, headers=f"Idempotency-Key: {request_id}\r\n"
