@@ -15,3 +15,70 @@ That run also shared its cores with other work, so it was invalid, and was stopp
 
 Whether that collapse also happens on machines of their own, and whether the herding of 64 and more workers is gone, needs
 the full size. The first run plays only the first 720 s: the ramp, two waves, and the deaths of a controller and a router.
+
+## Run 1: a collapse
+
+Commit 16ac795, seed 3101. 57 shared AMD EPYC virtual machines, none selected, in four sites with real delays: 32 routers of four workers
+with their generators, and 22 hosts of replicas, each of 8 cores. It cost 136 core-hours.
+
+**72% of the scored requests were bad, at a relative cost of 0.655, and the run is invalid.** Seven hosts' generators ran out of descriptors.
+No ID completed twice and no text was wrong. Both timing promises broke, and so did the clauses of promise 1 that require a reconnecting client to finish.
+
+| Time, s | Turns/s | Bad | Cached share | What happened |
+| --- | --- | --- | --- | --- |
+| 20 | 6,500 | 0.1% | 0.46 | |
+| 100 | 11,900 | 4% | 0.69 | Clients got no response head within 1.75 s, and tried another router. |
+| 200 | 18,300 | 37% | 0.79 | The same, and 1,300 reconnects/s from silent streams |
+| 230 | 20,400 | 78% | 0.73 | Silent links moved 32,000 streams in 20 s. Each move missed the cache. |
+| 300 to 720 | 25,000 | 72% | 0.60 to 0.65 | Half of the requests were refused, with at least 555 replicas ready. |
+
+### Where the time went
+
+Complete first attempts, in seconds. The limit is what the simulated engine and the distance need: 0.2 s to the first token, 30 tokens/s,
+and one round trip to the ledger (0 to 0.16 s).
+
+| Phase | Limit | Typical | Slowest 1% by first token |
+| --- | --- | --- | --- |
+| In the generator | 0 | 0.002 | 17.7 |
+| Client to agent | 0.002 | 0.077 | 14.7 |
+| Agent's queue | 0 | 0.067 | 0.28 |
+| Engine's queue | 0 | 0.447 | 0.43 |
+| Prefill | 0.202 | 0.209 | 0.25 |
+| First token to client | 0.002 | 0.067 | 11.3 |
+| Generation | 4.3 | 4.32 | 7.15 |
+| End marker to client | 0.07 | 0.336 | 7.4 |
+
+| Role | Processes | Cores | Computing | In the kernel | Waiting for a CPU | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Router worker | 122 | 75 | 50% | 11% | 7% | 31% |
+| Replica | 735 | 96 | 11% | 2% | 19% | 68% |
+| Generator | 92 | 43 | 39% | 8% | 24% | 30% |
+| Ledger | 3 | 0.9 | 23% | 6% | 11% | 59% |
+| Controller | 3 | 0.7 | 19% | 3% | 9% | 69% |
+
+Disk waits were under 0.3% on every host. Steal time was 7% on the median host and 30% on the worst, with peaks of 72% over 5 s.
+
+### Why the last ones were last
+
+The slowest requests lost their time between the client and the router, in both directions, and not in any queue of ours.
+
+- **The machines' network carries about 50,000 packets/s.** It is a tunnel with one thread per machine, which took 18 µs per packet on a host of replicas.
+  Static clients had always run on their router's host. Weighted clients chose any router of their geography, so a host of four workers had to pass over 100,000.
+  The timeouts follow the number of routers, and so the share of streams that crossed hosts: from 100 to 190 s they were 0.1% in Asia (5 routers), 2% in Europe (8)
+  and 13% in the eastern US (11). They do not follow steal time. We did not record the routers' packet rates, so this is inferred. Hosts now record them.
+- **Wrong guess:** the report blamed workers and generators for these delays, because it cannot see that network, and both were stalled a third of the time.
+- **The product amplified it twice.** A client that heard nothing for 1.75 s dropped a stream that was only late: 499,000 reconnects had no fault.
+  And a worker moved the streams of a silent link to replicas that had to prefill them again, when prefill was what the fleet lacked.
+- **Health checks were a fixed cost.** Each of 96 generators polled all 32 routers. At 50 requests/s a generator already took 0.23 of a core.
+- **The eastern US had 28% of the replicas for 35% of the traffic,** and its 44 workers were split into two cells, which nearly doubled its prefill.
+
+### What changed in the harness
+
+| Option | Outcome |
+| --- | --- |
+| Each generator takes the arrivals that its own view of the weights gives to its router | Not built. Views differ for up to 0.5 s, so requests would be lost or sent twice, unseen. |
+| Keep a request at its generator's router as often as the weight allows, and send the rest across hosts | Not enough. A dead router's generators would send all their streams across for a minute. |
+| **The same, and forward each other request, as one line, to a generator on its router's host** | Chosen. Only reconnects, retries and duplicates cross hosts. A lost line makes the run invalid. |
+
+The shares of the routers are those of the weights, but the choice is random instead of a round robin, which is no easier for the routers.
+The hosts are now of 4 cores, with two workers or about 13 replicas each, because the packet limit is per machine.

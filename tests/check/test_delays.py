@@ -143,7 +143,7 @@ def test_time_of_roles_and_hosts(run):
     writer = JsonLinesWriter(run.directory.hosts_file)
     for time_s, steal_s in (0, 7), (50, 7), (100, 27):
         times = {"total_s": 2 * time_s, "busy_s": time_s, "disk_wait_s": 0, "steal_s": steal_s}
-        writer.write(HostSample(time=START_TIME + time_s, host="local", **times))
+        writer.write(HostSample(time=START_TIME + time_s, host="local", packet_count=time_s**2, **times))
     writer.close()
     report = run.check()
     router, host = report.roles["router"], report.hosts["local"]
@@ -151,6 +151,7 @@ def test_time_of_roles_and_hosts(run):
     assert (router.process_count, router.cores, shares) == (1, 0.4, (0.3, 0.1, 0.05, 0.55))
     assert (router.stalled_s, router.stalled_cpu_share) == pytest.approx((0.2, 0.25))
     assert (host.busy_share, host.steal_s, host.steal_share, host.peak_steal_share) == (0.5, 20, 0.1, 0.2)
+    assert host.peak_packets_per_s == 150
     assert host.delays == {"worker": 1}
     console = Console(width=200, record=True)
     print_time_tables(report, console)

@@ -31,7 +31,9 @@ def test_failed_streams_count_only_attempts_that_had_content(run):
 
 
 def test_lost_router_costs_seconds_of_its_own_arrivals(run):
-    run.add_fault("kill", 200, 230, role="router", names=["router-west"])
+    # Each of several hosts records the fault.
+    for delay_s in 0, 0.01:
+        run.add_fault("kill", 200 + delay_s, 230, role="router", names=["router-west"])
     for index in range(39):
         run.add_attempt(due_s=181.0 + index / 3, router_index=1)
     for due_s in 199.5, 200.5, 210.0:

@@ -11,6 +11,7 @@ from spotmesh.sim.check.fleet import EngineLog
 from spotmesh.sim.check.histories import History
 from spotmesh.sim.check.report import LostRouter, ReportFields, compute_ratio
 from spotmesh.sim.check.run import Run
+from spotmesh.sim.records import FaultRecord
 from spotmesh.sim.records.engine_log import EngineEvent
 from spotmesh.sim.records.history import Flag, Outcome
 from spotmesh.sim.traffic.deadlines import compute_end_deadline_s
@@ -19,6 +20,18 @@ REACTION_S = 10.0
 """A request that is due this long after a fault's start meets a service that has had time to react."""
 RATE_WINDOW_S = 20.0
 _CALL_FIELDS = [("request_key", "u8"), ("start_s", "f8"), ("warning_s", "f8"), ("death_s", "f8")]
+
+
+def _list_router_losses(run: Run) -> list[tuple[FaultRecord, int]]:
+    """Return each loss with its router's index, once, although every host records it."""
+    losses, end_times = [], dict[int, float]()
+    for fault in run.faults:
+        if fault.type in ("kill", "pause", "region_outage"):
+            for index in list_faulted_routers(run, fault):
+                if fault.time >= end_times.get(index, fault.time):
+                    losses.append((fault, index))
+                    end_times[index] = fault.end_time
+    return losses
 
 
 class FaultScores:
@@ -30,12 +43,7 @@ class FaultScores:
         """Tool calls that began before their replica had any warning of its death."""
         self._failed_streams: Counter[str] = Counter()
         self._unavoidable_count = self._settled_bad_count = 0
-        self._router_losses = [
-            (fault, index)
-            for fault in run.faults
-            if fault.type in ("kill", "pause", "region_outage")
-            for index in list_faulted_routers(run, fault)
-        ]
+        self._router_losses = _list_router_losses(run)
         self._bad_counts, self._arrival_counts = np.zeros((2, len(self._router_losses)), np.int64)
 
     def add_engine_log(self, log: EngineLog) -> None:

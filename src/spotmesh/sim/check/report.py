@@ -144,6 +144,8 @@ class HostFigures(msgspec.Struct):
     steal_share: float
     peak_steal_share: float
     """Between two samples, which are 5 s apart."""
+    peak_packets_per_s: int
+    """To and from other hosts."""
     delays: dict[str, int]
     """By cause, those of Report.delays that its processes caused. A link counts at its replica."""
 

@@ -75,9 +75,9 @@ def _summarize_role(
 
 
 def _summarize_host(samples: list[HostSample], delay_counts: Counter[str]) -> HostFigures:
-    total_s, busy_s, disk_wait_s, steal_s = (
+    elapsed_s, total_s, busy_s, disk_wait_s, steal_s, packet_counts = (
         np.diff([getattr(sample, name) for sample in samples])
-        for name in ("total_s", "busy_s", "disk_wait_s", "steal_s")
+        for name in ("time", "total_s", "busy_s", "disk_wait_s", "steal_s", "packet_count")
     )
     total_s = np.maximum(total_s, 1e-9)
     return HostFigures(
@@ -86,5 +86,6 @@ def _summarize_host(samples: list[HostSample], delay_counts: Counter[str]) -> Ho
         steal_s=round(float(steal_s.sum()), 1),
         steal_share=round(float(steal_s.sum() / total_s.sum()), 4),
         peak_steal_share=round(float((steal_s / total_s).max()), 4),
+        peak_packets_per_s=round((packet_counts / np.maximum(elapsed_s, 1e-9)).max()),
         delays=dict(delay_counts.most_common()),
     )

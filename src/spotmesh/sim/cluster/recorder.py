@@ -144,6 +144,14 @@ def _measure_host(name: str) -> HostSample:
         busy_s=busy_s,
         disk_wait_s=times.iowait,
         steal_s=times.steal,
+        packet_count=max(
+            (
+                counters.packets_sent + counters.packets_recv
+                for interface, counters in psutil.net_io_counters(pernic=True).items()
+                if interface != "lo"
+            ),
+            default=0,
+        ),
     )
 
 

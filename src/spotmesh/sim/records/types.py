@@ -162,6 +162,8 @@ class HostSample(Record, frozen=True, kw_only=True):
     disk_wait_s: float
     steal_s: float
     """The hypervisor ran another machine."""
+    packet_count: int = 0
+    """Sent and received on its busiest interface other than loopback."""
 
 
 class AuditEvent(Record, frozen=True, kw_only=True):

@@ -67,7 +67,13 @@ async def run_generator(directory: RunDirectory, generator_index: int) -> None:
     is_weighted = scenario.traffic.balancing == "weighted"
     distant_indexes = list_distant_routers(scenario, metadata)
     load_balancer = (
-        LoadBalancer(metadata.routers, metadata.ca_file, random.Random(generator_index), distant_indexes)
+        LoadBalancer(
+            metadata.routers,
+            metadata.ca_file,
+            random.Random(generator_index),
+            distant_indexes,
+            len(set(metadata.generator_hosts)),
+        )
         if is_weighted
         else None
     )

@@ -43,6 +43,7 @@ class LoadBalancer:
     """Like HAProxy, it takes every router for ready until a check says otherwise.
 
     Each generator has its own, so it polls the routers of backup_indexes only while no other one is ready.
+    All host_count hosts together check a router that is down as often as one would.
     """
 
     def __init__(
@@ -51,10 +52,12 @@ class LoadBalancer:
         ca_file: str | None,
         rng: random.Random,
         backup_indexes: Collection[int] = (),
+        host_count: int = 1,
     ) -> None:
         self._backends = [_Backend(router, index in backup_indexes) for index, router in enumerate(routers)]
         self._tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._rng = rng
+        self._down_interval_s = min(CHECK_INTERVAL_S, DOWN_CHECK_INTERVAL_S * host_count)
 
     def choose_router(self, indexes: Sequence[int], preferred_index: int | None = None) -> int | None:
         """Return the next of indexes in weighted round robin, or None if none of them is ready.
@@ -103,7 +106,7 @@ class LoadBalancer:
             counts = backend.failed_check_counts
             counts[target] = 0 if is_ready else counts[target] + 1
             is_down = counts[target] >= FAILED_CHECK_LIMIT
-            delay_s = DOWN_CHECK_INTERVAL_S if is_down else CHECK_INTERVAL_S
+            delay_s = self._down_interval_s if is_down else CHECK_INTERVAL_S
 
     async def _poll_weight(self, backend: _Backend, port: int, delay_s: float) -> None:
         """Speak HAProxy's agent-check protocol. A missing reply leaves the weight as it is."""
