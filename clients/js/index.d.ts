@@ -5,7 +5,7 @@ export interface ResumingFetchOptions {
   fetch?: typeof globalThis.fetch;
   /** A router that sends nothing for this long counts as failed. Default: 1750. */
   silenceTimeoutMs?: number;
-  /** A cut response fails once reconnects have made no progress for this long. Default: 15000. */
+  /** A cut response fails once reconnects have made no progress for this long. Default: 60000. */
   reconnectTimeoutMs?: number;
 }
 

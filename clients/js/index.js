@@ -186,7 +186,7 @@ export function createResumingFetch({
   routerUrls = [],
   fetch: baseFetch = globalThis.fetch.bind(globalThis),
   silenceTimeoutMs = 1_750,
-  reconnectTimeoutMs = 15_000,
+  reconnectTimeoutMs = 60_000,
 } = {}) {
   if (!Array.isArray(routerUrls) || !routerUrls.every((url) => /^https?:\/\/./.test(url))) {
     throw new TypeError(`routerUrls must be an array of http:// or https:// URLs, not ${JSON.stringify(routerUrls)}`);

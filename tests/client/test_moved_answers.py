@@ -10,6 +10,7 @@ import pytest
 
 from spotmesh.client.response import MAX_REDIRECTS
 from spotmesh.router import errors
+from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.streams.cursor import CURSOR_RENEWAL_S, MAX_CURRENT_AGE_S
 from spotmesh.router.streams.failure_history import MAX_FAILURES
 from tests.client.test_fetch import join_text, run_in_node
@@ -59,6 +60,34 @@ async def test_moved_answer_is_acknowledged_at_its_own_router(tmp_path, run_clie
         await wait_until(lambda: any(stream.is_served for stream in pair.first.dispatcher.streams))
         pair.plane.get_busy_replica().kill()
         assert (join_text(await fetching, is_streaming), pair.count_starts()) == (EXPECTED_TEXT, 2)
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+@pytest.mark.parametrize("ends_during_wait", [True, False])
+async def test_continuation_does_not_replace_an_answer_that_its_router_may_commit(
+    tmp_path, is_streaming, ends_during_wait
+):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        receiver, exchange, generation = await begin_answer(pair, engine, FIELDS | {"stream": is_streaming})
+        generation.expect_silence()
+        # The copy is the client, and its connection has fallen silent.
+        client = copy.deepcopy(receiver)
+        pair.first.dispatcher.resumer.run_tick = lambda *_: None  # It would take the pause for slowness.
+        await pair.plane.add_replica(other_engine := ScriptedEngine(lambda each: each.add_text("other")))
+        pair.second.worker._subset.apply_update(
+            DirectoryUpdate([link.entry for link in pair.first.dispatcher.links], [])
+        )
+        await wait_until(lambda: len(pair.second.dispatcher.balancer.links) == 2)
+        make_replica_unreachable(pair.second, "slot-0")
+        continuation = client.start_exchange(pair.second)
+        await (wait_until(lambda: other_engine.requests) if ends_during_wait else continuation)
+        generation.add_text("two")
+        generation.finish()
+        await asyncio.gather(exchange, continuation)
+        assert client.response.reply.headers["x-should-retry"] == "true"
+        assert client.raw_body.count(b"spotmesh-cursor") == 1
+        await client.run_exchange(pair.first)
+        assert get_text(client) == "one two"
 
 
 @pytest.mark.parametrize("fault", ["unavailable", "engine_exit", "no_room"])
@@ -135,14 +164,14 @@ async def test_long_answer_continues_past_admission_with_its_renewed_cursor(tmp_
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
         client, exchange, generation = await begin_answer(pair, engine)
         generation.expect_silence()
-        await pair.plane.add_replica(ScriptedEngine(lambda generation: generation.finish()))
         cursor, offset = client.response.cursor, client.response.offset
         with advance_wall_clock("heartbeats", CURSOR_RENEWAL_S):
             await wait_until(lambda: client.response.cursor != cursor)
         assert client.response.offset == offset
         pair.first.dispatcher.resumer.handle_link_loss = lambda link: None
         pair.plane.replicas[0].kill()
-        await wait_until(lambda: len(pair.first.dispatcher.links) == 1)
+        await wait_until(lambda: not pair.first.dispatcher.links)
+        await pair.plane.add_replica(ScriptedEngine(lambda generation: generation.finish()))
         refuse_new_requests(pair.first)
         with advance_wall_clock("resume_api", MAX_CURRENT_AGE_S + 1):
             exchange.cancel()

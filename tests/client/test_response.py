@@ -9,8 +9,9 @@ from hypothesis import strategies as st
 from spotmesh.client.call import MAX_ASKED_ROUTERS, ResumableCall
 from spotmesh.client.response import Reply, ResumableResponse
 from spotmesh.client.routers import AVOIDANCE_S, RouterPool
-from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
+from spotmesh.protocol.envelope import SILENCE_TIMEOUT_S
 
+RECONNECT_TIMEOUT_S = 15.0
 CURSOR = b": spotmesh-cursor C\n\n"
 RECORD = b"data: a\n\n:+[1]\t\n\n"
 MARKER = b"data: finish\n\ndata: [DONE]\n\n"
@@ -55,7 +56,10 @@ def test_reply_restores_the_cursor_with_which_the_exchange_began():
 
 def run_call(respond, urls="abcde", pool=None):
     """respond(index) returns an exchange's body, or its reply. Return the exchanges and the time."""
-    call, exchanges, now = ResumableCall(b"{}", pool or RouterPool(urls), random.Random(1)), [], 0.0
+    call = ResumableCall(
+        b"{}", pool or RouterPool(urls), random.Random(1), reconnect_timeout_s=RECONNECT_TIMEOUT_S
+    )
+    exchanges, now = [], 0.0
     while not exchanges or call.end_exchange(now):
         exchanges.append(exchange := call.begin_exchange(now))
         now += exchange.delay_s + 0.01

@@ -75,6 +75,11 @@ class Router:
         self.dispatcher.resumer.handle_link_loss = lambda link: None
         self.worker._subset.update_links = lambda: None
         self.dispatcher.ledger.commit = self.dispatcher.ledger.revoke = lambda *_: None
+        # The ledger would close a silent link, which ends its claims.
+        self.dispatcher.ledger.claim = lambda *_: 1
+        for stream in self.dispatcher.streams:
+            if stream._attempt and stream._attempt.has_claim:
+                self.dispatcher.ledger.release(stream.key, stream._attempt._claim_token)
         for link in self.dispatcher.links:
             link.send = link.handle_message = lambda message: None
 

@@ -15,7 +15,7 @@ A single URL may be a load balancer, so it is asked three times.
 If a killed router and its replica are both lost: one refused connection and one more request, without backoff.
 That connection takes 1.75 s if the router closed its connections and then stopped responding.
 
-**Limit.** After a silence, and behind a single URL, a router that cannot reach the replica still continues a movable answer from the client's text.
+**Limit.** After a silence, and behind a single URL, a router that cannot reach the replica still continues a movable answer from the client's text. It first needs [the claim](congested-clients.md).
 
 **Not kept.** By reasoning. Counting only refusals leaves the plain answer generated twice.
 Always reconnecting to the same router first would delay every stream of a dead router, and would spend the reconnects after a commit timeout on the router that lacks the ledger.

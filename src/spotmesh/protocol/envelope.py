@@ -32,4 +32,5 @@ BLOCK_END = b"\n\n"
 HEARTBEAT_INTERVAL_S = 0.4
 """A response gets an empty comment before it has been silent for two intervals."""
 SILENCE_TIMEOUT_S = 1.75
-RECONNECT_TIMEOUT_S = 15.0
+RECONNECT_TIMEOUT_S = 60.0
+"""On a congested path, the doubling timeouts alone take half of this before an exchange can succeed."""

@@ -35,7 +35,7 @@ STATUS_INTERVAL_S = 0.2
 RECONNECT_GRACE_S = 3.0
 """An answer waits this long for a client whose connection has ended."""
 RETENTION_S = 30.0
-"""For a finished answer. It covers the ledger's commit timeout and then a client's reconnect timeout."""
+"""For a finished answer. It covers the ledger's commit timeout, and then several reconnects."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):

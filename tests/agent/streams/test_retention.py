@@ -6,7 +6,9 @@ import pytest
 
 from spotmesh.agent.session import WorkerSession
 from spotmesh.agent.streams import retention
+from spotmesh.agent.streams.endings import ENDING_RETENTION_S
 from spotmesh.agent.streams.retention import IDLE_RECONNECT_GRACE_S
+from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S
 from spotmesh.protocol.frames import (
     RECONNECT_GRACE_S,
     RETENTION_S,
@@ -113,6 +115,14 @@ def test_finished_answer_expires_after_the_retention(plane):
     assert (worker.attach_answer(b"a", 3), answers.size) == (Cut(103, "expired"), 0)
 
 
+def test_answer_that_no_worker_could_commit_may_be_continued_after_the_retention(plane):
+    worker, other_worker = Worker(plane), Worker(plane)
+    worker.start_answer(b"a", 50)
+    worker.session.close()
+    plane.loop.run_for(RETENTION_S + 2 * SWEEP_S)
+    assert other_worker.attach_answer(b"a").cause == "not_retained"
+
+
 def test_memory_cap_evicts_finished_answers_before_running_ones(plane):
     worker, answers = Worker(plane), plane.replicas[0].answers
     answers._max_bytes = 40_000
@@ -165,7 +175,7 @@ def test_hidden_reasoning_reaches_no_client_through_the_transcript(plane):
 
 def test_cursor_allows_one_first_continuation_and_only_of_an_answer_that_the_service_lost(plane):
     worker, replica = Worker(plane), plane.replicas[0]
-    for handle in (b"cancelled", b"lost", b"lost long ago"):
+    for handle in (b"cancelled", b"lost", b"lost long ago", b"lost before a slow reconnect"):
         worker.start_answer(handle, 2000)
     replica.answers.abandon_answer(b"cancelled")
     replica.cut_streams("engine_failure")
@@ -176,5 +186,7 @@ def test_cursor_allows_one_first_continuation_and_only_of_an_answer_that_the_ser
 
     assert list_causes(b"lost", False) == list_causes(b"never arrived", True) == ["not_retained", "continued"]
     assert list_causes(b"cancelled", True) == ["expired"] * 2
-    plane.loop.run_for(RETENTION_S)
+    plane.loop.run_for(RECONNECT_TIMEOUT_S + RETENTION_S)
+    assert list_causes(b"lost before a slow reconnect", False) == ["not_retained", "continued"]
+    plane.loop.run_for(ENDING_RETENTION_S - RECONNECT_TIMEOUT_S - RETENTION_S)
     assert list_causes(b"lost long ago", False) == ["expired"] * 2

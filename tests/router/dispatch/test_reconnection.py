@@ -110,8 +110,8 @@ async def test_reattached_stream_takes_the_claim_once_its_previous_router_has_lo
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
         client, exchange, generation = await begin_answer(pair, engine)
         generation.expect_silence()
-        pair.first.freeze()
-        exchange.cancel()
+        pair.first.dispatcher.resumer.handle_cut = lambda *_: None
+        client = copy.deepcopy(client)
         ledger, verdicts = pair.second.dispatcher.ledger, []
         claim = ledger.claim
         ledger.claim = lambda key, on_verdict: claim(

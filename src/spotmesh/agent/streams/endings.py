@@ -6,7 +6,10 @@ so the replica tells it from later ones.
 
 from collections import OrderedDict
 
-from spotmesh.protocol.frames import RETENTION_S, Attach, CutCause
+from spotmesh.protocol.frames import Attach, CutCause
+
+ENDING_RETENTION_S = 120.0
+"""Covers a client's silence timeout and reconnect timeout, and the delays of a congested network."""
 
 
 class Endings:
@@ -17,7 +20,7 @@ class Endings:
     def record_ending(self, handle: bytes, now: float, cause: CutCause) -> None:
         self._remove_expired(now)
         self._entries.pop(handle, None)
-        self._entries[handle] = (now + RETENTION_S, cause)
+        self._entries[handle] = (now + ENDING_RETENTION_S, cause)
 
     def take_cause(self, attach: Attach, now: float) -> CutCause:
         self._remove_expired(now)

@@ -135,7 +135,7 @@ class AnswerStore:
             return
         answer.finish_holders = tuple(item for item in answer.finish_holders if item != request.attach_number)
         if not answer.finish_holders:
-            self._discard_early(request.handle, self._finished.pop(request.handle))
+            self._discard_undelivered(request.handle, self._finished.pop(request.handle))
             outbox.add_message(RevocationConsent(0, request.handle), is_urgent=True)
 
     def _stop_generation(self, answer: _Answer) -> None:
@@ -143,7 +143,7 @@ class AnswerStore:
             self._engine.cancel(answer.generation)
             answer.generation.cut("superseded")
 
-    def _discard_early(self, handle: bytes, answer: _Answer) -> None:
+    def _discard_undelivered(self, handle: bytes, answer: _Answer) -> None:
         self.size -= answer.charged_size
         self._endings.record_ending(handle, self._get_time(), "not_retained")
 
@@ -158,7 +158,7 @@ class AnswerStore:
         answer = self._running.pop(generation.request.handle)
         answer.generation = None
         if answer.recorder.finish is None or not answer.is_replayable:
-            self._discard_early(generation.request.handle, answer)
+            self._discard_undelivered(generation.request.handle, answer)
             return
         may_commit = answer.attach_number > 0 or not generation.request.needs_acknowledgment
         if may_commit and answer.outbox is not self._outbox:
@@ -177,9 +177,13 @@ class AnswerStore:
     def _evict_finished_answers(self, now: float) -> None:
         finished = self._finished
         while finished and next(iter(finished.values())).deadline <= now:
-            self.size -= finished.popitem(last=False)[1].charged_size
+            handle, answer = finished.popitem(last=False)
+            if answer.finish_holders:
+                self.size -= answer.charged_size
+            else:
+                self._discard_undelivered(handle, answer)
         while finished and self.size > self._max_bytes:
-            self._discard_early(*finished.popitem(last=False))
+            self._discard_undelivered(*finished.popitem(last=False))
 
     def _schedule_sweep(self) -> None:
         if not self._is_sweep_scheduled and len(self):

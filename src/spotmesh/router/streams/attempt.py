@@ -1,12 +1,15 @@
 """One stream's dealings with the ledger: its claim, its commit, and then a confirmation or a revocation."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.ledger.delivery import VerdictCallback
-from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RequestKey
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RequestKey, Verdict
 from spotmesh.router.http.connection import HttpConnection
+
+CLAIM_RETRY_S = 0.25
 
 
 class Attempt:
@@ -16,6 +19,7 @@ class Attempt:
         "_is_streaming",
         "_ledger",
         "_request_revocation",
+        "_retry_timer",
         "_shared_token",
         "key",
     )
@@ -29,6 +33,7 @@ class Attempt:
         self._is_streaming = is_streaming
         self._claim_token = self._shared_token = 0
         self._request_revocation: Callable[[], None] | None = None
+        self._retry_timer: asyncio.TimerHandle | None = None
 
     @property
     def has_claim(self) -> bool:
@@ -43,11 +48,23 @@ class Attempt:
             self._connection.set_probing(True)
         self._claim_token = self._ledger.claim(self.key, on_verdict)
 
+    def take_over_claim(self, on_verdict: VerdictCallback) -> None:
+        """Claim again after each IN_PROGRESS, until the worker that the client has left loses its claim."""
+
+        def handle_verdict(verdict: Verdict) -> None:
+            if verdict is Verdict.IN_PROGRESS:
+                loop = asyncio.get_running_loop()
+                self._retry_timer = loop.call_later(CLAIM_RETRY_S, self.take_over_claim, on_verdict)
+            on_verdict(verdict)
+
+        self.claim_id(handle_verdict)
+
     def share_token(self, token: int, request_revocation: Callable[[], None]) -> None:
         """Commit with a token that other workers may commit too. This worker then never revokes it alone."""
         self._shared_token, self._request_revocation = token, request_revocation
 
     def commit_id(self, on_claim_verdict: VerdictCallback, on_verdict: VerdictCallback) -> None:
+        self._cancel_retry()
         if not self._connection.is_behind():
             self._send_commit(on_verdict)
             return
@@ -64,6 +81,7 @@ class Attempt:
         self._connection.call_when_caught_up(continue_commit)
 
     def release_id(self) -> None:
+        self._cancel_retry()
         for token in (self._claim_token, self._shared_token):
             if token:
                 self._ledger.release(self.key, token)
@@ -75,6 +93,10 @@ class Attempt:
             ledger.defer_confirmation(key, token)
             revoke = self._request_revocation or partial(ledger.revoke, key, token)
             self._connection.call_if_never_sent(marker_size, revoke, partial(ledger.confirm, key, token))
+
+    def _cancel_retry(self) -> None:
+        if self._retry_timer is not None:
+            self._retry_timer.cancel()
 
     def _send_commit(self, on_verdict: VerdictCallback) -> None:
         if not self._is_streaming:

@@ -21,7 +21,7 @@ HANDLE_BYTES = 16
 CURSOR_LIFETIME_S = 3600
 CURSOR_RENEWAL_S = 20
 MAX_CURRENT_AGE_S = 60
-"""Covers the renewal interval, the timeouts of a stalled stream and of a client, and clock differences."""
+"""Covers the renewal interval, a stalled stream's timeout, a few reconnects, and clock differences."""
 INVALID_CURSOR = (410, "invalid_cursor", "The Spotmesh-Resume cursor has expired, or is not this request's.")
 
 _match_header = re.compile(

@@ -45,8 +45,7 @@ from spotmesh.router.streams.stream import State, Stream, StreamLink, StreamOwne
 MAX_COMMIT_RECONNECTS = 2
 """A client takes heartbeats for progress, so it would otherwise follow commit timeouts forever."""
 CONTINUATION_CLAIM_TIMEOUT_S = 2.5
-"""With a continuation's output, the client loses the cursor of an earlier answer that may be committed."""
-CLAIM_RETRY_S = 0.5
+"""The ledger keeps a silent worker's claims for 2 s, and withholds a verdict for as long after a commit."""
 
 
 class ResumeRegistry(Protocol):
@@ -64,6 +63,7 @@ class ResumableStream(Stream):
         "_binding",
         "_codec",
         "_cursor",
+        "_held_cursor",
         "_registry",
         "attach_number",
         "reconnect",
@@ -93,6 +93,8 @@ class ResumableStream(Stream):
         """Empty once a replica that retains nothing has had the stream: the client's transcript has a gap."""
         self._cursor: Cursor | None = None
         """The latest that was sent or presented."""
+        self._held_cursor = b""
+        """A continuation's. With it, the client would lose the cursor of an answer that may be committed."""
 
     def restore_position(self, reconnect: Reconnect) -> None:
         """Take the client's transcript, which applies unless the cursor's replica supplies its own."""
@@ -113,6 +115,15 @@ class ResumableStream(Stream):
         else:
             self._create_attempt(key)
 
+    def prepare_resume(self) -> None:
+        super().prepare_resume()
+        if self.reconnect and self._attempt and not self._attempt.has_claim:
+            self._is_claim_pending, loop = True, asyncio.get_running_loop()
+            self._claim_timer = loop.call_later(
+                CONTINUATION_CLAIM_TIMEOUT_S, self._handle_continuation_timeout
+            )
+            self._attempt.take_over_claim(self._handle_continuation_verdict)
+
     def attach(self, link: StreamLink, stream_id: int) -> None:
         super().attach(link, stream_id)
         self._unregister_handle()
@@ -130,10 +141,10 @@ class ResumableStream(Stream):
         chunk = format_chunk(CURSOR_PREFIX + text + BLOCK_END)
         if self._held_output:
             self._held_output += chunk
+        elif self.reconnect and self._is_claim_pending:
+            self._held_cursor = chunk
         else:
             self._responder.write_chunks(chunk)
-        if self._attempt and not self._attempt.has_claim:
-            self._send_claim()
 
     def attach_retained(self, link: StreamLink, stream_id: int) -> Attach:
         assert self.reconnect is not None
@@ -146,8 +157,14 @@ class ResumableStream(Stream):
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
         self.is_awaiting_replica = self.needs_admission = False
         self._counters.totals["replays"] += 1
-        self._repeat_claim()
+        if self._attempt:
+            # The claim only deters duplicates. An earlier exchange of this response may hold the commit.
+            self._attempt.take_over_claim(lambda verdict: None)
         self.write_output(attached.output)
+
+    def send_keep_alive(self) -> None:
+        if not (self.reconnect and self._is_claim_pending):
+            super().send_keep_alive()
 
     def send_heartbeat(self) -> None:
         if not self._connection.unsent:
@@ -158,7 +175,11 @@ class ResumableStream(Stream):
         if (cursor := self._cursor) is None or wall_time < cursor.issued_at + CURSOR_RENEWAL_S:
             return
         is_attaching = self.attach_number and self.is_awaiting_replica
-        if self._binding and self.link is not None and not (is_attaching or self._held_output):
+        if (
+            self._binding
+            and self.link is not None
+            and not (is_attaching or self._held_output or self._held_cursor)
+        ):
             self._cursor = replace(cursor, issued_at=int(wall_time))
             text = self._codec.encode_cursor(self._cursor, self._binding)
             self._write_comment(format_chunk(RENEWAL_PREFIX + text + BLOCK_END))
@@ -221,34 +242,29 @@ class ResumableStream(Stream):
         if self._connection.unsent and self.link is not None:
             self.link.discard_sender(self)
 
-    def _repeat_claim(self) -> None:
-        """This claim only deters duplicates. An earlier exchange of the response may hold the commit."""
-        if self._attempt and self.state is not State.COMMITTING:
-            self._attempt.claim_id(self._retry_refused_claim)
-
-    def _retry_refused_claim(self, verdict: Verdict) -> None:
-        """The worker that the client has left holds its claim until the ledger notices that it is gone."""
-        if verdict is Verdict.IN_PROGRESS:
-            if self._claim_timer is not None:
-                self._claim_timer.cancel()
-            self._claim_timer = asyncio.get_running_loop().call_later(CLAIM_RETRY_S, self._repeat_claim)
-
-    def _get_claim_timeout_s(self) -> float:
-        return CONTINUATION_CLAIM_TIMEOUT_S if self.reconnect else super()._get_claim_timeout_s()
+    def _wait_for_claim(self) -> bool:
+        return super()._wait_for_claim() if self.reconnect is None else self._is_claim_pending
 
     def _stop_holding(self) -> None:
+        if self._held_cursor:
+            self._responder.write_chunks(self._held_cursor)
+            self._held_cursor = b""
         super()._stop_holding()
         if self.needs_acknowledgment and self.state is State.COMMITTING:
             self._end("acknowledgments")
             self._responder.request_acknowledgment()
 
-    def _handle_claim_verdict(self, verdict: Verdict) -> None:
-        if self.reconnect is None:
-            super()._handle_claim_verdict(verdict)
-        elif verdict in (Verdict.COMPLETED, Verdict.UNCONFIRMED, Verdict.EXPIRED):
+    def _handle_continuation_verdict(self, verdict: Verdict) -> None:
+        """A replica that has not replied may still serve the claim's holder, which may then commit."""
+        if verdict in (Verdict.COMPLETED, Verdict.UNCONFIRMED, Verdict.EXPIRED):
             self.fail(errors.VERDICT_ERRORS[verdict])
+        elif verdict is Verdict.GRANTED or not self.is_awaiting_replica:
+            self._stop_holding()
+
+    def _handle_continuation_timeout(self) -> None:
+        if self._is_claim_pending and self.is_awaiting_replica:
+            self.fail(errors.REPLICA_SILENT)
         else:
-            self._retry_refused_claim(verdict)
             self._stop_holding()
 
     def _handle_commit_verdict(self, verdict: Verdict) -> None:

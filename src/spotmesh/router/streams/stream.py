@@ -130,8 +130,8 @@ class Stream(AccountedStream):
         return self.request.is_flex and self._has_output
 
     def claim(self, key: RequestKey) -> None:
-        self._create_attempt(key)
-        self._send_claim()
+        self._is_claim_pending = True
+        self._create_attempt(key).claim_id(self._handle_claim_verdict)
 
     def handle_ledger_outage(self) -> None:
         """Refuse a request that was admitted after its ledger failed, but before this worker knew."""
@@ -258,14 +258,11 @@ class Stream(AccountedStream):
         elif self.state is State.WAITING:
             self._move_to(State.HOLDING)
 
-    def _get_claim_timeout_s(self) -> float:
-        return CLAIM_TIMEOUT_S
-
     def _wait_for_claim(self) -> bool:
         """Return whether _stop_holding() is still to come, at the claim's verdict or its timeout."""
         if not self._is_claim_pending:
             return False
-        wait_s = self.admitted_at + self._get_claim_timeout_s() - time.monotonic()
+        wait_s = self.admitted_at + CLAIM_TIMEOUT_S - time.monotonic()
         if wait_s > 0 and self._claim_timer is None:
             self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_holding)
         return wait_s > 0
@@ -281,13 +278,9 @@ class Stream(AccountedStream):
         self._responder.send_head(self._held_output)
         self.has_head, self._has_client_output, self._held_output = True, True, b""
 
-    def _create_attempt(self, key: RequestKey) -> None:
+    def _create_attempt(self, key: RequestKey) -> Attempt:
         self._attempt = Attempt(self._owner.ledger, key, self._connection, self.request.is_streaming)
-
-    def _send_claim(self) -> None:
-        assert self._attempt is not None
-        self._is_claim_pending = True
-        self._attempt.claim_id(self._handle_claim_verdict)
+        return self._attempt
 
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
         if verdict is Verdict.GRANTED:

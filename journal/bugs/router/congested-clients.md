@@ -1,0 +1,21 @@
+# A congested path to the clients lost answers
+
+**Found.** In a full-scale run, the test network delayed clients' packets by seconds. Of 14 million requests, 499,000 reconnected without a fault, 1,835 transports gave up,
+and 3,589 chains failed although routers and replicas ran. The run was invalid, and preceded [acknowledgments](checks-4-lost-cursor.md). The causes are inferred from its logs and the code.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `invalid_cursor`, 13,854 log lines | A reconnect that the client had already abandoned used the cursor's one continuation. | [A repeated continuation](cursor-replay.md) goes through admission. |
+| The same, after a long delay | A replica forgot a lost answer after 30 s, and a finished one that no router had received. | Both can be continued for 120 s. |
+| The transport gave up | 15 s hold only three doubling timeouts. | The default is 60 s. |
+| `request_completed` after the whole text | The next router took a slow replica for lost, and continued. The first router had not seen the client leave, and committed. | See below. |
+
+**The claim fences a continuation.** A router holds an ID's claim for as long as it may commit. So a continuation whose replica has not replied now withholds its cursor and its output
+until it has the claim. After 2.5 s it replies with a retryable 409, and the client keeps its old cursor. A vanished router loses its claims after 2 s, which about equals the silence timeout
+plus the first token's time.
+
+**Cost.** If a client's connection fails silently, its replica dies, and its router runs on, the client waits until that router has finished the moved answer.
+
+**Not built.** Keeping the old connection open during a reconnect: see [slow routers](../../decisions/slow-routers-and-transports.md).
+
+**Tests.** `test_continuation_does_not_replace_an_answer_that_its_router_may_commit`, and two in `tests/agent/streams/test_retention.py`.
