@@ -22,6 +22,7 @@ import numpy as np
 import psutil
 import uvloop
 
+from spotmesh.protocol.envelope import BLOCK_END, CHECKPOINT_PREFIX, CURSOR_PREFIX, END_COMMENT, RESUME_HEADER
 from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
 from spotmesh.sim.records.history import RECORD_FIELDS, WRONG_FLAGS
 from spotmesh.sim.scenario import write_scenario
@@ -41,6 +42,7 @@ OUTPUT_TOKENS = 234
 PHASE_COUNT = 8
 """Streams are served in this many groups per interval, as if from replicas that are out of step."""
 WARM_UP_S = 20
+RESUMABLE_HEAD = STREAM_HEAD[:-2] + RESUME_HEADER.encode() + b": 1\r\n\r\n"
 EVENT_FIELDS = b'"id":"chatcmpl-0123456789abcdef01234567","object":"chat.completion.chunk",'
 EVENT_FIELDS += b'"created":1800000000,"model":"model"'
 
@@ -52,6 +54,7 @@ class AnswerProtocol(asyncio.Protocol):
         self._merges_tokens = not arguments.unmerged
         self._parser = httptools.HttpRequestParser(self)
         self._body = b""
+        self._is_resumable = False
 
     def connection_made(self, transport):
         self._transport = transport
@@ -62,20 +65,38 @@ class AnswerProtocol(asyncio.Protocol):
     def data_received(self, data):
         self._parser.feed_data(data)
 
+    def on_header(self, name, value):
+        self._is_resumable |= name == RESUME_HEADER.encode()
+
     def on_body(self, data):
         self._body += data
 
     def on_message_complete(self):
         body, self._body = json.loads(self._body), b""
         tokens_per_event = self._tokens_per_read if self._merges_tokens else 1
+        token_count, kind = (
+            body.get("simulated_answer", {}).get("token_count", body["max_tokens"]),
+            get_kind(body),
+        )
+        finish_reason = "stop" if token_count < body["max_tokens"] else "length"
         events, marker = create_events(
-            get_prompt(body), body["max_tokens"], "messages" in body, get_kind(body), tokens_per_event
+            get_prompt(body), token_count, "messages" in body, kind, tokens_per_event, finish_reason
         )
         events = [event.replace(b'"id":"c"', EVENT_FIELDS) for event in events]
         step = self._tokens_per_read // tokens_per_event
         self._reads = deque(b"".join(events[index : index + step]) for index in range(0, len(events), step))
         self._marker = b"".join(marker)
-        self._transport.write(STREAM_HEAD)
+        if self._is_resumable:
+            checkpoint = (
+                CHECKPOINT_PREFIX
+                + b'[%d,"%b"]\t' % (self._tokens_per_read, b" 0000" * self._tokens_per_read)
+                + BLOCK_END
+            )
+            self._reads = deque(read + checkpoint for read in self._reads)
+            self._reads[0] = CURSOR_PREFIX + b"c" * 120 + BLOCK_END + self._reads[0]
+            self._marker += END_COMMENT + BLOCK_END
+        self._transport.write(RESUMABLE_HEAD if self._is_resumable else STREAM_HEAD)
+        self._is_resumable = False
         self._streams.add(self)
 
     def send_tokens(self):
@@ -106,12 +127,12 @@ def run_server(port, arguments):
 
 
 def measure_generator(directory, port, arguments):
+    request_rate = arguments.streams * TOKENS_PER_S / OUTPUT_TOKENS
     scenario = create_scenario(
         duration_s=WARM_UP_S + arguments.duration_s,
-        requests_per_s=[[0, arguments.streams * TOKENS_PER_S / OUTPUT_TOKENS]],
+        requests_per_s=[[0, request_rate]],
         mean_output_tokens=OUTPUT_TOKENS,
-        disconnect_share=0.02,
-        **json.loads(arguments.traffic),
+        **{"disconnect_share": 0.02} | json.loads(arguments.traffic),
     )
     router = RouterEndpoint(name="router", url=f"http://127.0.0.1:{port}", region="east")
     start_time = time.time() + 3
@@ -132,11 +153,13 @@ def measure_generator(directory, port, arguments):
     attempts = np.fromfile(directory.get_history_file(0), RECORD_FIELDS)
     lags_ms = np.percentile(attempts["send_s"], [50, 99, 100]) * 1000
     wrong_count = np.count_nonzero(attempts["flag_bits"] & WRONG_FLAGS)
+    request_ms = 1000 * (times.user + times.system - user_s - system_s) / arguments.duration_s / request_rate
     first_token_ms = np.nanpercentile(attempts["first_content_s"], 99) * 1000
     print(
         f"{progress.open_stream_count} open streams, {arguments.tokens_per_read} tokens per read: "
         f"CPU {(times.user - user_s) / arguments.duration_s:.0%} user + "
         f"{(times.system - system_s) / arguments.duration_s:.0%} system, {memory >> 20} MiB, "
+        f"{request_ms:.2f} ms per request, "
         f"lag p50 {lags_ms[0]:.1f} p99 {lags_ms[1]:.1f} max {lags_ms[2]:.1f} ms, "
         f"{progress.good_count} good, {progress.bad_count} bad ({wrong_count} wrong), "
         f"p99 first token {first_token_ms:.0f} ms, stalled {progress.stalled_s:.1f} s"

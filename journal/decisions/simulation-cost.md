@@ -34,6 +34,26 @@ We had expected the user time to fall with the reads. It hardly did, because eac
 the profile is now flat: a fifth for judging, a quarter for parsing HTTP, a sixth for epoll and `read`, and a twelfth for sending.
 Merging equal events before the judge decodes them could save a tenth at most, and would complicate the code on which every verdict rests. It was not built.
 
+### A second round
+
+Each change by itself, side by side with the unchanged generator, at 1,500 streams and two tokens per arrival. The load average was 30 to 40 on 32 cores.
+
+| Change | Milliseconds per request: without | with | Kept |
+| --- | --- | --- | --- |
+| The judge merges a run of events that differ only in their text | 1.77, 1.67, 1.51 | 1.66, 1.56, 1.35 | Yes |
+| The HTTP parser appends chunks to a list, without a Python callback | 1.77, 1.56, 1.35 | 1.77, 1.53, 1.31 | No |
+| The expected text comes from a table of all 65,536 tokens | 1.77 | 1.84 | No |
+| Polling every 5 ms | 1.56, 1.35 | 1.46, 1.41 | No |
+| 64 arrivals per read | 1.56, 1.35 | 1.54, 1.30 | No |
+| Timeouts are scanned every 90 ms | 1.56, 1.35 | 1.57, 1.30 | No |
+| Conversations and resuming clients: an ended exchange drops its callback (in consecutive runs) | 2.07 | 1.71 | Yes |
+
+The merge still checks every byte: it compares the bytes between the texts with one event that it has decoded. A property test damages events, and requires
+the same verdict with and without it. The table of tokens was twice as fast in a loop, and slower in the generator, where its 3 MB miss the cache.
+
+The callback formed a reference cycle with each resuming client. Full collections then took up to 179 ms, which clients record as gaps in their streams.
+Without the cycle, 50 s had no full collection, the longest lag of the schedule fell from 181 to 27 ms, and memory from 250 to 140 MiB.
+
 ## Replica
 
 py-spy sampled one replica at about 270 streams for 20 s. 39% of the samples were inside the event loop, where py-spy cannot tell work from waiting for a CPU.

@@ -1,10 +1,12 @@
 import json
+from unittest.mock import patch
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from spotmesh.sim.records.history import WRONG_FLAGS, Flag, Kind, Outcome
+from spotmesh.sim.traffic import judge
 from spotmesh.sim.traffic.judge import ExpectedAnswer, judge_response
 from spotmesh.sim.traffic.retries import compute_retry_delay
 from tests.support.scripted_router import create_events, create_usage, encode_event, generate_reference_tokens
@@ -180,3 +182,41 @@ def test_good_judgement_needs_exactly_the_right_tokens(events):
 )
 def test_retry_delay_follows_the_headers(status, headers, delay_s):
     assert compute_retry_delay(status, headers, retry_count=1) == delay_s
+
+
+@pytest.mark.parametrize(("is_chat", "kind"), [(True, "text"), (True, "reasoning"), (False, "text")])
+def test_runs_of_token_events_are_merged(is_chat, kind):
+    tokens, marker = create_events("hello", 200, is_chat, kind)
+    assert judge._merge_token_events(b"".join(tokens + marker)).count(b"data: ") <= 10
+
+
+EVENT_EDITS = [
+    (b'"finish_reason":null', b'"finish_reason":"length"'),
+    (b'"index":0', b'"index":1'),
+    (b'"delta":{', b'"delta":{"role":"assistant",'),
+    (b'"delta":{', b'"delta":{"content":" 0000","commen'),
+    (b'"delta":{"content', b'"delta":{"content":" 0000","comment'),
+    (b'{"id"', b'{"error":{},"id"'),
+    (b't":" ', b't":"\\'),
+    (b't":" ', b't":" a","content":" '),
+    (b't":" ', b't":" 0'),
+    (b't":" ', b't":" t":" '),
+    (b"\n\n", b"\n"),
+    (b"\n\n", b"\r\n\r\n"),
+    (b"\n\n", b"\n\n: comment\n\n"),
+]
+
+
+@given(
+    st.sampled_from([Kind.TEXT, Kind.REASONING, Kind.TOOLS]),
+    st.lists(st.tuples(st.sampled_from(EVENT_EDITS), st.slices(40)), max_size=2),
+    st.integers(30, 43),
+)
+def test_merging_changes_no_judgement(kind, edits, event_count):
+    tokens, marker = create_events("hello", 40, kind=kind.name.lower())
+    for edit, indexes in edits:
+        tokens[indexes] = [event.replace(*edit) for event in tokens[indexes]]
+    body, expected = b"".join((tokens + marker)[:event_count]), EXPECTED._replace(token_count=40, kind=kind)
+    judgement = judge_response(200, body, Outcome.CLEAN_END, expected)
+    with patch.object(judge, "_merge_token_events", lambda body: body):
+        assert judgement == judge_response(200, body, Outcome.CLEAN_END, expected)

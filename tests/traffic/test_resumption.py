@@ -1,7 +1,9 @@
 """Resuming clients against scripted routers that speak the resume protocol."""
 
 import asyncio
+import gc
 import time
+import weakref
 from functools import partial
 
 import pytest
@@ -171,3 +173,27 @@ async def test_stall_of_the_generator_is_no_silence_of_the_router(directory, set
     attempts, _, calls = await play_with_routers(directory, respond)
     assert get_endings(attempts) == {COMPLETE}
     assert len(calls) == len(attempts)
+
+
+async def test_ended_call_is_freed_without_the_garbage_collector(directory, monkeypatch):
+    clients, plan_exchange = [], resumption.ResumingClient.plan_exchange
+
+    def record_client(client, now):
+        clients.append(weakref.ref(client))
+        return plan_exchange(client, now)
+
+    async def respond(call):
+        records, marker_events = create_records(call)
+        call.writer.write(HEAD)
+        call.send_events([CURSOR, *records, *marker_events, END])
+        call.writer.write(FINAL_CHUNK)
+
+    monkeypatch.setattr(resumption.ResumingClient, "plan_exchange", record_client)
+    gc.disable()
+    try:
+        async with ScriptedRouter(respond) as router:
+            attempts = await play_traffic(directory, {"east": router.url}, resuming_share=1)
+        assert get_endings(attempts) == {COMPLETE}
+        assert clients and not any(client() for client in clients)
+    finally:
+        gc.enable()

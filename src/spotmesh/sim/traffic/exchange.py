@@ -130,7 +130,9 @@ class Exchange(asyncio.Protocol):
         self._parser = None
         if self.transport is not None and not self.is_reusable:
             self.transport.abort()
-        self._on_end(self)
+        # on_end may refer to this exchange. The collection of such cycles stalls a generator for 0.2 s.
+        on_end, self._on_end = self._on_end, lambda _: None
+        on_end(self)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)

@@ -1,5 +1,7 @@
 """Decides what a response was from its bytes alone, assembling it as OpenAI's SDKs do. No I/O."""
 
+import itertools
+import re
 from typing import NamedTuple
 
 import msgspec
@@ -62,6 +64,20 @@ class _Event(msgspec.Struct, gc=False):
 
 
 _DECODER = msgspec.json.Decoder(_Event)
+_TOKEN_CHARACTERS = b" 0123456789abcdef"
+_TEXT_START = b't":"'
+_find_token_event = re.compile(
+    rb'\n\n(data: [^\r\n]*%b)[%b]+("[^\r\n]*\n\n)' % (_TEXT_START, _TOKEN_CHARACTERS)
+).search
+_PROBE_TEXT = "?"
+_TEXT_ONLY_EVENTS = [
+    _Event((choice,))
+    for choice in (
+        _Choice(delta=_Message(content=_PROBE_TEXT)),
+        _Choice(delta=_Message(reasoning_content=_PROBE_TEXT)),
+        _Choice(text=_PROBE_TEXT),
+    )
+]
 
 
 class ExpectedAnswer(NamedTuple):
@@ -115,7 +131,7 @@ def judge_response(
         return Judgement(Outcome.HTTP_ERROR)
     if not expected.is_streaming and ending != Outcome.CLEAN_END:
         return Judgement(ending)
-    payloads = split_events(body) if expected.is_streaming else [body, _DONE]
+    payloads = split_events(_merge_token_events(body)) if expected.is_streaming else [body, _DONE]
     has_done = payloads[-1:] == [_DONE]
     try:
         events = list(map(_DECODER.decode, payloads[: len(payloads) - has_done]))
@@ -123,6 +139,38 @@ def judge_response(
         # Text that cannot be read is wrong text, and a client that skips bad events would take the marker.
         return Judgement(Outcome.MALFORMED, Flag.WRONG_TEXT | (Flag.MARKED_COMPLETE if _DONE in body else 0))
     return _judge_events(events, has_done, ending, expected, resume_token_counts)
+
+
+def _merge_token_events(body: bytes) -> bytes:
+    """Return a body with the same judgement, in which a run of events that differ only in their text is one.
+
+    Decoding each event was a sixth of a generator's CPU time. Comparing their bytes checks as much.
+    """
+    # An answer has at most two runs, one in each half.
+    for start in (len(body) * 3 // 4, len(body) // 8):
+        if (match := _find_token_event(body, start)) is None:
+            continue
+        head, tail = match.groups()
+        separator = tail + head
+        run_start, run_end = body.find(separator) + len(separator), body.rfind(separator)
+        # Splitting at the whole separator would take three times as long.
+        ending = separator.removesuffix(_TEXT_START)
+        pieces = body[run_start : run_end + len(ending)].split(_TEXT_START + b" ")
+        text = b" ".join(map(bytes.removesuffix, pieces, itertools.repeat(ending)))
+        has_all_separators = run_end - run_start == len(text) + (len(pieces) - 1) * len(separator)
+        if has_all_separators and not text.translate(None, _TOKEN_CHARACTERS) and _has_only_text(head, tail):
+            body = body[:run_start] + text + body[run_end:]
+    return body
+
+
+def _has_only_text(head: bytes, tail: bytes) -> bool:
+    """Return whether an event of head, a text and tail adds that text to the answer, and nothing else."""
+    try:
+        return (
+            _DECODER.decode(head.removeprefix(b"data: ") + _PROBE_TEXT.encode() + tail) in _TEXT_ONLY_EVENTS
+        )
+    except ValueError:
+        return False
 
 
 def _judge_events(
