@@ -71,7 +71,8 @@ def list_entries(config, replica_count, first_region_replica_count):
 
 def create_subset(config, worker, stream_count, has_reuse):
     balancer = SimpleNamespace(
-        keys=SimpleNamespace(has_reuse=has_reuse),
+        keys=SimpleNamespace(has_reuse=has_reuse, has_seen_follow_up=has_reuse),
+        links=[],
         mean_rated_streams=RATED_STREAMS,
         set_cell=lambda plan: None,
         get_utilization=lambda: (UTILIZATION, 0.0),

@@ -52,13 +52,25 @@ So the extremes fell, and the medians rose. That is the price of fewer copies of
 | --- | --- | --- | --- |
 | Any router takes a turn, 20 s without an event: before | 7 of 99,287 | 0.837 | 1,713 |
 | The same, after | 0 | 0.914 | 906 |
+| Any router, beyond the bounds, for 60 s: three fixed cells in the east | 4,834 of 302,055 | 0.730 | 8,488 |
+| The same, with windows of 42% | 985 | 0.748 | 8,012 |
 | A user keeps one router, and 20% get a notice: three fixed cells in the east | 137 of 251,867 | 0.867 | 3,532 |
 | The same, with windows of 42% | 149 | 0.867 | 3,542 |
 | The same, with the whole share | 215 | 0.867 | 3,533 |
 | Windows narrow from the whole share to half within 60 s, and 20 s follow | 2 of 402,600 | 0.897 | 4,375 |
 
-The run starts with one cached copy of each conversation, so the first row includes making the second copies, and overstates the steady state.
+The run starts with one cached copy of each conversation, so the rows with any router and several cells include making further copies, and overstate the
+steady state. Their bad requests had nearly ended by the last 20 s. Still, a geography beyond the bounds needs a sticky load balancer.
 The narrowing, as from a fleet that doubles within a minute, raised the prefill by a fifth while it lasted.
+
+## No cell without evidence
+
+A new worker assumes reuse until about 355 requests show none, so that the first conversations get keys. It also dialed its whole cell on that assumption.
+At 2,000 replicas and 256 workers, a service without conversations would thus start with 99,000 links instead of 8,700. At 10 packets/s per idle
+link, that is a million packets/s, twice the traffic of a run at `--stream-scale 0.05`.
+
+A worker now dials its cell after its first follow-up turn, or if the first replicas that it reaches already hold conversations. The second case keeps
+a restart as quick as before, but for one tick of 0.2 s. The cost is at the start of a new service: for the 3 to 6 s of dialing, turns go to the random links.
 
 ## Planning once per router
 

@@ -39,7 +39,7 @@ class Fleet:
 
     async def settle_subset(self, worker, stream_count, has_reuse=False):
         dispatcher = Dispatcher(self.config, Mock())
-        dispatcher.balancer.keys.has_reuse = has_reuse
+        dispatcher.balancer.keys.has_reuse = dispatcher.balancer.keys.has_seen_follow_up = has_reuse
         if self.prefill_utilization:
             dispatcher.balancer.get_utilization = lambda: (0.0, self.prefill_utilization)
             dispatcher.balancer.links = self.entries
@@ -120,6 +120,26 @@ async def test_replica_that_leaves_the_cell_keeps_its_link_before_those_without_
     retiring_ids = {link.slot_id for link in fleet.links if link.is_retiring}
     assert not retiring_ids & left_ids
     assert link_subset._pinned_count < len(plan.slot_ids) - len(left_ids) / 2
+
+
+@pytest.mark.parametrize("evidence", ["none", "follow-up", "held at the start", "held later"])
+async def test_new_worker_links_to_its_cell_only_on_evidence_of_conversations(fleet, evidence):
+    dispatcher = Dispatcher(fleet.config, Mock())
+    balancer, link_subset = (
+        dispatcher.balancer,
+        subset.LinkSubset(fleet.config, ("east", 1), None, dispatcher),
+    )
+    link_subset.apply_update(CellPlanner(fleet.config, "east").add_plan(DirectoryUpdate(ENTRIES, [])))
+    for index in range(30):
+        link_subset.update_links()
+        await asyncio.sleep(0)
+        balancer.links = fleet.links
+        if (evidence, index) in (("held at the start", 0), ("held later", 5)):
+            balancer.placements.apply_changes(fleet.links[0], {1: True})
+        if (evidence, index) == ("follow-up", 5):
+            balancer.keys.choose_key(Mock(opening_count=1, cache_key="key", cache_group_id=0))
+    await link_subset.close()
+    assert (len(fleet.links) > 100) == (evidence in ("follow-up", "held at the start"))
 
 
 async def test_dials_that_hang_in_a_partition_are_bounded(fleet, monkeypatch):

@@ -43,6 +43,7 @@ class ConversationKeys:
         self._stream_counts: dict[int, int] = {}
         self.has_reuse = True
         """Reuse is assumed at first, so that the first conversations are not moved after their first turn."""
+        self.has_seen_follow_up = False
         self._reuse_share = REUSE_SHARE_RANGE[1]
         self._recent_prompt_sizes: dict[int, int] = {}
 
@@ -54,6 +55,7 @@ class ConversationKeys:
         else:
             key = self._compute_key(request)
             is_follow_up = key != 0 and self._record_completion(key, request.prompt_token_count)
+        self.has_seen_follow_up |= is_follow_up
         self._reuse_share += REUSE_WEIGHT * (is_follow_up - self._reuse_share)
         self.has_reuse = self._reuse_share > REUSE_SHARE_RANGE[not self.has_reuse]
         return key if self.has_reuse else 0

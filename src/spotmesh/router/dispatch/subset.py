@@ -126,6 +126,8 @@ class LinkSubset:
         self._size = 0.0
         self._plan = CellPlan(frozenset(), 1, frozenset())
         self._cell_members: set[_Candidate] = set()
+        self._has_joined_conversations: bool | None = None
+        """Whether the first replicas that this worker reached already held conversations."""
         self._ranked_for_reuse: bool | None = None
         """None if the directory has changed since the ranking."""
         self._pinned_count = self._unpinned_count = 0
@@ -166,7 +168,7 @@ class LinkSubset:
         self._ranked_for_reuse = None
 
     def update_links(self) -> None:
-        has_reuse = self._dispatcher.balancer.keys.has_reuse
+        has_reuse = self._detect_conversations()
         if self._ranked_for_reuse is not has_reuse:
             self._rank_candidates(has_reuse)
         # Its pinned replicas must not crowd out the random ones, which connect this worker to the others.
@@ -218,6 +220,15 @@ class LinkSubset:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _detect_conversations(self) -> bool:
+        """Assumed reuse does not suffice, since every new worker would then dial hundreds of replicas."""
+        balancer = self._dispatcher.balancer
+        if self._has_joined_conversations is None and balancer.links:
+            self._has_joined_conversations = not balancer.placements.is_empty()
+        return balancer.keys.has_reuse and (
+            balancer.keys.has_seen_follow_up or bool(self._has_joined_conversations)
+        )
 
     def _add_candidate(self, entry: ReplicaEntry) -> _Candidate:
         round_trip_s = self._round_trips_s.get(entry.region, max(self._round_trips_s.values()))

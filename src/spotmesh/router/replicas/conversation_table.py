@@ -17,6 +17,9 @@ class PlacementTable:
         self._sweep_index = 0
         self._unswept_count = 0
 
+    def is_empty(self) -> bool:
+        return not any(self._shards)
+
     def get_holder(self, key: int) -> ReplicaLink | None:
         """The link may have closed since."""
         return self._shards[key % SHARD_COUNT].get(key)
