@@ -21,6 +21,7 @@ from spotmesh.config.base import ConfigError, is_loopback, split_address
 from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, STORE_ACCESS_NAME, Credentials
 from spotmesh.runtime.lookups import resolve_host
+from spotmesh.runtime.shared_timer import SharedTimer
 from spotmesh.runtime.sockets import disable_pacing, explain_listen_error
 
 PROTOCOL_VERSION = 2
@@ -103,7 +104,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         """Close at once, discarding what the kernel has not accepted. Calls handle_close()."""
         if not self.closed.is_set():
             self.closed.set()
-            self._timer.cancel()
+            self._timer.remove_callback(self._check_silence)
             # uvloop's TLS transport must not be aborted during its own call of data_received().
             asyncio.get_running_loop().call_soon(self._transport.abort)
             # A closed TLS transport still refers to this link; the cycle would retain its 256 KiB buffer.
@@ -123,7 +124,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         if isinstance(certificate := transport.get_extra_info("peercert"), dict):
             self.is_replica_peer = ("DNS", STORE_ACCESS_NAME) not in certificate.get("subjectAltName", ())
         self._peer_address = transport.get_extra_info("peername")
-        self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
+        self._timer = SharedTimer.add_callback(self.heartbeat_interval_s, self._check_silence)
         if self._is_dialer and self.is_replica_peer and not self.accepts_replicas:
             self.reject_replica()
         elif self._is_dialer:
@@ -216,7 +217,6 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         if self.is_open and not self._has_sent:
             self._write_frame(_LENGTH.pack(0))
         self._has_sent = False
-        self._timer = asyncio.get_running_loop().call_later(self.heartbeat_interval_s, self._check_silence)
 
 
 class TrackedLink(Link[Incoming]):
