@@ -35,6 +35,15 @@ The versions alternated, three runs of 8 s each, on six reserved cores without s
 | 128 | Before | 0.64, 0.57, 0.56 | 61, 62, 61 | 104, 106, 104 |
 | 128 | After | 0.40, 0.39, 0.38 | 85, 89, 85 | 141, 144, 140 |
 
+Each change by itself, at 256 workers, in a later series:
+
+| Change | Cores of the active server | Median commit, ms |
+| --- | --- | --- |
+| Only the interval of 100 ms | 0.65, 0.66, 0.69 | 99, 99, 102 |
+| Only the single write, and fewer checks of checkpoints | 0.84 (2% steal time), 0.74, 0.76 | 87, 71, 75 |
+
+Neither meets the target alone. At 40 ms the claims' own timer fires between appends, so few replies share a write. A longer interval is what lets them.
+
 The processes that held the clients went from 0.33 to 0.26 of a core per 64 workers. Standbys are unchanged.
 
 ## Costs

@@ -180,3 +180,18 @@ def test_confirmations_take_under_a_byte_per_id():
     run_now(log.commit_records(records[:0], [], [list(range(1, 1281))]))
     assert len(log.unconfirmed) == 0
     assert sum(len(shard.store.values[get_batch_key(position)]) for position in (1, 2)) < 25 * len(records)
+
+
+async def test_duplicate_that_waits_for_a_confirmation_causes_no_append(deployment, monkeypatch):
+    monkeypatch.setattr(verdicts_module, "CONFIRMATION_TIMEOUT_MS", 10**9)
+    monkeypatch.setattr(shard_client_module, "COMMIT_TIMEOUT_TICKS", 10**6)
+    monkeypatch.setattr("spotmesh.ledger.service.IDLE_APPEND_INTERVAL_S", 10**6)
+    deployment.start_servers("s0-0")
+    client, key, grant = await deployment.start_client(), make_key(b"id"), asyncio.Future()
+    client.commit(key, 1, lambda _: grant.set_result(client.defer_confirmation(key, 1)))
+    await grant
+    batch_count, duplicate = len(deployment.stores[0].values), asyncio.create_task(complete_id(client, b"id"))
+    await asyncio.sleep(0.5)
+    assert len(deployment.stores[0].values) <= batch_count + 2
+    monkeypatch.setattr(verdicts_module, "CONFIRMATION_TIMEOUT_MS", 0)
+    assert await duplicate is Verdict.UNCONFIRMED

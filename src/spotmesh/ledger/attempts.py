@@ -78,7 +78,11 @@ class OpenAttempts:
         return [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
 
     def has_writes(self) -> bool:
-        return any(session.unanswered_commits or session.confirmations for session in self.sessions)
+        """A needless append would make a standby that is taking over give way to this server."""
+        return any(
+            item.confirmations or item.unanswered_commits.keys() - item.withheld_tokens
+            for item in self.sessions
+        )
 
     def list_pending_commits(self) -> PendingCommits:
         return [session.unanswered_commits for session in self.sessions]
@@ -108,7 +112,11 @@ class OpenAttempts:
     def answer_commits(self, batch: AttemptBatch, verdicts: NDArray[np.uint8]) -> None:
         """A commit whose verdict is UNAVAILABLE or PENDING stays open."""
         for session, keys, all_codes in batch.split_verdicts(verdicts):
-            tokens, codes = _omit_verdict(*_omit_verdict(list(keys), all_codes, _UNAVAILABLE), _PENDING)
+            judged_tokens, codes = _omit_verdict(list(keys), all_codes, _UNAVAILABLE)
+            tokens, codes = _omit_verdict(judged_tokens, codes, _PENDING)
+            session.withheld_tokens = frozenset(
+                () if tokens is judged_tokens else set(judged_tokens) - set(tokens)
+            )
             if tokens:
                 session.end_attempts(tokens)
                 session.queue_verdicts(True, tokens, codes)

@@ -188,6 +188,8 @@ class LedgerService:
             self.health.record_success()
             self.takeover_count += log.is_writer and not was_writer
             self._update_forwarding(was_writer)
+            if not (is_append and log.is_writer):
+                self._answer_commits_without_append()
         return True
 
     def _update_router_clocks(self) -> None:
@@ -297,8 +299,9 @@ class LedgerService:
         elif was_writer or log.conflict_count - self._baseline_conflict_count >= YIELD_CONFLICT_COUNT:
             forwarder.is_yielding, self._baseline_conflict_count = True, log.conflict_count
         forwarder.update(self.health.latency_s, was_stalled=self.status.state is ServerState.STALLED)
-        if not log.is_writer and self._can_answer():
-            batch = self.attempts.select_commits(MAX_BATCH_RECORDS)
+
+    def _answer_commits_without_append(self) -> None:
+        if self._can_answer() and len((batch := self.attempts.select_commits(MAX_BATCH_RECORDS)).records):
             self.attempts.answer_commits(batch, self.attempts.judge_batch(batch))
 
     def _answer_workers(self) -> None:

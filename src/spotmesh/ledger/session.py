@@ -41,6 +41,8 @@ class Session(Link[Request]):
         """The worker's wall clock less this process's monotonic clock. A delayed message lowers it."""
         self.unanswered_claims: dict[int, bytes] = {}
         self.unanswered_commits: dict[int, bytes] = {}
+        self.withheld_tokens: frozenset[int] = frozenset()
+        """The commits whose last verdict was PENDING. They need no append."""
         self.sends_confirmations = False
         self.confirmations: list[int] = []
         """Those that the log may lack, oldest first."""
