@@ -57,6 +57,7 @@ def parse_arguments():
     parser.add_argument("--workers", type=int, default=1, help="per router")
     parser.add_argument("--routers", type=int, choices=(1, 2, 3), default=1, help="only the first is stopped")
     parser.add_argument("--requests-per-s", type=float, default=200, help="per worker")
+    parser.add_argument("--replicas", type=int, default=REPLICAS_PER_WORKER)
     parser.add_argument("--traffic", type=json.loads, default={}, help="JSON with keys of `traffic`")
     parser.add_argument("--source", type=Path, help="the src directory of another commit")
     return parser.parse_args()
@@ -68,7 +69,8 @@ def build_scenario(arguments):
         "extends": str(BASE_SCENARIO_FILE),
         "name": "stalls",
         "duration_s": PHASE_S * len(arguments.phases),
-        "service": {"max_replicas": REPLICAS_PER_WORKER, "min_regions": 1},
+        "service": {"max_replicas": arguments.replicas, "min_regions": 1},
+        "clouds": {"aws": {"on_demand_capacity": 1000, "api_burst": 1000}},
         "regions": dict.fromkeys(["gcp-virginia", "azure-virginia"][arguments.routers - 1 :]),
         "traffic": {"requests_per_s": [[0, rate]], "max_output_tokens": 600, **arguments.traffic},
     }
