@@ -62,3 +62,14 @@ async def test_only_a_late_frame_that_can_still_keep_its_streams_smooth_skips_th
     assert log == ["sender"] * is_sent_at_once
     await wait_until(lambda: log == ["sender", "other work"])
     assert queue.take_times().cpu_s == pytest.approx(0.05)
+
+
+async def test_frames_count_as_a_cost_of_the_flush_interval_without_the_stalls_between_them(clock):
+    queue = SendQueue(TOKEN_INTERVAL_S)
+    queue.flush_interval_s = 0.1
+    for index in range(200):
+        clock.now += 0.15 if index % 50 == 0 else 70e-6
+        queue.record_frame()
+    times = queue.take_times()
+    assert (times.cpu_s, times.interval_cpu_s2) == pytest.approx((0.014, 0.0014))
+    assert queue.take_times().cpu_s == 0

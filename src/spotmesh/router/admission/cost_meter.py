@@ -24,9 +24,9 @@ class Costs(NamedTuple):
     admission_rate: float
     """Requests per second."""
     round_cpu_s: float
-    """The CPU time of one send to every stream that is open now. It is spent once per flush interval."""
+    """The CPU time of a frame from every link and a send to every open stream: one flush interval's."""
     request_cpu_share: float
-    """All other CPU time, in cores: requests, refusals, frames and timers."""
+    """All other CPU time, in cores: requests, refusals and timers."""
     slowdown: float
     """Elapsed time over CPU time: above 1 while a hypervisor, a quota or other processes withhold the CPU."""
     contention: float = 1.0
@@ -84,7 +84,7 @@ class CostMeter:
             stream_count=stream_count,
             admission_rate=total.admitted_count / total.duration_s,
             round_cpu_s=growth * total.interval_cpu_s2 / total.duration_s,
-            request_cpu_share=(total.cpu_s - total.send_cpu_s) / total.duration_s,
+            request_cpu_share=max(0.0, total.cpu_s - total.send_cpu_s) / total.duration_s,
             slowdown=max(statistics.median(self._slowdowns), contention),
             contention=contention,
         )

@@ -109,7 +109,7 @@ class CapacityModel:
             return
         # One more request in the window lets the rate rise from zero.
         requests_per_cpu_s = max(
-            (costs.admission_rate + 1 / costs.duration_s) / costs.request_cpu_share,
+            (costs.admission_rate + 1 / costs.duration_s) / (costs.request_cpu_share or math.inf),
             self._mean_rate / (self._mean_request_cpu_share or math.inf),
         )
         max_cpu_share = MAX_UTILIZATION + (_HALF_RESERVE if self._is_demand_steady else 0)
@@ -130,7 +130,7 @@ class CapacityModel:
     def _find_smooth_interval_s(self, costs: Costs, round_s: float) -> float:
         """An interval adds to every stall, so it exceeds STALL_SAFE_INTERVAL_S only if the sends need that.
 
-        Withheld time lengthens it only to save frames: the send queue merges for round_s by itself.
+        Withheld time lengthens it only to round_s, the gap that the send queue's own merging would cause.
         Contention counts in full, since fewer flushes leave CPU time to the agents and clients that cause it.
         """
         # Agents, clients and the network also pay for each flush, so only a light worker merges nothing.
@@ -138,7 +138,8 @@ class CapacityModel:
         # Subtracting a step rounds down.
         stall_safe_s = 0.0 if is_light else STALL_SAFE_INTERVAL_S - self._token_interval_s
         # A round of sends should end a time slice before the next begins.
-        unsaturated_s = max(_compute_round_s(costs, 1 / costs.contention, idle_s=TIME_SLICE_S), round_s / 2)
+        unsaturated_s = _compute_round_s(costs, 1 / costs.contention, idle_s=TIME_SLICE_S)
+        unsaturated_s = max(unsaturated_s, round_s - self._token_interval_s / 2)
         half_load_s = _compute_round_s(costs, MAX_UTILIZATION / 2 / costs.slowdown)
         interval_s = max(stall_safe_s, min(unsaturated_s, half_load_s))
         return min(self.smooth_interval_s, self._round_up_interval_s(interval_s))

@@ -222,6 +222,7 @@ class ReplicaLink(Link[AgentFrame]):
             for stream_id, data in outputs:
                 self._write_output(stream_id, queued.pop(stream_id, b"") + data)
         elif self._is_queued:
+            self._owner.send_queue.record_frame()
             for stream_id, data in outputs:
                 queued[stream_id] = queued.get(stream_id, b"") + data
         else:

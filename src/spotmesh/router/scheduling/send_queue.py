@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 import itertools
+import statistics
 import time
 from typing import Protocol
 
@@ -13,6 +14,8 @@ from spotmesh.router.scheduling.client_poller import TIME_SLICE_S
 MAX_TOKEN_GAP_S = 0.25
 MIN_STALL_S = 0.05
 """A frame that is this much later than its interval was delayed by a stall, and not by polling in batches."""
+MIN_FRAME_SAMPLES = 10
+"""Per tick. With fewer frames, their cost is negligible."""
 
 
 class Sender(Protocol):
@@ -25,6 +28,7 @@ class SendTimes(msgspec.Struct):
     """Sums since the previous SendQueue.take_times()."""
 
     cpu_s: float = 0.0
+    """Of the work that a longer flush interval would save: sends, and reading their frames."""
     interval_cpu_s2: float = 0.0
     """Each sender's CPU time, multiplied by the interval whose tokens it sent."""
     busy_cpu_s: float = 0.0
@@ -47,14 +51,29 @@ class SendQueue:
         self._times = SendTimes()
         self._yielded_at: tuple[float, float] | None = None
         """The wall clock and the CPU clock at the end of a batch that left senders in the queue."""
+        self._frame_count = 0
+        self._frame_durations_s: list[float] = []
+        self._frame_at: float | None = None
+        """Of the previous frame, unless sends have followed it."""
         self._loop = asyncio.get_running_loop()
+
+    def record_frame(self) -> float:
+        """Call for a frame whose sender is already queued. Return the time.
+
+        The time between two frames that are read in a row is the cost of one, with its system call and TLS.
+        """
+        previous_at, self._frame_at = self._frame_at, time.monotonic()
+        self._frame_count += 1
+        if previous_at is not None:
+            self._frame_durations_s.append(self._frame_at - previous_at)
+        return self._frame_at
 
     def add_sender(self, sender: Sender) -> None:
         """Add a sender at most once until its send_chunks() runs, which may be during this call.
 
         After a stall, reading the frames of all other links first would add 10 ms or more to its gap.
         """
-        now = time.monotonic()
+        now = self.record_frame()
         interval_s = max(self.flush_interval_s, self._token_interval_s)
         if interval_s + MIN_STALL_S < now - sender.sent_at < MAX_TOKEN_GAP_S:
             self._serve_sender(sender, now, now, time.thread_time())
@@ -69,12 +88,19 @@ class SendQueue:
 
     def take_times(self) -> SendTimes:
         times, self._times = self._times, SendTimes()
+        # The median ignores the pairs with a stall or other work between them.
+        if len(self._frame_durations_s) >= MIN_FRAME_SAMPLES:
+            frame_cpu_s = self._frame_count * statistics.median(self._frame_durations_s)
+            times.cpu_s += frame_cpu_s
+            times.interval_cpu_s2 += frame_cpu_s * max(self.flush_interval_s, self._token_interval_s)
+        self._frame_count = 0
+        self._frame_durations_s.clear()
         return times
 
     def _serve_sender(self, sender: Sender, added_at: float, now: float, started_cpu_s: float) -> float:
         """Return the CPU clock after its sends."""
         interval_s = min(now - sender.sent_at, self.flush_interval_s + now - added_at)
-        sender.sent_at = now
+        sender.sent_at, self._frame_at = now, None
         sender.send_chunks()
         cpu_s, times = time.thread_time(), self._times
         times.cpu_s += cpu_s - started_cpu_s
