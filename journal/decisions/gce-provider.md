@@ -44,6 +44,12 @@ Then real controllers ran the real provider against the fake in virtual time, on
 A launch can have no record: a paused leader sends its one create after its successor has closed the slot, or the store is rolled back. A listing finds such an instance, but did not find its disk.
 Now a listing also lists the service's disks, and reports a detached one as a stopped machine. That is one more call per zone, at most every 10 s. The disk's description carries the tags.
 
+## A timer that restarted
+
+A longer sweep, of 2,000 seeds per cell, then failed with all switches set: 4 seeds with stockouts and 5 with internal errors. The default settings passed 2,000 seeds each, and each single switch 154.
+A preemption had left a disk and no operation. The 20 s timer restarted when it expired, so the look-up, the listing of the disk and the termination each waited again.
+A confirmed absence is now remembered until the disk is gone. The same 2,000 seeds then passed with both errors. `make test` runs 24 seeds on each of four settings.
+
 ## What remains assumed
 
 - The API shows a new instance or its operation within 20 s.
