@@ -20,11 +20,11 @@ Not checked: the `az` commands, the names of the roles' actions, and the price l
 
 ## Compute Engine
 
-Sources: the discovery document, and Google's REST reference and guides.
+Sources: the discovery document, Google's REST reference, and the notes of Karpenter's provider for Google Cloud. The reader had the first complete version.
 
 | Finding | Fix |
 | --- | --- |
-| Testing the permissions on a subnetwork needs `compute.subnetworks.list`, and the remedy did not name it. | The remedies name it, and its counterpart for images. |
+| Testing the permissions on a subnetwork needs `compute.subnetworks.list`, and the remedy did not name it. | The remedies name it, and its presumed counterpart for images. |
 | A failed listing of disks, or of one instance's operations, discarded the zone's instances. Disks were listed every 2 s. | The listing is incomplete instead, and disks are listed every 10 s. |
 | A zone that is removed from the configuration is not listed. | Not fixed. Its recorded machines are still looked up and deleted, and the guide states the limit. |
 | An instance that the API hides for over 20 s can keep its disk for an hour. | Not fixed. The guarantees state the limit. |
