@@ -1,7 +1,7 @@
 import contextlib
 
+from spotmesh.runtime.token_bucket import TokenBucket
 from spotmesh.sim.market.model import RegionMarket
-from spotmesh.sim.market.token_bucket import TokenBucket
 from tests.support.market import run_market
 
 

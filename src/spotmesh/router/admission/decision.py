@@ -81,7 +81,7 @@ class Admission:
         age_s = self._refusals.get_age_s(key.digest, now) if key is not None else 0.0
         result = self._decide_admission(request, tenant, age_s > self._ttft_target_s / 2, now)
         if not isinstance(result, ApiError):
-            self._credit.consume_credit()
+            self._credit.borrow_token()
             self._admitted_count += 1
         elif key is not None:
             self._refusals.record_refusal(key.digest, now)

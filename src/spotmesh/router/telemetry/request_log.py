@@ -1,10 +1,13 @@
 """Logs each request that was refused, cut or moved, by its ID. No event has a field for a prompt or a key."""
 
+import collections
 import logging
 from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
+
+from spotmesh.runtime.token_bucket import TokenBucket
 
 Outcome = Literal["invalid", "refused", "failed", "resumed"]
 
@@ -38,8 +41,9 @@ class RequestLog:
     def __init__(self, router_name: str) -> None:
         self.suppressed_count = 0
         self._router_name = router_name
-        self._buckets: dict[tuple[Outcome, str], tuple[float, float]] = {}
-        """The number of lines available, and the time at which that was computed."""
+        self._buckets: dict[tuple[Outcome, str], TokenBucket] = collections.defaultdict(
+            lambda: TokenBucket(LINES_PER_S, BURST_LINES)
+        )
         self._reported_count = 0
         self._next_summary_at = 0.0
 
@@ -49,7 +53,7 @@ class RequestLog:
         self.suppressed_count += dropped_count
         for outcome, outcome_events in events.items():
             for event in outcome_events:
-                if self._acquire_line(outcome, event.cause, now):
+                if self._buckets[outcome, event.cause].take_token(now):
                     self._write_event(outcome, event)
                 else:
                     self.suppressed_count += 1
@@ -57,13 +61,6 @@ class RequestLog:
             self._reported_count, self._next_summary_at = self.suppressed_count, now + SUMMARY_INTERVAL_S
             fields = {"router": self._router_name, "suppressed_count": count}
             logger.warning("the rate limit suppressed %d request lines", count, extra=fields)
-
-    def _acquire_line(self, outcome: Outcome, cause: str, now: float) -> bool:
-        line_count, updated_at = self._buckets.get((outcome, cause), (BURST_LINES, now))
-        line_count = min(BURST_LINES, line_count + (now - updated_at) * LINES_PER_S)
-        is_available = line_count >= 1
-        self._buckets[outcome, cause] = (line_count - is_available, now)
-        return is_available
 
     def _write_event(self, outcome: Outcome, event: RequestEvent) -> None:
         fields = {

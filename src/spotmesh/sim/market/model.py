@@ -16,7 +16,7 @@ from functools import partial
 from typing import Literal
 
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, get_capacity_source
-from spotmesh.sim.market.token_bucket import TokenBucket
+from spotmesh.runtime.token_bucket import TokenBucket
 from spotmesh.sim.market.types import (
     InvalidParameterError,
     MarketMachine,
