@@ -72,7 +72,7 @@ async def test_continuation_does_not_replace_an_answer_that_its_router_may_commi
         generation.expect_silence()
         # The copy is the client, and its connection has fallen silent.
         client = copy.deepcopy(receiver)
-        pair.first.dispatcher.resumer.run_tick = lambda *_: None  # It would take the pause for slowness.
+        pair.first.dispatcher.evacuator.run_tick = lambda *_: None  # It would take the pause for slowness.
         await pair.plane.add_replica(other_engine := ScriptedEngine(lambda each: each.add_text("other")))
         pair.second.worker._subset.apply_update(
             DirectoryUpdate([link.entry for link in pair.first.dispatcher.links], [])

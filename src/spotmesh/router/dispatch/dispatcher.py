@@ -14,6 +14,7 @@ from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
+from spotmesh.router.dispatch.evacuation import Evacuator
 from spotmesh.router.dispatch.heartbeats import Heartbeats
 from spotmesh.router.dispatch.reconnection import Reconnector
 from spotmesh.router.dispatch.resumption import Resumer
@@ -53,6 +54,7 @@ class Dispatcher:
         self.resumer = Resumer(
             config, self.admission, self.balancer, self.overflow, self.counters, self.links, self._batches
         )
+        self.evacuator = Evacuator(config, self.balancer, self.resumer, self.links, self._batches)
         self.reconnector = Reconnector(ledger, self.resumer, self.links)
         self._heartbeats = Heartbeats(self.reconnector.streams, self.links)
         self.streams: set[Stream] = set()
@@ -134,7 +136,7 @@ class Dispatcher:
         self.resumer.handle_cut(stream, link, cut)
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
-        self.resumer.handle_stall(stream, link, duration_s)
+        self.evacuator.handle_stall(stream, link, duration_s)
 
     def handle_consent(self, handle: bytes) -> None:
         self.reconnector.handle_consent(handle)
@@ -166,7 +168,8 @@ class Dispatcher:
         self.admission.run_tick(self.count_generating_streams(), loop_lag_s)
         # A stream that still waits for its batch may yet fail with an HTTP status.
         is_moving_streams = not self._batches.is_idle
-        self.resumer.run_tick(interval_s, len(self.streams))
+        self.resumer.refill_budget(interval_s, len(self.streams))
+        self.evacuator.run_tick(interval_s)
         self.reconnector.run_tick(now)
         self._heartbeats.run_tick(now, interval_s, self.send_queue.get_longest_wait_s(now))
         if self.reconnector.streams and not self.ledger.is_responsive():

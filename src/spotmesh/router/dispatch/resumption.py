@@ -12,12 +12,11 @@ from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
-from spotmesh.router.balancing.resume_choice import is_move_worthwhile
 from spotmesh.router.dispatch.attribution import FailureAttribution
-from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
+from spotmesh.router.replicas.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.scheduling.batch_queue import BatchQueue
-from spotmesh.router.streams.failure_history import MAX_FAILURES, FailureHistory
+from spotmesh.router.streams.failure_history import FailureHistory
 from spotmesh.router.streams.stream import Stream
 from spotmesh.router.telemetry.counters import Counters
 
@@ -26,7 +25,7 @@ RESUME_BUDGET_PER_S = 20.0
 MIN_RESUME_BUDGET_LIMIT = 100
 
 
-def _iterate_attached_streams(link: ReplicaLink) -> Iterator[Stream]:
+def iterate_attached_streams(link: ReplicaLink) -> Iterator[Stream]:
     """A stream may end or move between two batches."""
     return (stream for stream in list(link.streams.values()) if stream.link is link)
 
@@ -51,32 +50,30 @@ class Resumer:
         self._batches = batches
         self._lost_links: set[ReplicaLink] = set()
         """Closed, with streams that wait for their batch."""
-        self._unprocessed_s = 0.0
-        """The ticks since the last one that moved streams."""
         self._queue: dict[Stream, bool] = {}
         """In order of arrival: whether the resume is charged to the budget."""
-        self._attribution = FailureAttribution(config, balancer)
+        self.attribution = FailureAttribution(config, balancer)
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
 
     @property
     def queued_count(self) -> int:
         return len(self._queue) + sum(len(link.streams) for link in self._lost_links)
 
+    @property
+    def has_budget(self) -> bool:
+        return self._budget >= 1
+
     def record_admission(self) -> None:
         self._budget += RESUME_BUDGET_PER_ADMISSION
 
     def discard_stream(self, stream: Stream) -> None:
         self._queue.pop(stream, None)
-        self._attribution.discard_stream(stream)
+        self.attribution.discard_stream(stream)
 
-    def run_tick(self, interval_s: float, open_count: int) -> None:
+    def refill_budget(self, interval_s: float, open_count: int) -> None:
         self._budget = min(
             self._budget + RESUME_BUDGET_PER_S * interval_s, MIN_RESUME_BUDGET_LIMIT + open_count
         )
-        self._unprocessed_s += interval_s
-        if self._batches.is_idle:
-            elapsed_s, self._unprocessed_s = self._unprocessed_s, 0.0
-            self._batches.add_job(self._move_streams(elapsed_s))
 
     def handle_cut(self, stream: Stream, link: ReplicaLink, cut: Cut) -> None:
         if cut.cause in ("not_retained", "continued"):
@@ -99,7 +96,7 @@ class Resumer:
         elif cut.cause == "not_resumable":
             stream.fail(errors.REPLICA_FAILED)
         elif cut.cause == "handover":
-            self._resume_stream(stream, cut.cause, is_charged=False)
+            self.resume_stream(stream, cut.cause, is_charged=False)
         else:
             link.health.record_failure()
             if cut.cause == "unavailable":
@@ -107,38 +104,27 @@ class Resumer:
                 if failures.is_exhausted:
                     stream.fail_locally(errors.create_engine_refusal(cut.message))
                 else:
-                    self._resume_stream(stream, cut.cause, is_charged=True)
-            elif self._attribution.is_cause_of_engine_failure(stream, failures, link, cut):
+                    self.resume_stream(stream, cut.cause, is_charged=True)
+            elif self.attribution.is_cause_of_engine_failure(stream, failures, link, cut):
                 stream.fail(errors.create_engine_failure(cut.message))
             else:
-                self._resume_stream(stream, cut.cause, is_charged=True)
+                self.resume_stream(stream, cut.cause, is_charged=True)
 
     def continue_from_client(self, stream: Stream) -> None:
         """Resume a reconnected stream whose answer no reachable replica retains."""
         stream.failures = FailureHistory()
-        if self._is_isolated():
+        if self.is_isolated():
             stream.fail_locally(errors.NO_REPLICAS)
         else:
-            self._resume_stream(stream, "not_retained", is_charged=True)
+            self.resume_stream(stream, "not_retained", is_charged=True)
 
     def handle_link_loss(self, link: ReplicaLink) -> None:
         if not link.is_retiring or link.streams:
-            self._attribution.record_outage(link)
+            self.attribution.record_outage(link)
         self._lost_links.add(link)
         self._batches.add_job(self._resume_lost_streams(link))
 
-    def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
-        cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
-        if link.health.silent_s > SILENCE_EVACUATION_S and self._is_isolated() and stream.release_client():
-            return
-        if self._move_stream(stream, link, cause) or duration_s < self._config.limits.stall_timeout_s:
-            return
-        if stream.is_resumable or cause == "link_silent":
-            stream.fail_locally(errors.STREAM_STALLED)
-        else:
-            stream.fail(errors.STREAM_STALLED)
-
-    def _is_isolated(self) -> bool:
+    def is_isolated(self) -> bool:
         """Return whether this worker hears from no replica whose engine runs."""
         return not any(
             (link.is_ready or link.is_draining) and link.health.silent_s <= SILENCE_TIMEOUT_S
@@ -146,36 +132,8 @@ class Resumer:
             if not link.is_overflow
         )
 
-    def _move_streams(self, elapsed_s: float) -> Iterator[None]:
-        yield from self._retry_queued_resumes(elapsed_s)
-        for stream in self._balancer.list_early_handovers(elapsed_s):
-            if isinstance(link := stream.link, ReplicaLink) and not stream.is_pinned:
-                with stream.isolate_errors():
-                    link.cancel_stream(stream)
-                    self.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
-        for link in [link for link in self._links if link.health.accumulated_delay_s]:
-            yield from self._evacuate_link(link)
-
-    def _evacuate_link(self, link: ReplicaLink) -> Iterator[None]:
-        """Move the streams of a replica that is stalled or slow."""
-        health = link.health
-        if health.stalled_s:
-            self._attribution.record_outage(link)
-        has_target = bool(link.streams) and any(map(self._has_spare_speed, self._balancer.links))
-        for stream in _iterate_attached_streams(link):
-            with stream.isolate_errors():
-                # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
-                # A whole reply may have no token until its end.
-                is_urgent = stream.request.is_streaming and not stream.has_first_token
-                if health.stalled_s and (health.requires_evacuation or is_urgent):
-                    self.handle_stall(stream, link, health.stalled_s)
-                elif health.requires_evacuation and has_target and self._should_migrate(stream, link):
-                    self._move_stream(stream, link, "slow")
-            if stream.link is not link:
-                yield
-
     def _resume_lost_streams(self, link: ReplicaLink) -> Iterator[None]:
-        for stream in _iterate_attached_streams(link):
+        for stream in iterate_attached_streams(link):
             with stream.isolate_errors():
                 self._resume_lost_stream(stream, link)
             yield
@@ -184,61 +142,15 @@ class Resumer:
     def _resume_lost_stream(self, stream: Stream, link: ReplicaLink) -> None:
         link.cancel_stream(stream)
         # Only the link may have failed, and another router may still reach the replica.
-        if (not stream.is_resumable or self._is_isolated()) and stream.release_client():
+        if (not stream.is_resumable or self.is_isolated()) and stream.release_client():
             return
         stream.record_replica_loss(link.entry.region)
         was_accepted = not stream.is_resume or stream.stream_id <= link.last_received_id
         stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
-        if was_accepted and self._attribution.is_cause_of_outage(stream, link):
+        if was_accepted and self.attribution.is_cause_of_outage(stream, link):
             stream.fail(errors.create_engine_failure(""))
         else:
-            self._resume_stream(stream, "link_closed", is_charged=was_accepted)
-
-    def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
-        """Leave a replica that may yet recover, but only if a better one can take the stream now."""
-        # A move that only saves time leaves an attempt for a real failure.
-        max_weight = MAX_FAILURES - (cause == "slow")
-        has_attempts = stream.failures is None or stream.failures.weight < max_weight
-        is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
-        if self._budget < 1 or not has_attempts or not is_movable:
-            return False
-        link.update_transcripts()
-        failures = stream.record_cut(link, was_accepted=True)
-        if link.health.stalled_s and self._attribution.is_cause_of_outage(stream, link):
-            return False
-        self._assign_fleet_revision(stream)
-        target = self._attribution.choose_working_link(stream, failures) or self._balancer.choose_for_resume(
-            stream
-        )
-        if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
-            return False
-        if not is_move_worthwhile(stream, link, target):
-            return False
-        link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
-        failures.add_failure()
-        self._resume_stream(stream, cause, is_charged=True)
-        return True
-
-    def _should_migrate(self, stream: Stream, link: ReplicaLink) -> bool:
-        """Leave once slowness has cost as much as a move at its start would have.
-
-        A move costs a cold prefill, and the output that the agent withheld before the slowdown. Later output
-        does not count, or a stream would never leave a replica at half speed.
-        """
-        token_count = stream.request.prompt_token_count + stream.token_count
-        health = link.health
-        may_be_withheld = stream.is_served or not stream.request.is_streaming
-        withheld_s = max(0.0, link.get_silent_s(stream) - health.slow_s) if may_be_withheld else 0.0
-        return health.accumulated_delay_s > link.load.estimate_prefill_s(token_count) + withheld_s
-
-    def _has_spare_speed(self, link: ReplicaLink) -> bool:
-        """A move from a slow replica uses only spare streams and idle prefill, so it displaces no request."""
-        load = link.load
-        return (
-            load.relative_speed == 1
-            and load.has_stream_room(1, load.bounds.rated_streams)
-            and load.has_idle_queue()
-        )
+            self.resume_stream(stream, "link_closed", is_charged=was_accepted)
 
     def _handle_rejection(self, stream: Stream, *, may_retry: bool, is_refusal_late: bool) -> None:
         if stream.is_resume:
@@ -260,7 +172,7 @@ class Resumer:
         stream.count_event("refused")
         stream.fail(errors.OVER_CAPACITY)
 
-    def _resume_stream(self, stream: Stream, cause: str, *, is_charged: bool) -> None:
+    def resume_stream(self, stream: Stream, cause: str, *, is_charged: bool) -> None:
         if stream.is_attach_only and stream.is_awaiting_replica:
             stream.fail(errors.REPLICA_UNREACHABLE)
             return
@@ -277,7 +189,7 @@ class Resumer:
             return
         if self._balancer.should_evict(stream):
             stream.evict()
-        elif not (stream.has_first_token and self._is_isolated() and stream.release_client()):
+        elif not (stream.has_first_token and self.is_isolated() and stream.release_client()):
             self._queue[stream] = is_charged
 
     def _find_resume_error(self, stream: Stream) -> ApiError | None:
@@ -290,12 +202,12 @@ class Resumer:
         return None
 
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
-        if is_charged and self._budget < 1:
+        if is_charged and not self.has_budget:
             return False
-        self._assign_fleet_revision(stream)
-        link = self._attribution.choose_resume_link(stream)
+        self.assign_fleet_revision(stream)
+        link = self.attribution.choose_resume_link(stream)
         if link is None and not self._has_revision(stream.revision) and stream.discard_unseen_output():
-            link = self._attribution.choose_resume_link(stream)
+            link = self.attribution.choose_resume_link(stream)
         if (link := link or self._choose_draining_link(stream)) is None:
             return False
         self._budget -= is_charged
@@ -317,7 +229,7 @@ class Resumer:
         ]
         return min(links, key=lambda link: (stream.has_left(link), link.load.cost), default=None)
 
-    def _assign_fleet_revision(self, stream: Stream) -> None:
+    def assign_fleet_revision(self, stream: Stream) -> None:
         """Any revision may continue an answer of the overflow endpoint."""
         if stream.revision == OVERFLOW_REVISION and self._balancer.links:
             stream.revision = min(self._balancer.links, key=lambda link: link.load.cost).revision
@@ -329,7 +241,7 @@ class Resumer:
         link.start_stream(stream)
         self._balancer.handle_start(stream, link)
 
-    def _retry_queued_resumes(self, interval_s: float) -> Iterator[None]:
+    def retry_queued_resumes(self, interval_s: float) -> Iterator[None]:
         expired_before = time.monotonic() - self._config.ttft_target_s
         has_room = True
         for stream, is_charged in list(self._queue.items()):
@@ -360,6 +272,6 @@ class Resumer:
                 stream.evict()
             elif not stream.is_resume and stream.admitted_at < expired_before + 2 * interval_s:
                 self._refuse_stream(stream)
-            elif is_late and (not has_room or (is_charged and self._budget < 1)):
+            elif is_late and (not has_room or (is_charged and not self.has_budget)):
                 # A prefill queue, in contrast, drains by itself, and a client's retry would wait for it too.
                 stream.fail_locally(errors.REPLICA_FAILED)

@@ -1,0 +1,130 @@
+"""Decides when a stream leaves a replica that still has it: one that is stalled, slow or about to end."""
+
+from collections.abc import Iterator
+
+from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.frames import Cut
+from spotmesh.router import errors
+from spotmesh.router.balancing.balancer import Balancer
+from spotmesh.router.balancing.resume_choice import is_move_worthwhile
+from spotmesh.router.dispatch.resumption import Resumer, iterate_attached_streams
+from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
+from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.scheduling.batch_queue import BatchQueue
+from spotmesh.router.streams.failure_history import MAX_FAILURES
+from spotmesh.router.streams.stream import Stream
+
+
+class Evacuator:
+    def __init__(
+        self,
+        config: ServiceConfig,
+        balancer: Balancer,
+        resumer: Resumer,
+        links: set[ReplicaLink],
+        batches: BatchQueue,
+    ) -> None:
+        self._config = config
+        self._balancer = balancer
+        self._resumer = resumer
+        self._attribution = resumer.attribution
+        self._links = links
+        self._batches = batches
+        self._unprocessed_s = 0.0
+        """The ticks since the last one that moved streams."""
+
+    def run_tick(self, interval_s: float) -> None:
+        """Streams without a replica go first, since the others can still wait."""
+        self._unprocessed_s += interval_s
+        if self._batches.is_idle:
+            elapsed_s, self._unprocessed_s = self._unprocessed_s, 0.0
+            self._batches.add_job(self._move_streams(elapsed_s))
+
+    def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
+        cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
+        if (
+            link.health.silent_s > SILENCE_EVACUATION_S
+            and self._resumer.is_isolated()
+            and stream.release_client()
+        ):
+            return
+        if self._move_stream(stream, link, cause) or duration_s < self._config.limits.stall_timeout_s:
+            return
+        if stream.is_resumable or cause == "link_silent":
+            stream.fail_locally(errors.STREAM_STALLED)
+        else:
+            stream.fail(errors.STREAM_STALLED)
+
+    def _move_streams(self, elapsed_s: float) -> Iterator[None]:
+        yield from self._resumer.retry_queued_resumes(elapsed_s)
+        for stream in self._balancer.list_early_handovers(elapsed_s):
+            if isinstance(link := stream.link, ReplicaLink) and not stream.is_pinned:
+                with stream.isolate_errors():
+                    link.cancel_stream(stream)
+                    self._resumer.handle_cut(stream, link, Cut(stream.stream_id, "handover"))
+        for link in [link for link in self._links if link.health.accumulated_delay_s]:
+            yield from self._evacuate_link(link)
+
+    def _evacuate_link(self, link: ReplicaLink) -> Iterator[None]:
+        """Move the streams of a replica that is stalled or slow."""
+        health = link.health
+        if health.stalled_s:
+            self._attribution.record_outage(link)
+        has_target = bool(link.streams) and any(map(self._has_spare_speed, self._balancer.links))
+        for stream in iterate_attached_streams(link):
+            with stream.isolate_errors():
+                # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
+                # A whole reply may have no token until its end.
+                is_urgent = stream.request.is_streaming and not stream.has_first_token
+                if health.stalled_s and (health.requires_evacuation or is_urgent):
+                    self.handle_stall(stream, link, health.stalled_s)
+                elif health.requires_evacuation and has_target and self._should_migrate(stream, link):
+                    self._move_stream(stream, link, "slow")
+            if stream.link is not link:
+                yield
+
+    def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
+        """Leave a replica that may yet recover, but only if a better one can take the stream now."""
+        # A move that only saves time leaves an attempt for a real failure.
+        max_weight = MAX_FAILURES - (cause == "slow")
+        has_attempts = stream.failures is None or stream.failures.weight < max_weight
+        is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
+        if not self._resumer.has_budget or not has_attempts or not is_movable:
+            return False
+        link.update_transcripts()
+        failures = stream.record_cut(link, was_accepted=True)
+        if link.health.stalled_s and self._attribution.is_cause_of_outage(stream, link):
+            return False
+        self._resumer.assign_fleet_revision(stream)
+        target = self._attribution.choose_working_link(stream, failures) or self._balancer.choose_for_resume(
+            stream
+        )
+        if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
+            return False
+        if not is_move_worthwhile(stream, link, target):
+            return False
+        link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
+        failures.add_failure()
+        self._resumer.resume_stream(stream, cause, is_charged=True)
+        return True
+
+    def _should_migrate(self, stream: Stream, link: ReplicaLink) -> bool:
+        """Leave once slowness has cost as much as a move at its start would have.
+
+        A move costs a cold prefill, and the output that the agent withheld before the slowdown. Later output
+        does not count, or a stream would never leave a replica at half speed.
+        """
+        token_count = stream.request.prompt_token_count + stream.token_count
+        health = link.health
+        may_be_withheld = stream.is_served or not stream.request.is_streaming
+        withheld_s = max(0.0, link.get_silent_s(stream) - health.slow_s) if may_be_withheld else 0.0
+        return health.accumulated_delay_s > link.load.estimate_prefill_s(token_count) + withheld_s
+
+    def _has_spare_speed(self, link: ReplicaLink) -> bool:
+        """A move from a slow replica uses only spare streams and idle prefill, so it displaces no request."""
+        load = link.load
+        return (
+            load.relative_speed == 1
+            and load.has_stream_room(1, load.bounds.rated_streams)
+            and load.has_idle_queue()
+        )
