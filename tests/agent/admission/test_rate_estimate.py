@@ -8,7 +8,7 @@ from tests.support.simulated_data_plane import compute_refused_share, simulate_d
 
 @pytest.mark.parametrize(
     ("prompt_token_count", "tokens_per_s", "first_token_s"),
-    [(20, 1000, 0.2), (20, 1000, 0.5), (100, 1000, 0.1), (100, 1000, 0.3), (100, 5000, 0.5)],
+    [(20, 1000, 0.2), (20, 1000, 0.5), (100, 1000, 0.1), (100, 1000, 0.3), (20, 5000, 0.7)],
 )
 def test_engine_at_70_percent_of_its_rate_refuses_nothing(
     tmp_path, prompt_token_count, tokens_per_s, first_token_s
@@ -25,3 +25,4 @@ def test_engine_at_70_percent_of_its_rate_refuses_nothing(
         )
         plane.loop.run_for(22)
     assert compute_refused_share(attempts[len(attempts) // 2 :]) == 0
+    assert max(each.ttft_s for each in attempts[len(attempts) // 2 :]) < first_token_s + 0.3

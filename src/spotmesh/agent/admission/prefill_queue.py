@@ -18,6 +18,8 @@ MAX_SPEEDUP_PER_SAMPLE = 4.0
 """A prompt that was cached against the prediction must not make cold prompts look free."""
 LATENCY_SAMPLE_COUNT = 32
 """The engine's fixed latency is the shortest time to a first token of this many short prompts."""
+MAX_EXTRA_LATENCY_S = 0.5
+"""A longer delay of every short prompt is taken for a queue."""
 
 
 @dataclass(slots=True)
@@ -45,10 +47,10 @@ class PrefillQueue:
         self._free_at = -math.inf
         """When the engine finished the prompts that have left the queue."""
         self._ends_at = -math.inf
-        self._paced_until = -math.inf
-        """_ends_at by the estimates alone, without the delays that first tokens have shown."""
         self._progressed_at = -math.inf
         self._latencies_s: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self._extra_latency_s = 0.0
+        """Beyond the configured first_token_s."""
 
     def apply_measured_rate(self, tokens_per_s: float) -> None:
         """Replace the rated figure by the engine's measurement at its start, which is infinite if unknown."""
@@ -66,12 +68,11 @@ class PrefillQueue:
         return 0.0
 
     def get_free_time(self, now: float) -> float:
-        """Return the earliest time at which the engine could run out of prompts.
-
-        A late first token does not postpone it. The engine may withhold output, or have a longer latency than
-        configured, and waiting for its tokens would then idle it.
-        """
-        return max(now, min(self._ends_at, self._paced_until)) if self._prompts else now
+        """Return when the prompts end by their estimates. An overdue one may be withholding its output."""
+        # The estimates follow first tokens, so a longer latency would idle the engine. Its first part may be
+        # the engine's own queue, which more prompts would only lengthen.
+        lead_s = max(0.0, self._extra_latency_s - 1.5 * BATCH_S)
+        return max(now, self._ends_at - lead_s) if self._prompts else now
 
     def list_starts_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:
         """Return the start times that result if the oldest prompt has missed the cache.
@@ -105,7 +106,6 @@ class PrefillQueue:
         """token_count is the uncached part. is_sampled is False if it is too uncertain to give a rate."""
         # The time of a mostly cached prompt is mostly not prefill.
         is_sampled &= token_count >= cached_token_count
-        self._paced_until = self.get_free_time(now) + token_count / self.tokens_per_s
         self._ends_at = (max(now, self._ends_at) if self._prompts else now) + token_count / self.tokens_per_s
         self._prompts[key] = _Prompt(
             token_count, cached_token_count, now, self._ends_at, is_sampled, is_backlogged
@@ -122,6 +122,8 @@ class PrefillQueue:
             ended_at = max(now - self._first_token_s, prompt.arrived_at, self._free_at)
             if prompt.token_count <= BATCH_S * self.tokens_per_s:
                 self._latencies_s.append(now - prompt.arrived_at)
+                extra_s = min(self._latencies_s) - self._first_token_s
+                self._extra_latency_s = min(max(0.0, extra_s), MAX_EXTRA_LATENCY_S)
             if prompt.is_sampled:
                 self._sample_rate(prompt, ended_at)
             self._free_at = ended_at
@@ -166,8 +168,7 @@ class PrefillQueue:
     def _sample_rate(self, prompt: _Prompt, ended_at: float) -> None:
         expected_s = prompt.token_count / self.tokens_per_s
         # A latency above the configured one must not count as prefill, or the rate would fall to the demand.
-        extra_latency_s = max(0.0, min(self._latencies_s, default=0.0) - self._first_token_s)
-        arrived_at = prompt.arrived_at + min(extra_latency_s, 5 * BATCH_S)
+        arrived_at = prompt.arrived_at + self._extra_latency_s
         # A short prefill that did not wait measures only the latency.
         if max(expected_s, self._free_at - arrived_at) < BATCH_S / 2 and not prompt.is_backlogged:
             return
