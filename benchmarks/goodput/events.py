@@ -3,6 +3,9 @@
 import random
 from functools import partial
 
+from spotmesh.sim.scenario.events import ReclaimEvent
+from spotmesh.sim.scenario.targets import resolve_targets
+
 
 def reclaim_replicas(fleet, clients, *, share, notice_s, over_s, is_local=False):
     """is_local takes them all from the first origin's geography, and otherwise evenly from every region."""
@@ -16,6 +19,26 @@ def reclaim_replicas(fleet, clients, *, share, notice_s, over_s, is_local=False)
     for index, machine in enumerate(targets):
         fleet.loop.call_later(index * over_s / count, machine.reclaim, notice_s)
     return over_s + notice_s
+
+
+def play_scenario_reclaims(fleet, clients):
+    """For --cold. Each lost replica is replaced in its region, one load time after its notice."""
+    scenario, loop = fleet.scenario, fleet.loop
+
+    def reclaim_machines(event):
+        regions = {region for region, _ in resolve_targets(scenario, event.targets)}
+        machines = [each for each in fleet.machines if each.is_alive and each.entry.region in regions]
+        targets = random.sample(machines, max(1, round(event.fraction * len(machines))))
+        for index, machine in enumerate(targets):
+            region, delay_s = machine.entry.region, index * event.over_s / len(targets)
+            notice_s = scenario.regions[region].notice_s if event.notice_s is None else event.notice_s
+            loop.call_later(delay_s, machine.reclaim, notice_s)
+            loop.call_later(delay_s + scenario.replica.load_time_s, fleet.add_machine, region)
+
+    for event in scenario.events:
+        if isinstance(event, ReclaimEvent):
+            loop.call_at(event.at_s, reclaim_machines, event)
+    return scenario.duration_s - loop.now
 
 
 def multiply_traffic(fleet, clients, *, factor, for_s):
@@ -75,6 +98,7 @@ def clear_caches(fleet, clients, *, share):
 
 EVENTS = {
     "none": lambda fleet, clients: 0.0,
+    "scenario": play_scenario_reclaims,
     "notice-8": partial(reclaim_replicas, share=0.08, notice_s=30, over_s=90, is_local=True),
     "notice-20": partial(reclaim_replicas, share=0.2, notice_s=30, over_s=1),
     "notice-33": partial(reclaim_replicas, share=1 / 3, notice_s=30, over_s=1),

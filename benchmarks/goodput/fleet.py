@@ -9,6 +9,7 @@ from unittest.mock import patch
 from msgspec.structs import asdict, replace
 
 from benchmarks.goodput.engine import TokenFreeEngine
+from spotmesh.agent.cache.prefix_index import PrefixIndex
 from spotmesh.agent.links import WorkerLink
 from spotmesh.agent.progress import SAMPLE_INTERVAL_S
 from spotmesh.agent.replica import Replica
@@ -170,6 +171,7 @@ class Fleet:
         self.scenario, self.loop = scenario, loop
         self.config = create_service_config(scenario, worker_count)
         self.totals = Counter()
+        self.create_index = PrefixIndex
         regions = [
             name
             for name, region in scenario.regions.items()
@@ -189,6 +191,11 @@ class Fleet:
         }
         self._planners = [CellPlanner(self.config, name) for name in self.config.routers]
         self._apply_update(DirectoryUpdate([each.entry for each in self.machines], [], demand))
+
+    def add_machine(self, region):
+        self.machines.append(machine := Machine(self, len(self.machines), region))
+        machine.replica.capacity.index = self.create_index()
+        self.publish_update(DirectoryUpdate([machine.entry], []))
 
     def publish_update(self, update):
         self.loop.call_later(DIRECTORY_DELAY_S, self._apply_update, update)
@@ -210,6 +217,8 @@ class Fleet:
             patch("spotmesh.router.dispatch.subset.open_link", open_link),
             patch("spotmesh.router.admission.cost_meter._read_run_queue_wait_s", lambda: 0.0),
             patch("spotmesh.agent.streams.outbox._get_flush_phase_s", lambda: 0.0),
+            # Engines send no tokens after the first, but withhold none.
+            patch.object(ReplicaLink, "get_silent_s", lambda link, stream: 0.0),
             # Sets of links must have the same order in every run.
             patch.object(ReplicaLink, "__hash__", lambda link: int(link.entry.address)),
         ):

@@ -89,8 +89,9 @@ class EmptyPrompts:
     def __init__(self, fleet, turns):
         self._answer_limit = fleet.scenario.traffic.answer_limit
         self._opening_counts = [_count_opening_segments(turn) for turn in turns or ()]
+        fleet.create_index = lambda: SegmentIndex(fleet.scenario.replica.cache_tokens)
         for machine in fleet.machines:
-            machine.replica.capacity.index = SegmentIndex(fleet.scenario.replica.cache_tokens)
+            machine.replica.capacity.index = fleet.create_index()
 
     def create_request(self, call):
         arrival = call.arrival
