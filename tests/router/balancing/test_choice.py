@@ -257,3 +257,12 @@ def test_streams_of_a_silent_replica_move_only_into_spare_prefill_until_they_are
     assert 2 <= other_replica.start_counts["resumed"] <= 10
     fleet.run_for(3)
     assert set(map(fleet.get_replica, attempts)) == {other_replica}
+
+
+def test_replica_takes_a_burst_until_its_streams_have_lagged(fleet):
+    (replica,) = fleet.start({"streams": 50})
+    fleet.run_for(60)
+    fleet.set_loads({replica: {"streams": 112}})
+    assert fleet.find_replica(fleet.send_request()) is replica
+    fleet.run_for(15)
+    assert fleet.find_replica(fleet.send_request()) is None

@@ -1,6 +1,6 @@
 """Prepares the successors of a replica under notice, with the prefill capacity that they have to spare."""
 
-import random
+import math
 from collections import OrderedDict
 from collections.abc import Iterator
 
@@ -15,8 +15,6 @@ from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import NO_NOTICE
 from spotmesh.router.streams.stream import Stream
 
-EARLY_HANDOVER_PACE = 4
-"""At each moment, a stream is considered for a handover at a rate of this many times per remaining notice."""
 MAX_RETAINED_BYTES = 32 << 20
 MAX_RETAINED_S = 600.0
 """A worker keeps each recent conversation's last request, to warm those that are idle during a notice."""
@@ -67,17 +65,31 @@ class CacheWarmer:
                 keys.pop()
 
     def list_early_handovers(self, link: ReplicaLink, interval_s: float, now: float) -> Iterator[Stream]:
-        """Each handover costs a prefill. At the end of a notice, they would fill every queue at once."""
-        streams, remaining_s = list(link.streams.values()), link.load.remaining_s
-        share = min(1.0, EARLY_HANDOVER_PACE * interval_s / max(interval_s, remaining_s))
-        for stream in random.sample(streams, int(share * len(streams) + random.random())):
-            request, age_s = stream.request, now - stream.admitted_at
-            longest_s = (request.max_tokens or self._max_tokens) / link.load.bounds.tokens_per_s - age_s
+        """Each handover costs a prefill. At the end of a notice, they would fill every queue at once.
+
+        The oldest streams go first, at a pace at which all could leave in time.
+        """
+        remaining_s = link.load.remaining_s
+        max_count = math.ceil(len(link.streams) * interval_s / max(interval_s, remaining_s))
+        streams = [stream for stream in link.streams.values() if self._would_outlast(stream, link, now)]
+        for stream in streams[:max_count]:
+            successor = self._find_free_successor(stream.request, self._bounds.warm_prefill_wait_s)
+            if successor and successor.revision == link.revision:
+                yield stream
+
+    def _would_outlast(self, stream: Stream, link: ReplicaLink, now: float) -> bool:
+        """Return whether the stream should leave, since it will probably still run when the notice ends."""
+        request, age_s = stream.request, now - stream.admitted_at
+        longest_s = (request.max_tokens or self._max_tokens) / link.load.bounds.tokens_per_s - age_s
+        return (
             # max_tokens is only a bound, so the stream must also have shown that it is long.
-            if request.affinity_key and stream.is_resumable and remaining_s < min(longest_s, age_s):
-                successor = self._find_free_successor(request, self._bounds.warm_prefill_wait_s)
-                if successor and successor.revision == link.revision and not request.is_flex:
-                    yield stream
+            link.load.remaining_s < min(longest_s, age_s)
+            and request.affinity_key != 0
+            and stream.is_resumable
+            and not (stream.is_pinned or request.is_flex)
+            # Withheld output, such as a tool call, would be generated again, which is surely late.
+            and not link.get_silent_s(stream)
+        )
 
     def _list_idle_keys(self, slot_ids: list[str]) -> dict[str, list[int]]:
         """Search the retained requests only when a notice is new."""

@@ -12,7 +12,6 @@ from spotmesh.router.replicas.load import FAR_DELAY_S, NO_NOTICE
 
 ASSUMED_MAX_TOKENS = 512
 """Many clients set max_tokens far above the answer's length, and a handover costs only a prefill."""
-FINISH_MARGIN_S = 1.0
 
 
 @dataclass(slots=True)
@@ -69,7 +68,8 @@ class CapacityRules:
         load = link.load
         if request.endpoint not in load.resumable_endpoints:
             output_count = request.max_tokens or self._max_tokens
-        return link.is_ready and load.remaining_s > output_count / load.bounds.tokens_per_s + FINISH_MARGIN_S
+        longest_s = load.bounds.max_prefill_wait_s + output_count / load.bounds.tokens_per_s
+        return link.is_ready and load.remaining_s > longest_s
 
     def get_impairment(self, link: ReplicaLink, placement: Placement, *, is_holder: bool) -> Impairment:
         load, request = link.load, placement.request

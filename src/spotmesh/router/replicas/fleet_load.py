@@ -4,8 +4,6 @@ from spotmesh.router.replicas.load import NO_NOTICE, ReplicaLoad
 
 SLOW_RELATIVE_SPEED = 0.8
 """Above this share of the fast replicas' speed, a difference may be noise."""
-MIN_REMAINING_LIFETIME_S = 60.0
-"""A replica with less time left is not counted as capacity."""
 
 
 def update_relative_speeds(loads: list[ReplicaLoad]) -> None:
@@ -38,7 +36,7 @@ def compute_stream_utilization(loads: list[ReplicaLoad]) -> float:
     A slow replica counts in proportion to its speed, and full KV memory as the rated streams.
     """
     stream_count = usable_count = 0.0
-    for load in [load for load in loads if load.remaining_s > MIN_REMAINING_LIFETIME_S] or loads:
+    for load in [load for load in loads if load.remaining_s == NO_NOTICE] or loads:
         # What a slow replica or a request with many choices adds beyond this takes no room from the others.
         bounds, is_slow = load.bounds, load.relative_speed < 1
         stream_count += min(
