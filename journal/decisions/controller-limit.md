@@ -18,3 +18,20 @@ one etcd member and fake agents, over mutual TLS on loopback:
 
 **Cost.** A configuration that used a huge `max_replicas` as "no cap" must lower it. A service that needs room for a wave of 40% has about
 3,500 replicas at most. The offline simulator has no controller, so it has no such limit.
+
+## The cost per agent
+
+`python -m benchmarks.scale.controller_load` repeats the prototype's method on the current code, with demand reports from 128 routers of 4 workers.
+At 4,900 replicas on reserved cores, the leader took 0.65 core, above the target of 0.6. Each change by itself, as the cores of the leader and the standby at 2,000 replicas
+and 256 workers. All four ran at the same time, once, at a load average of 40 to 80 on 32 cores.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| Links share their heartbeat timers, in every role | 0.312, 0.258 | 0.294, 0.234 | Yes |
+| The loop polls every 20 ms while it has 300 agents or more | 0.294, 0.234 | 0.268, 0.222 | Yes |
+| A garbage collection threshold of 50,000 | Standby 0.234 | 0.238 | No |
+
+Polling every 10 ms had gained nothing at 4,900 replicas on busy cores (0.68 with and without), where the loop already finds several events per poll.
+The profile then had 23% in heartbeats, 20% in reports, 17% in building the status, 15% in passes and 8% in the observer. Every controller samples its history
+from the status of all the others, so from 1,000 slots a controller now reuses its own view for a second. Heartbeats stay at one per second: at one per two, a
+stall of 2 s could make all agents reconnect.

@@ -25,6 +25,7 @@ from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import accept_links
 from spotmesh.runtime.memory import collect_cycles
+from spotmesh.runtime.polling import poll_in_batches
 from spotmesh.store.factory import open_store
 
 
@@ -85,5 +86,6 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
             tasks.create_task(observer.run())
             tasks.create_task(candidate.run())
             tasks.create_task(collect_cycles())
+            tasks.create_task(poll_in_batches(lambda: len(observer.registry.agents)))
             tasks.create_task(history.sample_periodically(observer, merger.fetch_status))
             tasks.create_task(history.store_periodically(store, lambda: candidate.summary is not None))

@@ -9,14 +9,32 @@ from spotmesh.controller.admin.client import collect_status
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.protocol.status import Health, ServiceStatus
 
+MIN_REUSED_VIEW_SLOTS = 1000
+MAX_VIEW_AGE_S = 1.0
+"""A view takes 20 ms per 1,000 slots, and every controller asks every other one for it. With the agents'
+REPORT_TIMEOUT_S, this age leaves 1 of the 5 s within which status must show a missed floor."""
+
 
 class StatusMerger:
-    def __init__(self, observer: Observer, get_own_view: Callable[[], ServiceStatus]) -> None:
-        self.get_own_view = get_own_view
+    def __init__(self, observer: Observer, build_own_view: Callable[[], ServiceStatus]) -> None:
         self.last_health: Health | None = None
         """Of the last merged status, for callers that cannot wait."""
         self._observer = observer
+        self._build_own_view = build_own_view
+        self._own_view: ServiceStatus | None = None
         self._merging: asyncio.Task[ServiceStatus] | None = None
+
+    def get_own_view(self) -> ServiceStatus:
+        """An operator's command shows at once, also in a fleet that is large enough to reuse a view."""
+        view, mirror = self._own_view, self._observer.mirror
+        if (
+            view is None
+            or len(mirror.records) < MIN_REUSED_VIEW_SLOTS
+            or self._observer.get_time() - view.time > MAX_VIEW_AGE_S
+            or view.settings != mirror.settings
+        ):
+            view = self._own_view = self._build_own_view()
+        return view
 
     async def fetch_status(self) -> ServiceStatus:
         """Concurrent callers share one round of queries, so open dashboards do not multiply them."""

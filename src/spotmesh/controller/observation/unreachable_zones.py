@@ -76,7 +76,7 @@ class UnreachableZones:
                     self._outages.record_outage(zone, self._linked_at.get(zone, 0.0), now - time, now)
 
     def is_unreachable(self, offering: Offering) -> bool:
-        return format_zone(offering) in self._durations_s
+        return bool(self._durations_s) and format_zone(offering) in self._durations_s
 
     def is_unusable(self, offering: Offering) -> bool:
         """Whether the zone is unreachable, or has been twice within RETENTION_S."""
