@@ -42,8 +42,11 @@ The held marker was a side effect worth having: a transport passes on all of the
 ## The cursor
 
 The prototype's cursor had a hash of the slot ID, and the agent compared a digest of the request. A continuation has no agent to ask, so routers must sign.
-The cursor is now encrypted with AES-SIV, with the request's digest as associated data, and it contains the replica's address. That deleted three planned pieces:
+The cursor is now encrypted, with the request as associated data, and it contains the replica's address. That deleted three planned pieces:
 the digest in the agent, the search of the directory by hash, and draining replicas in the directory, which routers of 0.3.0 would have misread.
+
+The first cipher was AES-SIV over a SHA-256 of the request, since it needs no nonce. AES-GCM now takes the request itself, with a key per worker and a counter as the nonce.
+With cold caches and a body of 4.6 KB, a cursor took 37 µs, then 25 µs without the hash, and now 20 µs. With 100 KB, GCM takes 33 µs and SIV 92.
 
 My first key came from the cluster token. Replicas hold that token, and a cursor makes a router dial an address, so the key now comes from the admin token.
 

@@ -166,6 +166,7 @@ async def test_long_answer_continues_past_admission_with_its_renewed_cursor(tmp_
         generation.expect_silence()
         cursor, offset = client.response.cursor, client.response.offset
         with advance_wall_clock("heartbeats", CURSOR_RENEWAL_S):
+            pair.first.dispatcher._heartbeats._renewal_at = 0.0
             await wait_until(lambda: client.response.cursor != cursor)
         assert client.response.offset == offset
         pair.first.dispatcher.resumer.handle_link_loss = lambda link: None

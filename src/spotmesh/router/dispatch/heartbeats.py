@@ -10,7 +10,7 @@ from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.streams.resumable import ResumableStream
 
-RENEWAL_CHECK_INTERVAL_S = 2.0
+RENEWAL_CHECK_INTERVAL_S = 5.0
 
 
 class Heartbeats:

@@ -6,12 +6,14 @@ signed. Any router can then dial that replica, also one that is draining or miss
 
 import base64
 import hmac
+import itertools
 import re
+import secrets
 from typing import NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from spotmesh.protocol.envelope import ATTACH_ONLY_SUFFIX, CANCEL_SUFFIX, ENTRY_SEPARATOR
 from spotmesh.protocol.openai import ApiError
@@ -29,8 +31,14 @@ _match_header = re.compile(
     % (re.escape(ATTACH_ONLY_SUFFIX.encode()), re.escape(CANCEL_SUFFIX.encode()))
 ).fullmatch
 
-Binding = list[bytes]
-"""The one request for which a cursor is valid, as the cipher's associated data."""
+_SALT_BYTES, _NONCE_BYTES = 16, 12
+
+
+class Binding(NamedTuple):
+    """The one request for which a cursor is valid. Both parts are the cipher's associated data."""
+
+    identity: bytes
+    body: bytes
 
 
 class Cursor(msgspec.Struct, array_like=True, gc=False):
@@ -57,17 +65,23 @@ class Reconnect(NamedTuple):
 
 
 def create_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> Binding:
-    return [b"%b\n%b\n%b\n" % (secret, request_id, endpoint.encode()), body]
+    return Binding(b"%b\n%b\n%b\n" % (secret, request_id, endpoint.encode()), body)
 
 
 class CursorCodec:
     def __init__(self, admin_token: str) -> None:
         """Replicas lack admin_token, so none can make a router dial an address of its choice."""
-        # SIV needs no nonce. Random ones would reach their collision bound in days at 25,000 requests/s.
-        self._cipher = AESSIV(hmac.digest(admin_token.encode(), b"spotmesh cursor 1", "sha256"))
+        self._secret = admin_token.encode()
+        # Each codec has its own key, so a counter never repeats a nonce. Random nonces under one key would
+        # reach their collision bound in days at 25,000 requests/s.
+        self._salt = secrets.token_bytes(_SALT_BYTES)
+        self._cipher = self._derive_cipher(self._salt)
+        self._nonces = itertools.count()
 
     def encode_cursor(self, cursor: Cursor, binding: Binding) -> bytes:
-        return base64.urlsafe_b64encode(self._cipher.encrypt(msgspec.msgpack.encode(cursor), binding))
+        nonce = next(self._nonces).to_bytes(_NONCE_BYTES)
+        ciphertext = self._cipher.encrypt(nonce, msgspec.msgpack.encode(cursor), b"".join(binding))
+        return base64.urlsafe_b64encode(self._salt + nonce + ciphertext)
 
     def parse_reconnect(
         self, header: bytes, secret: bytes, request_id: bytes, endpoint: str, body: bytes, wall_time: float
@@ -80,7 +94,7 @@ class CursorCodec:
         body, transcript = body[:json_size], body[json_size:].replace(ENTRY_SEPARATOR, b"\n")
         binding = create_binding(secret, request_id, endpoint, body)
         try:
-            plaintext = self._cipher.decrypt(base64.urlsafe_b64decode(match[1]), binding)
+            plaintext = self._decrypt_cursor(base64.urlsafe_b64decode(match[1]), binding)
         except (InvalidTag, ValueError):
             raise ApiError(*INVALID_CURSOR) from None
         cursor = msgspec.msgpack.decode(plaintext, type=Cursor)
@@ -96,3 +110,10 @@ class CursorCodec:
             match[5] is not None,
             wall_time - cursor.issued_at,
         )
+
+    def _derive_cipher(self, salt: bytes) -> AESGCM:
+        return AESGCM(hmac.digest(self._secret, b"spotmesh cursor 2" + salt, "sha256"))
+
+    def _decrypt_cursor(self, data: bytes, binding: Binding) -> bytes:
+        salt, nonce = data[:_SALT_BYTES], data[_SALT_BYTES : _SALT_BYTES + _NONCE_BYTES]
+        return self._derive_cipher(salt).decrypt(nonce, data[_SALT_BYTES + _NONCE_BYTES :], b"".join(binding))

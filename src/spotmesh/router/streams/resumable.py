@@ -89,8 +89,8 @@ class ResumableStream(Stream):
         """Of the current handle's Attach, or 0 after a Start."""
         self._registry = registry
         self._codec = codec
-        self._binding = binding
-        """Empty once a replica that retains nothing has had the stream: the client's transcript has a gap."""
+        self._binding: Binding | None = binding
+        """None once a replica that retains nothing has had the stream: the client's transcript has a gap."""
         self._cursor: Cursor | None = None
         """The latest that was sent or presented."""
         self._held_cursor = b""
@@ -129,7 +129,7 @@ class ResumableStream(Stream):
         self._unregister_handle()
         self.handle, self.attach_number, text = b"", 0, b""
         if not link.retains_answers:
-            self._binding = []
+            self._binding = None
         self.needs_acknowledgment = bool(self._binding and self._cursor and self._attempt)
         if self._binding:
             self.handle = secrets.token_bytes(HANDLE_BYTES)
