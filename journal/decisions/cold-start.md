@@ -71,6 +71,9 @@ and each grant passes the store, one server and one worker. So each of these thr
 Shared memory also closes a limit: a SQLite file that is overwritten in place without a reboot now halts the shard, which protects other IDs than UUIDv7 too.
 An empty file clears it, because deleting the data directory is how people start a new service.
 
+A writer whose store has restarted counts as a standby until it trusts the log, so that no new worker takes its head for a current one.
+I first reported it as stalled. New workers never select a stalled server, so with no other server it never appended its fence.
+
 **The price.** Agents can only accuse now. After the reboot of a single host, UUIDv7 IDs are refused for 60 s even if the agents survived, where the first design took 4 s.
 I first wanted a clean shutdown to tell the agents its last checkpoint. But an agent that holds it may have missed a whole later run.
 

@@ -234,7 +234,7 @@ class LedgerService:
             self._is_seal_due() and (self.log.is_writer or not self.sessions)
         ):
             return True
-        if self.log.is_writer:
+        if self.log.is_writer and self._cold_start.is_trusted:
             is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
             has_commits = self.attempts.has_writes() or self._forwarded.has_messages
             return has_commits or (is_idle_append_due and self._is_selected_by_majority())

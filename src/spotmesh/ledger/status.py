@@ -123,9 +123,7 @@ class StatusReporter:
             return ServerState.STALLED, health.last_error, True
         if health.is_stalled():
             return ServerState.STALLED, health.last_error or "the store is not answering", False
-        if log.is_writer and not is_trusted:
-            return ServerState.STALLED, "checking the store after its restart", False
-        return ServerState.ACTIVE if log.is_writer else ServerState.STANDBY, "", False
+        return ServerState.ACTIVE if log.is_writer and is_trusted else ServerState.STANDBY, "", False
 
     def _check_use(self) -> bool:
         """Return Status.is_in_use. Only a worker with this server's layout sends checkpoints."""
