@@ -42,6 +42,10 @@ These came from going through the failures of each step. Each has a test in `tes
 | 1 to 2 | None | 4,784 attempts, and none was refused or failed. |
 | 2 to 4 | Two stores and two servers killed | 7 `ledger_unavailable`. All 3,710 IDs completed exactly once, and a replay of each was refused. |
 
+One run at size, on loopback with one etcd member per shard, at a load average of 42 on 32 cores. The parent held 10 million IDs, and 64 workers committed 25,000 IDs/s.
+The command took 10.8 s. In the 25 s around it, one commit in 16 was sampled: all were granted, in 74 ms at the median, 388 ms at p99 and 830 ms at most.
+Each of the child's servers then had about 640 MB for 5 million IDs, because its index is sized by the rate of the copy.
+
 The seeded model ran 150 seeds with two changes each and 162,171 attempts, without a second completion or a change that did not finish. It finds both variants that skip a step of the seal.
 It did not find a child that omits its parent's watermark, which needs a slow clock and a trim together, so that has its own test.
 

@@ -34,6 +34,8 @@ The versions alternated, three runs of 8 s each, on six reserved cores without s
 | 256 | After | 0.53, 0.42, 0.44 | 102, 96, 100 | 167, 163, 165 |
 | 128 | Before | 0.64, 0.57, 0.56 | 61, 62, 61 | 104, 106, 104 |
 | 128 | After | 0.40, 0.39, 0.38 | 85, 89, 85 | 141, 144, 140 |
+| 64 | Before | 0.45, 0.45, 0.43 | 63, 63, 61 | 106, 107, 103 |
+| 64 | After | 0.30, 0.37, 0.30 | 61, 64, 61 | 102, 107, 102 |
 
 Each change by itself, at 256 workers, in a later series:
 

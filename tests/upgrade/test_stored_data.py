@@ -1,4 +1,7 @@
-"""Opens the disks that a released version left when its stores were killed. See create_fixtures.py."""
+"""Opens the disks that a released version left when its stores were killed. See create_fixtures.py.
+
+The fixtures 0.1.0, 0.2.0 and 0.3.0 are from the commits 8852ef3, ce442ee and 03726a1.
+"""
 
 import collections
 import contextlib
@@ -12,15 +15,28 @@ import pytest
 from spotmesh.cli.setup import initialize_service
 from spotmesh.config.loader import load_config
 from spotmesh.config.store import SqliteConfig
-from spotmesh.controller.state.keys import POLICY_KEY_PREFIX, SETTINGS_KEY, SUMMARY_KEY, LeaderSummary
+from spotmesh.controller.state.keys import (
+    HISTORY_KEY_PREFIX,
+    POLICY_KEY_PREFIX,
+    SEQUENCE_KEY,
+    SETTINGS_KEY,
+    SUMMARY_KEY,
+    LeaderSummary,
+)
+from spotmesh.controller.status import history
 from spotmesh.ledger.format import build_records
+from spotmesh.ledger.importer import Importer
 from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.resharding import list_children, start_import
+from spotmesh.ledger.witness import RECORD_KEY_PREFIX, WitnessRecord
 from spotmesh.policy.factory import create_policy
+from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, GeographyDemand
 from spotmesh.protocol.ledger import Verdict, make_request_key
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
 from spotmesh.protocol.status import OperatorSettings
 from spotmesh.store.base import Put, read_value
 from spotmesh.store.factory import open_store
+from tests.support.ledger_model import MemoryStore
 from tests.support.service import API_KEY
 from tests.support.store_members import SupervisedCluster
 from tests.upgrade.create_fixtures import Contents, read_all_values
@@ -104,6 +120,33 @@ def test_slot_records_settings_and_summary_decode_without_loss(archive):
     assert msgspec.json.decode(values[SETTINGS_KEY]) == contents.settings
     for key, value_type in ((SETTINGS_KEY, OperatorSettings), (SUMMARY_KEY, LeaderSummary)):
         assert_decoded_whole(msgspec.json.decode(values[key], type=value_type), values[key])
+
+
+def test_every_other_control_key_decodes_without_loss(archive):
+    types_by_prefix = {
+        HISTORY_KEY_PREFIX: history._Chunk,
+        GEOGRAPHY_DEMAND_KEY: GeographyDemand,
+        RECORD_KEY_PREFIX: WitnessRecord,
+    }
+    tested_elsewhere = (SLOT_PREFIX, SETTINGS_KEY, SUMMARY_KEY, POLICY_KEY_PREFIX, SEQUENCE_KEY)
+    for key, value in read_contents(archive).values_by_store["control"].items():
+        if not key.startswith(tested_elsewhere):
+            (value_type,) = (item for prefix, item in types_by_prefix.items() if key.startswith(prefix))
+            assert_decoded_whole(msgspec.json.decode(value, type=value_type), value)
+
+
+async def test_ledger_keeps_every_completed_id_when_a_shard_is_added(archive):
+    contents, stores = read_contents(archive), [MemoryStore(), MemoryStore()]
+    stores[0].values = contents.values_by_store["ledger-store"]
+    logs = [RequestLog(store, index, 2, retention_s=3600) for index, store in enumerate(stores)]
+    await start_import(stores, *await list_children(stores), wall_time_ms=1)
+    await logs[0].catch_up()
+    assert await logs[0].append_seal()
+    assert await Importer(stores, logs[1], 0, lambda *_: None).run_step()
+    for request_id in contents.completed_ids:
+        key = make_request_key(API_KEY.encode(), request_id.encode())
+        verdicts = await logs[key.get_shard_index(2)].commit_records(build_records([key.encoded], [1]))
+        assert verdicts.tolist() == [Verdict.COMPLETED]
 
 
 def test_policy_continues_from_its_stored_state(archive, tmp_path, caplog):

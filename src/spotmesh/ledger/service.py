@@ -193,10 +193,10 @@ class LedgerService:
         return True
 
     def _update_router_clocks(self) -> None:
-        offsets_s: dict[str | Session, float] = {}
+        offsets_s: dict[str, float] = {}
         for session in self.sessions:
             if session.clock_offset_s is not None:
-                router = session.router_name or session
+                router = session.router_name
                 offsets_s[router] = max(session.clock_offset_s, offsets_s.get(router, -math.inf))
         self.log.wall_clocks.set_router_offsets(list(offsets_s.values()))
 

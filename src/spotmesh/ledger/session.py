@@ -70,8 +70,7 @@ class Session(Link[Request]):
         self.router_name, self.is_cold = message.router_name, message.is_cold
         self.configured_shard_count = message.configured_shard_count
         self.sends_confirmations = message.sends_confirmations
-        if message.wall_time_ms:
-            self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
+        self.clock_offset_s = message.wall_time_ms / 1000 - time.monotonic()
         if message.is_selected:
             self.end_attempts(message.releases)
             self.unanswered_claims.update(message.claims)

@@ -156,7 +156,7 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     claims: dict[Token, EncodedKey] = {}
     commits: dict[Token, EncodedKey] = {}
     wall_time_ms: int = 0
-    """The worker's clock, which the server uses beside its own. 0 if unknown."""
+    """The worker's clock, which the server uses beside its own."""
     stalled_ms: int = 0
     """For how long the worker has seen a server stalled at checkpoint. A full store cannot record that."""
     router_name: str = ""

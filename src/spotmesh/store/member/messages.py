@@ -131,7 +131,7 @@ class Report(msgspec.Struct, frozen=True):
     failed_generation: int = 0
     """The last generation that this supervisor failed to seed."""
     member_addresses: dict[str, str] = {}
-    """Each supervisor_address in this supervisor's configuration. Empty up to ce442ee."""
+    """Each supervisor_address in this supervisor's configuration."""
     loading_bytes: int = 0
     """The database's size from the catch-up until etcd first answers. Loading it can delay an election."""
     is_stalled: bool = False
