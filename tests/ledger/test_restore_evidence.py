@@ -148,7 +148,8 @@ async def test_etcd_reports_a_higher_generation_after_a_restart(tmp_path):
 async def test_writer_that_is_the_only_survivor_fences_and_serves_a_new_router(deployment):
     deployment.stores[0].generation = 1
     deployment.start_servers("s0-0")
-    assert await complete_new_id(client := await start_router(deployment, "a")) is Verdict.GRANTED
+    client = await start_router(deployment, "a")
+    assert await complete_new_id(client) is Verdict.GRANTED
     await deployment.stop(client)
     deployment.stores[0].generation = 2
     client = await start_router(deployment, "a")
