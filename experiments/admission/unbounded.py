@@ -20,7 +20,7 @@ def choose_least_loaded(balancer, stream):
 
 def patch_worker():
     patch("spotmesh.router.balancing.request_choice.has_capacity", return_true).start()
-    patch("spotmesh.router.balancing.request_choice.has_streams", return_true).start()
+    patch("spotmesh.router.balancing.request_choice.has_streams_for_turn", return_true).start()
     patch("spotmesh.router.balancing.balancer.Balancer.choose_for_resume", choose_least_loaded).start()
 
 

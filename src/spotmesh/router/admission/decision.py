@@ -97,7 +97,7 @@ class Admission:
     def get_pressure(self) -> float:
         """Return 0 while no client is limited, and 1 while every client is."""
         loads = [link.load for link in self._balancer.links]
-        full_count = sum([load.stream_count >= load.get_stream_limit(1.0) for load in loads])
+        full_count = sum([0 < load.heavy_stream_limit <= load.running_stream_count for load in loads])
         return max(self._credit.get_pressure(time.monotonic()), full_count / max(1, len(loads)))
 
     def run_tick(self, generating_count: int, loop_lag_s: float) -> None:
@@ -154,7 +154,7 @@ class Admission:
             return link
         if not balancer.links:
             return errors.NO_REPLICAS
-        is_heavy = not request.is_flex and client.get_stream_priority() < 1.5
+        is_heavy = not request.is_flex and client.stream_priority < 1.5
         return self._get_shedding_error(tenant) if is_heavy else errors.OVER_CAPACITY
 
     def _get_shedding_error(self, tenant: Tenant) -> ApiError:

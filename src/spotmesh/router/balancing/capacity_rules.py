@@ -4,27 +4,36 @@ import enum
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 
 from spotmesh.protocol.bounds import BATCH_S, MAX_SLOWDOWN_S
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.replicas.link import ReplicaLink
-from spotmesh.router.replicas.load import FAR_DELAY_S, NO_NOTICE
+from spotmesh.router.replicas.load import FAR_DELAY_S, NO_NOTICE, ReplicaLoad
 
 ASSUMED_MAX_TOKENS = 512
 """Many clients set max_tokens far above the answer's length, and a handover costs only a prefill."""
 
 
-@dataclass(slots=True)
+@dataclass
 class Client:
     """The priorities are those of admission.fair_share: 1 for the heaviest client, and more for the others.
 
-    They are functions, since they cost a pass over all reports and matter only in a shortage.
+    They are computed on demand, since they cost a pass over all reports and matter only in a shortage.
     """
 
-    get_stream_priority: Callable[[], float]
-    get_prefill_priority: Callable[[], float]
+    compute_stream_priority: Callable[[], float]
+    compute_prefill_priority: Callable[[], float]
     min_priority: float = 1.0
     """0 for a late retry, whose stream priority is 0 if its client is heavy."""
+
+    @cached_property
+    def stream_priority(self) -> float:
+        return self.compute_stream_priority()
+
+    @cached_property
+    def prefill_priority(self) -> float:
+        return self.compute_prefill_priority()
 
 
 ADMITTED_CLIENT = Client(lambda: 1.0, lambda: 2.0)
@@ -95,7 +104,7 @@ class CapacityRules:
 def has_capacity(link: ReplicaLink, placement: Placement, *, is_holder: bool) -> bool:
     """Return whether the replica has the streams, the KV memory and the prefill time for the request.
 
-    For a holder, which has the prompt cached, the caller must also check has_streams() of the fleet.
+    For a holder, which has the prompt cached, the caller must also check has_streams_for_turn().
     """
     load, request = link.load, placement.request
     token_count, stream_count = request.prompt_token_count, request.choice_count
@@ -105,7 +114,7 @@ def has_capacity(link: ReplicaLink, placement: Placement, *, is_holder: bool) ->
         max_count = load.bounds.burst_streams + load.queued_stream_count
         has_room = load.has_memory_room(token_count) and load.has_stream_room(stream_count, max_count)
     else:
-        has_room = load.has_memory_room(token_count) and has_streams([link], placement)
+        has_room = load.has_memory_room(token_count) and _has_stream_room(link.load, placement)
     if is_holder or not has_room:
         return has_room and load.meets_deadline(0, placement.elapsed_s)
     prefill_s = load.estimate_prefill_s(token_count)
@@ -123,22 +132,28 @@ def has_capacity(link: ReplicaLink, placement: Placement, *, is_holder: bool) ->
     )
 
 
-def has_streams(links: list[ReplicaLink], placement: Placement, *, is_cached: bool = False) -> bool:
-    """Return whether the links together are below the client's stream limits, or empty.
+def has_streams_for_turn(links: list[ReplicaLink], placement: Placement) -> bool:
+    """Return whether the links together are below the stream limits of a cached turn.
 
-    A cached turn has twice the priority, so that a full fleet first refuses what would need a prefill.
-    Streams that wait for prefill slow no others. Counting them would turn a backlog into moves, which miss.
+    It has twice its client's priority, so that a full fleet first refuses what would need a prefill.
     """
-    client, loads, factor = placement.client, [link.load for link in links], 2 if is_cached else 1
-    if not any(load.stream_count for load in loads):
-        return True
-    count = placement.request.choice_count + sum(
-        [load.stream_count - load.queued_stream_count for load in loads]
+    client, loads = placement.client, [link.load for link in links]
+    count = placement.request.choice_count + sum([load.running_stream_count for load in loads])
+
+    def is_within_limit(priority: float) -> bool:
+        return count <= sum([load.get_stream_limit(2 * priority) for load in loads])
+
+    return is_within_limit(client.min_priority) or is_within_limit(client.stream_priority)
+
+
+def _has_stream_room(load: ReplicaLoad, placement: Placement) -> bool:
+    client, count = placement.client, load.running_stream_count + placement.request.choice_count
+    return (
+        count <= load.bounds.flex_streams
+        or not load.stream_count
+        or (client.min_priority > 0 and count <= load.heavy_stream_limit)
+        or count <= load.get_stream_limit(client.stream_priority)
     )
-    if count <= sum([load.get_stream_limit(client.min_priority * factor) for load in loads]):
-        return True
-    priority = client.get_stream_priority() * factor
-    return count <= sum([load.get_stream_limit(priority) for load in loads])
 
 
 def _has_short_queue(link: ReplicaLink, placement: Placement, prefill_s: float) -> bool:
@@ -153,5 +168,5 @@ def _has_short_queue(link: ReplicaLink, placement: Placement, prefill_s: float) 
             return True
         free_length = 2
     return length <= free_length or (
-        length <= 3 and length <= free_length * placement.client.get_prefill_priority() ** 2
+        length <= 3 and length <= free_length * placement.client.prefill_priority**2
     )

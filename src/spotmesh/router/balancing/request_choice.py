@@ -6,7 +6,7 @@ from spotmesh.router.balancing.capacity_rules import (
     Impairment,
     Placement,
     has_capacity,
-    has_streams,
+    has_streams_for_turn,
 )
 from spotmesh.router.balancing.cell_links import CellLinks
 from spotmesh.router.balancing.sampling import get_cost, sample_distinct_links, sample_links
@@ -45,7 +45,7 @@ class RequestChooser:
             return link
         # The stream limit applies to the fleet's mean, since chance alone takes a replica above it.
         groups = [holder], sample_links(links)
-        return holder if any(has_streams(group, placement, is_cached=True) for group in groups) else None
+        return holder if any(has_streams_for_turn(group, placement) for group in groups) else None
 
     def _choose_by_cost(self, links: list[ReplicaLink], placement: Placement) -> ReplicaLink | None:
         if link := self._choose_from_sample(links, placement):

@@ -50,6 +50,8 @@ class ReplicaLoad:
         """Set by the balancer: the longest uncached prompt that this replica may be given."""
         self.lag_s = LAG_BUDGET_S
         """What open streams have lost to those above the rated figure. A new link assumes an overload."""
+        self.heavy_stream_limit = 0
+        """get_stream_limit(1) at the last tick."""
         self.memory_tokens = 0
         """The KV memory that a standard request cannot have."""
         self.memory_capacity_tokens = math.inf
@@ -71,6 +73,11 @@ class ReplicaLoad:
         self._unevictable_count = 0
 
     @property
+    def running_stream_count(self) -> int:
+        """Streams that wait for prefill slow no others. Counting them would turn a backlog into moves."""
+        return self.stream_count - self.queued_stream_count
+
+    @property
     def backlog_s(self) -> float:
         """All queued prefill."""
         return self.prefill_wait_s + self.deferred_prefill_s
@@ -80,9 +87,9 @@ class ReplicaLoad:
         return self.memory_tokens / self.memory_capacity_tokens
 
     def advance_lag(self, interval_s: float) -> None:
-        running_count = max(1, self.stream_count - self.queued_stream_count)
-        lost_share = max(0.0, 1 - self.bounds.rated_streams / running_count)
+        lost_share = max(0.0, 1 - self.bounds.rated_streams / max(1, self.running_stream_count))
         self.lag_s += interval_s * (lost_share - self.lag_s / LAG_MEMORY_S)
+        self.heavy_stream_limit = self.get_stream_limit(1.0)
 
     def get_stream_limit(self, priority: float) -> int:
         """Streams above the rated figure share the engine, which is harmless in a burst but not for long."""
