@@ -11,6 +11,7 @@ const MAX_SILENCE_DOUBLINGS = 3;
 const MIN_UPLOAD_BYTES_PER_MS = 262;
 const ROUTER_FAULT_STATUSES = [502, 503];
 const CURSOR_REFUSAL_STATUSES = [409, 410];
+const OVERLOAD_CODE = '"router_overloaded"';
 /** A refusal by this many routers is the service's, and asking all would multiply its load. */
 const MAX_ASKED_ROUTERS = 3;
 
@@ -99,6 +100,8 @@ export class ResumableCall {
     this.#isAttachOnly = ![null, this.routerUrl].includes(this.#sourceUrl) && !this.#wasSourceSilent;
     const isFirst = this.#canFailOver === null;
     this.#canFailOver ??= this.#routers.hasAlternative(this.routerUrl, now);
+    // If all other routers have failed recently, leaving this one early would gain nothing.
+    if (isFirst && !this.#canFailOver && this.#routers.size > 1) this.#headTimeoutCount = MAX_SILENCE_DOUBLINGS - 1;
     const { header, body } = this.response.beginExchange(this.#isAttachOnly, isFirst && this.#canFailOver);
     this.#startedAt = now + delayMs;
     this.#hasProgress = false;
@@ -182,11 +185,13 @@ export class ResumableCall {
     }
   }
 
-  #shouldRetryReply({ status, headers }) {
+  #shouldRetryReply({ status, headers, body }) {
     const isRetryable = headers["x-should-retry"] !== "false";
     // The claim of an exchange that was cut lasts until the ledger notices its router's failure.
     if (status === 409 && isRetryable) return this.#wasCut;
     if (!this.response.cursor) {
+      // The others have failed recently. If all are overloaded, asking them multiplies the load.
+      if (!this.#canFailOver && body.includes(OVERLOAD_CODE)) return false;
       // The first router may only be slow, so it counts as untried if the second refuses too.
       const isSecond = this.#canFailOver && this.#triedUrls.length === 2;
       const askedCount = new Set(this.#triedUrls).size;

@@ -10,6 +10,7 @@ from spotmesh.client.call import MAX_ASKED_ROUTERS, ResumableCall
 from spotmesh.client.response import Reply, ResumableResponse
 from spotmesh.client.routers import AVOIDANCE_S, RouterPool
 from spotmesh.protocol.envelope import SILENCE_TIMEOUT_S
+from spotmesh.router import errors
 
 RECONNECT_TIMEOUT_S = 15.0
 CURSOR = b": spotmesh-cursor C\n\n"
@@ -106,6 +107,13 @@ def test_only_the_first_exchange_offers_a_failover_and_its_router_is_the_last_re
     assert exchanges[1].delay_s == 0
     assert [each.resume_header for each in run_call(lambda _: create_reply(503), pool=pool)[0]] == ["new"] * 2
     assert [each.resume_header for each in run_call(lambda _: create_reply(503), "a")[0]] == ["new"]
+
+
+def test_request_waits_for_one_router_while_all_are_overloaded():
+    pool, refusal = RouterPool("abc"), Reply(503, {}, errors.ROUTER_OVERLOADED.encode("chat"))
+    assert format_routers(run_call(lambda _: refusal, pool=pool)[0]) == "abc"
+    (exchange,), _ = run_call(lambda _: refusal, pool=pool)
+    assert exchange.head_timeout_s >= 4 * SILENCE_TIMEOUT_S
 
 
 @pytest.mark.parametrize("status", [409, 410])

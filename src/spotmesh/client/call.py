@@ -19,6 +19,7 @@ MIN_UPLOAD_BYTES_PER_S = 256 << 10
 """The kernel accepts a body long before the router has it, so the wait for the head grows with its size."""
 ROUTER_FAULT_STATUSES = (502, 503)
 CURSOR_REFUSAL_STATUSES = (409, 410)
+OVERLOAD_CODE = b'"router_overloaded"'
 MAX_ASKED_ROUTERS = 3
 """A refusal by this many routers is the service's, and asking all would multiply its load."""
 
@@ -81,6 +82,9 @@ class ResumableCall:
         self._is_attach_only = self._source_url not in (None, self.router_url) and not self._was_source_silent
         if is_first := self._can_fail_over is None:
             self._can_fail_over = self._routers.has_alternative(self.router_url, now)
+            if not self._can_fail_over and len(self._routers) > 1:
+                # All other routers have failed recently, so leaving this one early would gain nothing.
+                self._head_timeout_count = MAX_SILENCE_DOUBLINGS - 1
         header, body = self.response.begin_exchange(
             is_attach_only=self._is_attach_only, can_fail_over=is_first and bool(self._can_fail_over)
         )
@@ -163,6 +167,9 @@ class ResumableCall:
             # The claim of an exchange that was cut lasts until the ledger notices its router's failure.
             return self._was_cut
         if not self.response.cursor:
+            if not self._can_fail_over and OVERLOAD_CODE in reply.body:
+                # The others have failed recently. If all are overloaded, asking them multiplies the load.
+                return False
             # The first router may only be slow, so it counts as untried if the second refuses too.
             is_second = bool(self._can_fail_over) and len(self._tried_urls) == 2
             asked_count = len(set(self._tried_urls))
