@@ -58,6 +58,9 @@ export class RouterPool {
 
 export class ResumableCall {
   routerUrl = "";
+  /** For the next exchange. */
+  needsNewId = false;
+  #ownsId;
   #routers;
   #timeouts;
   /** Of the exchanges since the last one that made progress. */
@@ -83,7 +86,9 @@ export class ResumableCall {
   /** Of the cursor, since the last progress. Excludes attach-only exchanges. */
   #refusalCount = 0;
 
-  constructor(body, routers, timeouts) {
+  /** ownsId: the driver has created the request's ID, and can create another. */
+  constructor(body, routers, timeouts, ownsId) {
+    this.#ownsId = ownsId;
     this.response = new ResumableResponse(body);
     this.#routers = routers;
     this.#timeouts = timeouts;
@@ -91,6 +96,7 @@ export class ResumableCall {
 
   beginExchange(now) {
     const triedUrls = this.#triedUrls;
+    this.needsNewId = false;
     this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls);
     const maxDelayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** Math.floor(triedUrls.length / this.#routers.size));
     const delayMs = triedUrls.length && !this.#skipsBackoff ? Math.random() * maxDelayMs : 0;
@@ -135,9 +141,9 @@ export class ResumableCall {
     else this.#routers.recordSuccess(this.routerUrl);
     const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
     if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
-    if (this.#readAt === Infinity && !reply && now - this.#startedAt > this.#timeouts.silenceTimeoutMs / 2) {
-      this.#headTimeoutCount = Math.min(this.#headTimeoutCount + 1, MAX_SILENCE_DOUBLINGS);
-    }
+    const hasTimedOut = this.#readAt === Infinity && !reply && now - this.#startedAt > this.#timeouts.silenceTimeoutMs / 2;
+    const hasLongerTimeout = hasTimedOut && this.#headTimeoutCount < MAX_SILENCE_DOUBLINGS;
+    if (hasLongerTimeout) this.#headTimeoutCount++;
     if (this.#hasProgress && !hasEnded) this.#recordProgress();
     this.#updateSource(isSilent);
     const isRefused = cursor !== "" && CURSOR_REFUSAL_STATUSES.includes(reply?.status);
@@ -153,7 +159,8 @@ export class ResumableCall {
     if (reply) return this.#shouldRetryReply(reply);
     this.#wasCut = true;
     // Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
-    return !hasEnded && (cursor !== "" || this.#triedUrls.length <= this.#routers.size);
+    // Its retry would start with the shortest timeout again, so a slow path first gets the longest.
+    return !hasEnded && (cursor !== "" || hasLongerTimeout || this.#triedUrls.length <= this.#routers.size);
   }
 
   #recordProgress() {
@@ -187,6 +194,11 @@ export class ResumableCall {
 
   #shouldRetryReply({ status, headers, body }) {
     const isRetryable = headers["x-should-retry"] !== "false";
+    if (status === 409 && this.#ownsId && this.#wasCut && !this.response.cursor) {
+      // An exchange of which nothing arrived has taken the ID. The caller has seen neither.
+      this.#wasCut = false;
+      return (this.needsNewId = true);
+    }
     // The claim of an exchange that was cut lasts until the ledger notices its router's failure.
     if (status === 409 && isRetryable) return this.#wasCut;
     if (!this.response.cursor) {

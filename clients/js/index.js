@@ -49,7 +49,8 @@ class CallDriver {
   #signal;
   #error;
 
-  constructor(call, sendRequest, signal) {
+  constructor(call, requestId, sendRequest, signal) {
+    this.requestId = requestId;
     this.#call = call;
     this.#sendRequest = sendRequest;
     this.#signal = signal;
@@ -58,6 +59,7 @@ class CallDriver {
   async *readEvents() {
     const call = this.#call;
     do {
+      if (call.needsNewId) [this.requestId, this.headers] = [createRequestId(), null];
       const exchange = call.beginExchange(performance.now());
       if (exchange.delayMs) await new Promise((resolve) => setTimeout(resolve, exchange.delayMs));
       yield* this.#readExchange(exchange);
@@ -75,7 +77,7 @@ class CallDriver {
     this.#signal.throwIfAborted();
     this.#signal.addEventListener("abort", abort);
     try {
-      const sending = this.#sendRequest(header, body, connection.signal);
+      const sending = this.#sendRequest(this.requestId, header, body, connection.signal);
       const response = await awaitWithTimeout(sending, connection, headTimeoutMs);
       if (!response.headers.has(RESUME_HEADER)) {
         const text = await awaitWithTimeout(response.text(), connection, headTimeoutMs);
@@ -113,10 +115,9 @@ class CallDriver {
 
 async function fetchResumable(request, init, baseFetch, routers, timeouts) {
   const body = new Uint8Array(await request.arrayBuffer());
-  const call = new ResumableCall(body, routers, timeouts);
-  const requestId = request.headers.get(ID_HEADER) ?? createRequestId();
+  const call = new ResumableCall(body, routers, timeouts, !request.headers.has(ID_HEADER));
 
-  function sendRequest(resumeHeader, exchangeBody, signal) {
+  function sendRequest(requestId, resumeHeader, exchangeBody, signal) {
     const headers = new Headers(request.headers);
     headers.delete("content-length");
     headers.set(ID_HEADER, requestId);
@@ -134,12 +135,12 @@ async function fetchResumable(request, init, baseFetch, routers, timeouts) {
     callerSignal.removeEventListener("abort", abort);
     if (!call.response.cursor || call.response.hasEnded) return;
     // If this fails, the replica stops by itself a few seconds later.
-    sendRequest(`${call.response.cursor}.cancel`, body, AbortSignal.timeout(CANCEL_TIMEOUT_MS))
+    sendRequest(driver.requestId, `${call.response.cursor}.cancel`, body, AbortSignal.timeout(CANCEL_TIMEOUT_MS))
       .then((response) => response.arrayBuffer())
       .catch(() => {});
   });
 
-  const driver = new CallDriver(call, sendRequest, lifetime.signal);
+  const driver = new CallDriver(call, request.headers.get(ID_HEADER) ?? createRequestId(), sendRequest, lifetime.signal);
   const events = driver.readEvents();
   async function readNextEvents() {
     const result = await events.next().catch((error) => {

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from spotmesh.config.base import split_address
 from tests.client.test_fetch import join_text, run_in_node
 from tests.client.test_transport import EXPECTED_TEXT, LONG_TIMEOUTS, REQUEST
 from tests.support.data_plane import wait_until
@@ -55,3 +56,22 @@ async def test_answer_is_completed_by_its_first_router(tmp_path, run_client, is_
             cut_streams(pair.first)
         assert (join_text(await fetching, is_streaming), pair.count_starts()) == (EXPECTED_TEXT, 1)
         assert reconnector.attach_stream.call_count == 1
+
+
+@pytest.mark.parametrize("run_client", [run_in_python, pytest.param(run_in_node, marks=pytest.mark.external)])
+async def test_transport_replaces_its_own_id_if_an_exchange_without_any_byte_took_it(tmp_path, run_client):
+    async with start_router_pair(tmp_path) as pair:
+
+        async def discard_response(reader, writer):
+            while data := await reader.read(1 << 16):
+                if not is_response(writer):
+                    writer.write(data)
+                elif b"spotmesh-end" in data:
+                    writer.close()
+
+        def is_response(writer):
+            return writer.get_extra_info("sockname")[1] == split_address(pair.first.proxy.address)[1]
+
+        pair.first.proxy._copy = discard_response
+        result = await run_client(pair, REQUEST | {"stream": True})
+        assert join_text(result) == EXPECTED_TEXT

@@ -209,6 +209,13 @@ def test_each_unanswered_exchange_doubles_the_next_routers_timeout(has_timed_out
         assert call.end_exchange(now)
 
 
+def test_new_request_on_a_slow_path_gets_the_longest_timeout_before_the_call_fails():
+    call, timeouts_s = ResumableCall(b"", RouterPool("a"), random.Random(1)), []
+    while not timeouts_s or call.end_exchange(sum(timeouts_s)):
+        timeouts_s.append(call.begin_exchange(sum(timeouts_s)).head_timeout_s)
+    assert timeouts_s == [factor * SILENCE_TIMEOUT_S for factor in (1, 2, 4, 8)]
+
+
 def test_renewal_replaces_the_cursor_and_keeps_the_offset():
     response = ResumableResponse(b"{}")
     response.begin_exchange()

@@ -19,3 +19,18 @@ plus the first token's time.
 **Not built.** Keeping the old connection open during a reconnect: see [slow routers](../../decisions/slow-routers-and-transports.md).
 
 **Tests.** `test_continuation_does_not_replace_an_answer_that_its_router_may_commit`, and two in `tests/agent/streams/test_retention.py`.
+
+## Slow paths without a fault
+
+An independent model tester then delayed and silenced clients' connections in a relay, which acknowledges TCP data itself.
+
+| ID | Trigger | Fix |
+| --- | --- | --- |
+| paths-1 | At a round trip of 3 s, the first exchange timed out, and its router committed a short answer. The second got `request_completed`. | A transport that created the ID replaces it. **With the caller's own ID this remains.** |
+| paths-1 | At 8 s, the call ended after one round of routers, with a last timeout of 7 s. | A call goes on until it has used the longest timeout, 14 s. |
+| paths-2 | After 40 s of silence, the committed answer had expired. | Answers are retained for 75 s instead of 30. Drains still wait 30 s. |
+
+The longer retention takes 2.5 times the memory, by calculation 54 to 189 MB at 12,000 tokens/s. The cap of 256 MiB is unchanged.
+
+For a caller's ID, the router would have to know that the cursor arrived. An acknowledgment of every answer shorter than the timeout would add a request for each of them, on healthy paths too.
+Delaying their commits would delay every short answer to 2 s. Neither was built.

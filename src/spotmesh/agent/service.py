@@ -102,7 +102,7 @@ class Agent:
         replica, deadline = self._replica, self._notice_deadline
         # Controllers terminate a draining machine without streams, on which a worker may still resume some.
         may_be_redialed = time.monotonic() - replica.streams_lost_at < self._config.limits.stall_timeout_s
-        is_needed = may_be_redialed or len(replica.answers) > 0
+        is_needed = may_be_redialed or replica.answers.delays_drain
         return AgentReport(
             identity=replica.identity,
             address=self._address,

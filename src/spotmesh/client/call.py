@@ -41,7 +41,13 @@ class ResumableCall:
         rng: random.Random,
         silence_timeout_s: float = SILENCE_TIMEOUT_S,
         reconnect_timeout_s: float = RECONNECT_TIMEOUT_S,
+        *,
+        owns_id: bool = False,
     ) -> None:
+        """owns_id: the driver has created the request's ID, and can create another."""
+        self.needs_new_id = False
+        """For the next exchange."""
+        self._owns_id = owns_id
         self.response = ResumableResponse(body)
         self.router_url = ""
         self._routers = routers
@@ -69,7 +75,7 @@ class ResumableCall:
         """Of the cursor, since the last progress. Excludes attach-only exchanges."""
 
     def begin_exchange(self, now: float) -> Exchange:
-        tried_urls = self._tried_urls
+        tried_urls, self.needs_new_id = self._tried_urls, False
         if self._is_recheck and self._source_url is not None:
             self.router_url, factor = self._source_url, 1
         else:
@@ -117,8 +123,9 @@ class ResumableCall:
         if is_silent := now - self._read_at > self._silence_timeout_s / 2:
             self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
         is_unanswered = self._read_at == math.inf and reply is None
-        if is_unanswered and now - self._started_at > self._silence_timeout_s / 2:
-            self._head_timeout_count = min(self._head_timeout_count + 1, MAX_SILENCE_DOUBLINGS)
+        has_timed_out = is_unanswered and now - self._started_at > self._silence_timeout_s / 2
+        has_longer_timeout = has_timed_out and self._head_timeout_count < MAX_SILENCE_DOUBLINGS
+        self._head_timeout_count += has_longer_timeout
         if self._has_progress and not response.has_ended:
             self._record_progress()
         self._update_source(is_silent)
@@ -135,8 +142,9 @@ class ResumableCall:
             return self._should_retry_reply(reply)
         self._was_cut = True
         # Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
+        # Its retry would start with the shortest timeout again, so a slow path first gets the longest.
         return not response.has_ended and (
-            bool(response.cursor) or len(self._tried_urls) <= len(self._routers)
+            bool(response.cursor) or has_longer_timeout or len(self._tried_urls) <= len(self._routers)
         )
 
     def _record_progress(self) -> None:
@@ -163,6 +171,10 @@ class ResumableCall:
 
     def _should_retry_reply(self, reply: Reply) -> bool:
         is_retryable = reply.headers.get("x-should-retry") != "false"
+        if reply.status == 409 and self._owns_id and self._was_cut and not self.response.cursor:
+            # An exchange of which nothing arrived has taken the ID. The caller has seen neither.
+            self.needs_new_id, self._was_cut = True, False
+            return True
         if reply.status == 409 and is_retryable:
             # The claim of an exchange that was cut lasts until the ledger notices its router's failure.
             return self._was_cut

@@ -102,6 +102,7 @@ class CallDriver:
             random.Random(),
             settings.silence_timeout_s,
             settings.reconnect_timeout_s,
+            owns_id=not request.headers.get(ID_HEADER),
         )
         self.error: Exception | None = None
         """Of the last exchange."""
@@ -117,6 +118,8 @@ class CallDriver:
 
     def begin_exchange(self) -> tuple[float, Request]:
         """Return the delay before the next request, and that request."""
+        if self.call.needs_new_id:
+            self._headers[ID_HEADER], self._response_headers = create_request_id(), {}
         self.error, self._exchange = None, self.call.begin_exchange(time.monotonic())
         exchange: Exchange = self._exchange
         self._sent_request = self._build_request(

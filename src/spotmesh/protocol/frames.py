@@ -34,8 +34,8 @@ STATUS_INTERVAL_S = 0.2
 """An idle agent repeats its Status after this time, so silence on a link is a failure."""
 RECONNECT_GRACE_S = 3.0
 """An answer waits this long for a client whose connection has ended."""
-RETENTION_S = 30.0
-"""For a finished answer. It covers the ledger's commit timeout, and then several reconnects."""
+RETENTION_S = 75.0
+"""For a finished answer. It covers a client's longest silence timeout, and then its reconnect timeout."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):

@@ -8,7 +8,7 @@ from spotmesh.agent.session import WorkerSession
 from spotmesh.agent.streams import retention
 from spotmesh.agent.streams.endings import ENDING_RETENTION_S
 from spotmesh.agent.streams.retention import IDLE_RECONNECT_GRACE_S
-from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S
+from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
 from spotmesh.protocol.frames import (
     RECONNECT_GRACE_S,
     RETENTION_S,
@@ -115,6 +115,15 @@ def test_finished_answer_expires_after_the_retention(plane):
     assert (worker.attach_answer(b"a", 3), answers.size) == (Cut(103, "expired"), 0)
 
 
+def test_finished_answer_outlasts_the_reconnect_timeout_but_delays_a_drain_less(plane):
+    worker, answers = Worker(plane), plane.replicas[0].answers
+    worker.start_answer(b"a", 5)
+    plane.loop.run_for(retention.DRAIN_RETENTION_S)
+    assert answers.delays_drain
+    plane.loop.run_for(RECONNECT_TIMEOUT_S + 8 * SILENCE_TIMEOUT_S - retention.DRAIN_RETENTION_S)
+    assert isinstance(worker.attach_answer(b"a"), Attached) and not answers.delays_drain
+
+
 def test_answer_that_no_worker_could_commit_may_be_continued_after_the_retention(plane):
     worker, other_worker = Worker(plane), Worker(plane)
     worker.start_answer(b"a", 50)
@@ -186,7 +195,7 @@ def test_cursor_allows_one_first_continuation_and_only_of_an_answer_that_the_ser
 
     assert list_causes(b"lost", False) == list_causes(b"never arrived", True) == ["not_retained", "continued"]
     assert list_causes(b"cancelled", True) == ["expired"] * 2
-    plane.loop.run_for(RECONNECT_TIMEOUT_S + RETENTION_S)
+    plane.loop.run_for(ENDING_RETENTION_S - 1)
     assert list_causes(b"lost before a slow reconnect", False) == ["not_retained", "continued"]
-    plane.loop.run_for(ENDING_RETENTION_S - RECONNECT_TIMEOUT_S - RETENTION_S)
+    plane.loop.run_for(1)
     assert list_causes(b"lost long ago", False) == ["expired"] * 2

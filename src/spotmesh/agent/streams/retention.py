@@ -24,6 +24,8 @@ from spotmesh.protocol.frames import (
 
 IDLE_RECONNECT_GRACE_S = 10.0
 """Replaces RECONNECT_GRACE_S after the loss of a worker, while no other request needs the capacity."""
+DRAIN_RETENTION_S = 30.0
+"""A drain is billed, so it waits only for the ledger's commit timeout and a few reconnects."""
 MAX_RETAINED_BYTES = 256 << 20
 ANSWER_OVERHEAD_BYTES = 1024
 SWEEP_INTERVAL_S = 1.0
@@ -83,6 +85,10 @@ class AnswerStore:
             self._outbox = Outbox(lambda frame: None, lambda: None)
             self._outbox.flush_interval_s = SWEEP_INTERVAL_S
         return self._outbox
+
+    @property
+    def delays_drain(self) -> bool:
+        return len(self) > 0 and self._get_time() < self.finished_at + DRAIN_RETENTION_S
 
     def add_answer(self, generation: ForwardedGeneration, outbox: Outbox) -> None:
         """Call before the engine starts a generation whose request has a handle."""
