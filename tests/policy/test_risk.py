@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.policy import PolicyConfig
-from spotmesh.policy.base import Demand, Replica, Snapshot
+from spotmesh.policy.base import Demand, MarketEvent, Replica, Snapshot
 from spotmesh.policy.topology import Topology
 from spotmesh.sim.offline.simulator import create_scenario_policy
 from spotmesh.sim.scenario import derive_fleet_config
@@ -256,3 +256,25 @@ def test_no_zone_is_emptied_and_then_launched_in_again_at_any_price(spot_price):
 def test_shortage_in_a_steep_ramp_ends_within_a_load_time_and_a_minute():
     result, _ = run_policy(build_scenario([(0, 10), (100, 10), (400, 50)], load_time_s=360))
     assert (result.ready_replicas < result.needed_replicas).sum() <= 360 + 60
+
+
+def test_no_replica_is_retired_while_the_demand_rises_steeply_towards_initial_replicas():
+    scenario = build_scenario([(0, 40), (300, 200)], load_time_s=360, regions=build_regions(80))
+    scenario = replace(scenario, service=replace(scenario.service, initial_replicas=200))
+    _, policy = run_policy(scenario)
+    retirement_times = [snapshot.now for snapshot, plan in policy.passes if plan.retirements]
+    assert 300 < min(retirement_times) < 600
+
+
+def test_surplus_of_successful_probes_is_cancelled_only_after_its_minimum_bill():
+    scenario = build_scenario(60, load_time_s=360)
+    offerings = Topology(derive_fleet_config(scenario)).offerings[:12]
+    replicas = [Replica(str(index), offerings[index % 12], "ready", 0) for index in range(58)]
+    replicas += [Replica(f"new-{index}", offerings[index], "loading", 1000) for index in range(12)]
+    events = [MarketEvent(1000, offering, "launched") for offering in offerings]
+    policy, demand = create_scenario_policy(scenario, PolicyConfig(extra_replicas=4)), Demand(60 * 400, 0, {})
+    plans = {
+        now: policy.plan(Snapshot(now, replicas, demand, events if now == 1000 else [], set(), 0))
+        for now in range(1000, 1070, 10)
+    }
+    assert [now for now, plan in plans.items() if plan.retirements] == [1060]

@@ -49,6 +49,9 @@ class Forecast(NamedTuple):
     """Standard deviation of the demand around `replicas`."""
     loss_factor: float = 1.0
     """The capacity that the loss of one replica costs: above 1 where its cache is lost with it."""
+    unbounded_growth: float = 0.0
+    """What a steep trend adds to `replicas` without the bounds on its extrapolation. It launches nothing,
+    because the trend may end at any time. It defers retirements, which take a load time to undo."""
 
 
 class ForecastState(msgspec.Struct):
@@ -78,6 +81,10 @@ class _Trend(NamedTuple):
     """Of `level`, within one load time. Never negative."""
     deviation: float
 
+    @property
+    def projection(self) -> float:
+        return self.level * (1 + self.growth_share)
+
 
 class DemandForecaster:
     def __init__(self, config: FleetConfig) -> None:
@@ -97,6 +104,7 @@ class DemandForecaster:
         self._relative_error = 0.0
         """The highest of the recent samples."""
         self._has_own_sample = False
+        self._unbounded_growth = 0.0
 
     @property
     def has_measurement(self) -> bool:
@@ -112,7 +120,7 @@ class DemandForecaster:
             self._add_demand(now, demand)
         elif early_replicas > state.replicas + state.deviation:
             return Forecast(early_replicas, self._get_prior_deviation(early_replicas), state.loss_factor)
-        return Forecast(state.replicas, state.deviation, state.loss_factor)
+        return Forecast(state.replicas, state.deviation, state.loss_factor, self._unbounded_growth)
 
     def _add_demand(self, now: float, demand: Demand) -> None:
         state, workload = self.state, self._workload_model.convert_demand(now, demand, self.state.workload)
@@ -171,21 +179,25 @@ class DemandForecaster:
             if not state.bucket_times:
                 return
         del state.bucket_rates[: -len(state.bucket_times)]
-        self._apply_estimate(now, self._estimate_demand(now))
+        estimate, projection = self._estimate_demand(now)
+        self._apply_estimate(now, estimate)
+        self._unbounded_growth = max(projection - state.replicas, 0.0)
         self._relative_error *= ERROR_DECAY_PER_BUCKET
 
-    def _estimate_demand(self, now: float) -> float:
+    def _estimate_demand(self, now: float) -> tuple[float, float]:
+        """Return the demand one load time ahead, with and without the bounds on its growth."""
         state = self.state
         times, demands = np.array(state.bucket_times), np.array(state.bucket_demands)
         # initial_replicas is the least demand of the first load time, so growth below it is no trend.
         elapsed_s = times - (state.first_sample_at or 0.0)
         is_initial = (elapsed_s >= 0) & (elapsed_s < self._horizon_s)
         trend = self._fit_trend(now - times, demands, np.where(is_initial, self._initial_replicas, 0.0))
-        state.deviation, growth_share = trend.deviation, trend.growth_share
+        state.deviation, growth_share = trend.deviation, min(trend.growth_share, MAX_GROWTH)
         if growth_share and len(state.bucket_rates) == len(times) and state.bucket_rates[-1]:
             at_latest_work = np.array(state.bucket_rates) * (demands[-1] / state.bucket_rates[-1])
             growth_share = min(growth_share, self._fit_trend(now - times, at_latest_work, 0.0).growth_share)
-        return trend.level * (1 + growth_share)
+        unbounded_trend = self._fit_trend(now - times, demands, 0.0) if is_initial.any() else trend
+        return trend.level * (1 + growth_share), unbounded_trend.projection
 
     def _fit_trend(
         self, ages: npt.NDArray[np.float64], samples: npt.NDArray[np.float64], minimums: npt.ArrayLike
@@ -224,7 +236,7 @@ class DemandForecaster:
         prior_variance = (GROWTH_PRIOR_FACTOR * self._trend_deviation * latest) ** 2
         weight = prior_variance / (prior_variance + (noise * fits[-1].error_factor) ** 2 + 1e-12)
         growth = weight * (fits[-1].projection - fits[-1].level)
-        growth_share = min(max(growth / level, 0.0), MAX_GROWTH) if level > 0 else 0.0
+        growth_share = max(growth / level, 0.0) if level > 0 else 0.0
         return _Trend(max(level, 0.0), growth_share, math.hypot(demand_noise, projection_error))
 
     def _get_arrival_noise(self, replicas: float) -> float:

@@ -27,6 +27,10 @@ MAX_CANARY_PRICE_FACTOR = 1.5
 """A pool is competitive up to this many times the fleet's mean spot price per unit."""
 SCALE_IN_DELAY_S = 30.0
 SCALE_IN_MARGIN_SHARE = 0.003
+MIN_BILLED_DURATION_S = 60.0
+"""EC2 and GCE bill a machine for at least this long."""
+MIN_CANCEL_AGE_SHARE = 1 / 6
+"""Of the load time. It applies if shorter, so that a surplus load is cancelled long before it is ready."""
 MAX_CANCEL_AGE_SHARE = 0.4
 """An on-demand replica that has loaded for longer is not given up for a spot replica that starts later."""
 MIN_MOVE_SAVING = 0.2
@@ -60,7 +64,7 @@ class RiskPolicy(Planner):
         self._tolerated_size = 0
         self._canary_pools: set[int] = set()
         self._overflow: Overflow | None = None
-        self._preempted_at = -math.inf
+        self._preempted_at = self._launched_at = -math.inf
         self._surplus_since: dict[CapacityType, float] = {}
 
     def _get_state(self) -> PolicyState:
@@ -102,6 +106,8 @@ class RiskPolicy(Planner):
             pool = self._topology.pool_by_offering[event.offering]
             if event.kind == "launched":
                 self._churn_backoff.record_launch(pool)
+                if self._topology.is_spot(pool):
+                    self._launched_at = snapshot.now
             elif event.kind == "preempted" and self._topology.is_spot(pool):
                 self._preempted_at = snapshot.now
                 if not draft.ready.by_pool[pool]:
@@ -169,7 +175,9 @@ class RiskPolicy(Planner):
             minimum = max(minimum, min(target, math.ceil(draft.ready.units)))
         reason = f"fallback: spot supplies only {held.base_units:g} of the {minimum} replicas required"
         draft.launch_capacity(minimum - held.units, self._fallback_pools, rank, reason)
-        self._update_tolerated_size(draft.now, needed + headroom, forecast.deviation)
+        self._update_tolerated_size(
+            draft.now, needed + forecast.unbounded_growth + headroom, forecast.deviation
+        )
         if not self._should_cancel_surplus_loads(draft, minimum):
             self._move_replicas(draft, target)
         return FleetSize(target, minimum)
@@ -283,6 +291,14 @@ class RiskPolicy(Planner):
         """No move starts meanwhile. At other times, loads above the target are the successors of moves."""
         return draft.ready.base_units < minimum or self._storm.get_remaining_share(draft.now) > 0
 
+    def _has_recent_launch(self, now: float) -> bool:
+        """Whether the last spot machine is within the time that is billed even if it ends now.
+
+        Until then a surplus load is free, and the next notice or silence uses it instead of a new launch.
+        """
+        min_age_s = min(MIN_BILLED_DURATION_S, MIN_CANCEL_AGE_SHARE * self._config.max_load_time_s)
+        return 0 <= now - self._launched_at < min_age_s
+
     def _scale_in(self, draft: FleetDraft, size: FleetSize) -> None:
         topology, held, ready = self._topology, draft.held, draft.ready
         if held.fallback_units:
@@ -290,7 +306,7 @@ class RiskPolicy(Planner):
         else:
             self._surplus_since.pop("on-demand", None)
         reason = f"above the target of {size.target:g} replicas"
-        if self._should_cancel_surplus_loads(draft, size.minimum):
+        if self._should_cancel_surplus_loads(draft, size.minimum) and not self._has_recent_launch(draft.now):
             self._cancel_newest(draft, held.base_units - self._tolerated_size, topology.spot_pools, reason)
         surplus = min(held.base_units - self._tolerated_size, ready.base_units - size.target)
         if self._should_keep_surplus("spot", surplus, draft.now):
