@@ -121,6 +121,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """What the overflow agents that this router reaches would take from all routers together."""
     controller_silences_s: dict[str, float] = {}
     """By name, for how long the router has received nothing from each controller that it has ever heard."""
+    is_saturated: bool = False
+    """The workers have more load than they can serve with smooth streams."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

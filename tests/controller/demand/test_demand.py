@@ -32,6 +32,7 @@ class Routers:
         stream_slowdown=1.0,
         cached_share=0.0,
         refusal_code="over_capacity",
+        is_saturated=False,
     ):
         """Each refused request is retried `retries` times. Return the estimates, one per second."""
         admitted = rate if admitted is None else admitted
@@ -55,6 +56,7 @@ class Routers:
                     ttft_counts=[],
                     engine_prompt_token_count=100 * admitted,
                     cached_prompt_token_count=round(100 * admitted * cached_share),
+                    is_saturated=is_saturated,
                 )
                 self.estimator.record_report(report, self._now)
             self.estimator.update(self._now, stream_slowdown)
@@ -231,3 +233,17 @@ def test_new_ids_that_a_recovered_ledger_refuses_neither_raise_nor_lower_the_dem
     estimates = routers.report_for(60, rate=20 * RATE, admitted=0, refusal_code="request_id_expired")
     assert estimates == pytest.approx([OFFERED_STREAMS] * 60, rel=0.05)
     assert routers.report_for(60, rate=RATE // 2)[-1] == pytest.approx(OFFERED_STREAMS / 2, rel=0.05)
+
+
+@pytest.mark.parametrize("rate_factor", [1, 2])
+def test_saturated_routers_change_the_demand_only_by_their_request_rate(rate_factor):
+    """Their streams last three times as long, and their requests miss the caches."""
+    routers = Routers()
+    routers.report_for(120, cached_share=0.88)
+    options = {"rate": rate_factor * RATE, "admitted": RATE // 2, "open_streams": 12 * RATE}
+    estimates = routers.report_for(600, cached_share=0.6, is_saturated=True, **options)
+    assert estimates[15:] == pytest.approx([rate_factor * OFFERED_STREAMS] * 585, rel=0.02)
+    assert routers.estimator.demand.cached_token_share == pytest.approx(0.88, abs=0.01)
+    routers.report_for(600, cached_share=0.6, **options)
+    assert routers.estimator.demand.stream_count == pytest.approx(3 * rate_factor * OFFERED_STREAMS, rel=0.02)
+    assert routers.estimator.demand.cached_token_share == pytest.approx(0.6, abs=0.01)

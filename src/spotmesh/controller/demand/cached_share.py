@@ -7,6 +7,8 @@ Two kinds of cold cache are warm again before a machine could load, so neither i
   is fitted, and is 0 for traffic whose cached share does not depend on growth.
 - A reclaim lowers the share for a while. So the fit is a quantile regression near the top of several minutes
   of samples, and a fall counts only if it lasts.
+
+A saturated router's misses are left out, because more replicas would not prevent them.
 """
 
 from collections import deque
@@ -55,8 +57,9 @@ class CachedShareEstimator:
         if self._sample_started_at is None or not (self._samples or self._request_count):
             self._sample_started_at = now
         self._request_count += report.admitted_count
-        self._prompt_token_count += report.engine_prompt_token_count
-        self._cached_token_count += report.cached_prompt_token_count
+        if not (report.is_saturated and self._samples):
+            self._prompt_token_count += report.engine_prompt_token_count
+            self._cached_token_count += report.cached_prompt_token_count
         duration_s = now - self._sample_started_at
         if (
             duration_s >= MIN_SAMPLE_DURATION_S

@@ -307,8 +307,8 @@ class DemandEstimator:
         totals = _Totals()
         for window in windows:
             geography = self._config.regions[window.reports[-1][0].region].geography
-            totals.open_streams += window.reports[-1][0].open_stream_count
             weight = 1 / max(window.duration_s, window.min_duration_s)
+            totals.open_streams += self._count_open_streams(window, weight)
             attempts = sum(report.attempt_count for report, _ in window.reports) * weight
             totals.attempts += attempts
             totals.attempts_by_geography[geography] = (
@@ -323,6 +323,13 @@ class DemandEstimator:
                 totals.anonymous_attempts += report.anonymous_attempt_count * weight
                 totals.anonymous_first_attempts += first_attempts.anonymous_count * weight
         return totals
+
+    def _count_open_streams(self, window: _RouterWindow, weight: float) -> float:
+        """A saturated router's streams wait for its CPU, so their duration says nothing about replicas."""
+        if self._streams.is_steady and any(report.is_saturated for report, _ in window.reports):
+            admitted_count = sum(report.admitted_count for report, _ in window.reports)
+            return self._streams.predict_open_streams(admitted_count * weight)
+        return window.reports[-1][0].open_stream_count
 
     def _compute_demand(self, totals: _Totals) -> Demand:
         unique_rate = totals.get_unique_rate()

@@ -69,6 +69,10 @@ class StreamDemandModel:
         by_rate = sample.first_attempts_per_s * self._get_median_duration_s()
         return statistics.median([self._compute_usage(sample), by_rate, statistics.median(self._usages)])
 
+    def predict_open_streams(self, admitted_per_s: float) -> float:
+        """Return the streams that this rate keeps open if they last as long as they did recently."""
+        return admitted_per_s * self._get_median_duration_s() * self._slowdown
+
     def _get_median_duration_s(self) -> float:
         return statistics.median(self._durations_s or [self._latest_duration_s])
 

@@ -133,6 +133,7 @@ class RouterSummary:
             anonymous_refusal_count=anonymous_refusal_count,
             body_events=[event for event in events if max(event, ~event) % period == 0],
             body_sample_period=period,
+            is_saturated=sum(report.load for report in self._reports) > len(self._reports),
             overflow_stream_count=sum(report.overflow_stream_count for report in self._reports),
             overflow_stream_limit=min((report.overflow_stream_limit for report in self._reports), default=0),
         )
