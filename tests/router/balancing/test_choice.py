@@ -266,3 +266,19 @@ def test_replica_takes_a_burst_until_its_streams_have_lagged(fleet):
     assert fleet.find_replica(fleet.send_request()) is replica
     fleet.run_for(15)
     assert fleet.find_replica(fleet.send_request()) is None
+
+
+@pytest.mark.parametrize("event", ["pause", "notice"])
+def test_answer_with_withheld_output_stays_while_it_can_still_end_in_time(fleet, event):
+    replica, other_replica = fleet.start({}, {"streams": 125}, has_reuse=True)
+    attempt = fleet.send_request(max_tokens=1000, prompt_cache_key="a")
+    assert fleet.find_replica(attempt) is replica
+    replica.engine.set_speed(0.0)
+    fleet.set_loads({other_replica: {}})
+    fleet.run_for(10)
+    if event == "pause":
+        fleet.plane.silence_replica(replica)
+    else:
+        replica.handover_at = fleet.plane.loop.time() + 8
+    fleet.run_for(3)
+    assert fleet.get_replica(attempt) is replica

@@ -10,15 +10,22 @@ from spotmesh.router.streams.stream import Stream
 STALE_REPORT_WEIGHT = 5
 
 
-def is_move_worthwhile(stream: Stream, link: ReplicaLink, target: ReplicaLink) -> bool:
-    """Return whether a stream should leave link, which has stalled it but may recover, for target.
+def is_stall_lasting(link: ReplicaLink) -> bool:
+    """Return whether link has stalled for so long that its streams are late in any case.
 
-    Replicas often pause together. Moves beyond the others' spare capacity would wait longer than the pause,
-    and displace requests. So those begin only once the stall has made the stream late in any case.
+    Until then they move only into spare capacity. Replicas often pause together, and more moves would wait
+    longer than the pause, and displace requests.
     """
-    if link.health.stalled_s > 2 * MAX_SLOWDOWN_S:
-        return True
-    load, request = target.load, stream.request
+    return link.health.stalled_s > 2 * MAX_SLOWDOWN_S
+
+
+def has_withheld_output(stream: Stream, link: ReplicaLink) -> bool:
+    """Return whether a move from the stalled link would be late, by the output that is generated again."""
+    return stream.is_served and link.get_silent_s(stream) > link.health.stalled_s + MAX_SLOWDOWN_S
+
+
+def has_spare_capacity(link: ReplicaLink, stream: Stream) -> bool:
+    load, request = link.load, stream.request
     return (
         load.has_memory_room(request.prompt_token_count + stream.token_count)
         and load.backlog_s <= load.bounds.warm_prefill_wait_s

@@ -6,7 +6,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.frames import Cut
 from spotmesh.router import errors
 from spotmesh.router.balancing.balancer import Balancer
-from spotmesh.router.balancing.resume_choice import is_move_worthwhile
+from spotmesh.router.balancing.resume_choice import has_spare_capacity, has_withheld_output, is_stall_lasting
 from spotmesh.router.dispatch.resumption import Resumer, iterate_attached_streams
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
@@ -32,6 +32,8 @@ class Evacuator:
         self._batches = batches
         self._unprocessed_s = 0.0
         """The ticks since the last one that moved streams."""
+        self._lacks_spare_capacity = False
+        """In this tick. Half of all streams may be stalled, and a search for each would stall the worker."""
 
     def run_tick(self, interval_s: float) -> None:
         """Streams without a replica go first, since the others can still wait."""
@@ -56,6 +58,7 @@ class Evacuator:
             stream.fail(errors.STREAM_STALLED)
 
     def _move_streams(self, elapsed_s: float) -> Iterator[None]:
+        self._lacks_spare_capacity = False
         yield from self._resumer.retry_queued_resumes(elapsed_s)
         for stream in self._balancer.list_early_handovers(elapsed_s):
             if isinstance(link := stream.link, ReplicaLink) and not stream.is_pinned:
@@ -91,6 +94,9 @@ class Evacuator:
         is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
         if not self._resumer.has_budget or not has_attempts or not is_movable:
             return False
+        may_recover = link.health.stalled_s and not is_stall_lasting(link)
+        if may_recover and (self._lacks_spare_capacity or has_withheld_output(stream, link)):
+            return False
         link.update_transcripts()
         failures = stream.record_cut(link, was_accepted=True)
         if link.health.stalled_s and self._attribution.is_cause_of_outage(stream, link):
@@ -101,7 +107,8 @@ class Evacuator:
         )
         if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
             return False
-        if not is_move_worthwhile(stream, link, target):
+        if not is_stall_lasting(link) and not has_spare_capacity(target, stream):
+            self._lacks_spare_capacity = True
             return False
         link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
         failures.add_failure()
