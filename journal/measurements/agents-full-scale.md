@@ -82,3 +82,8 @@ The slowest requests lost their time between the client and the router, in both 
 
 The shares of the routers are those of the weights, but the choice is random instead of a round robin, which is no easier for the routers.
 The hosts are now of 4 cores, with two workers or about 13 replicas each, because the packet limit is per machine.
+
+## Run 2
+
+The question is the same, now that streams stay on their router's host, a geography is one cell, clients wait longer on a slow path, and a stalled
+stream moves only into spare capacity. In virtual time, 600 replicas hold the scenario's ramp and waves.
