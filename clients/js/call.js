@@ -19,6 +19,8 @@ const countItem = (items, item) => items.filter((each) => each === item).length;
 
 /** Shared by a client's requests, so that only the first ones wait for a router that has failed. */
 export class RouterPool {
+  /** A response has begun well within the silence timeout, and no exchange has timed out since. */
+  isPathFast = false;
   #failedAt;
 
   constructor(urls) {
@@ -108,7 +110,8 @@ export class ResumableCall {
     this.#canFailOver ??= this.#routers.hasAlternative(this.routerUrl, now);
     // If all other routers have failed recently, leaving this one early would gain nothing.
     if (isFirst && !this.#canFailOver && this.#routers.size > 1) this.#headTimeoutCount = MAX_SILENCE_DOUBLINGS - 1;
-    const { header, body } = this.response.beginExchange(this.#isAttachOnly, isFirst && this.#canFailOver);
+    const mayMissHead = !(this.#ownsId || this.#routers.isPathFast);
+    const { header, body } = this.response.beginExchange(this.#isAttachOnly, isFirst && this.#canFailOver, mayMissHead);
     this.#startedAt = now + delayMs;
     this.#hasProgress = false;
     this.#readAt = Infinity;
@@ -122,6 +125,7 @@ export class ResumableCall {
 
   feedData(data, now) {
     const events = this.response.feedData(data);
+    if (this.#readAt === Infinity) this.#routers.isPathFast = now - this.#startedAt < this.#timeouts.silenceTimeoutMs / 2;
     this.#readAt = now;
     if (!this.#hasProgress && (events.length || now - this.#startedAt > this.#timeouts.silenceTimeoutMs)) {
       this.#hasProgress = true;
@@ -142,6 +146,7 @@ export class ResumableCall {
     const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
     if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
     const hasTimedOut = this.#readAt === Infinity && !reply && now - this.#startedAt > this.#timeouts.silenceTimeoutMs / 2;
+    if (hasTimedOut || isSilent) this.#routers.isPathFast = false;
     const hasLongerTimeout = hasTimedOut && this.#headTimeoutCount < MAX_SILENCE_DOUBLINGS;
     if (hasLongerTimeout) this.#headTimeoutCount++;
     if (this.#hasProgress && !hasEnded) this.#recordProgress();

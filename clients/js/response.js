@@ -56,14 +56,16 @@ export class ResumableResponse {
   }
 
   /** Returns the Spotmesh-Resume header and the body of the next request. */
-  beginExchange(isAttachOnly, canFailOver) {
+  beginExchange(isAttachOnly, canFailOver, mayMissHead) {
     this.reply = null;
     this.needsAcknowledgment = this.isRedirected = false;
     this.#initialPosition = [this.cursor, this.#offset];
     this.#decoder = new TextDecoder();
     this.#partialBlock = [];
     this.#pendingEvents = "";
-    if (!this.cursor) return { header: canFailOver ? "new.failover" : "new", body: this.#requestBody };
+    if (!this.cursor) {
+      return { header: `new${canFailOver ? ".failover" : ""}${mayMissHead ? ".acknowledge" : ""}`, body: this.#requestBody };
+    }
     const transcript = encoder.encode(this.#transcript);
     const body = new Uint8Array(this.#requestBody.length + transcript.length);
     body.set(this.#requestBody);

@@ -4,6 +4,7 @@ import asyncio
 import copy
 import json
 import time
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -15,7 +16,7 @@ from spotmesh.router.streams.cursor import CURSOR_RENEWAL_S, MAX_CURRENT_AGE_S
 from spotmesh.router.streams.failure_history import MAX_FAILURES
 from tests.client.test_fetch import join_text, run_in_node
 from tests.client.test_partial_partition import make_replica_unreachable, run_in_python
-from tests.client.test_transport import EXPECTED_TEXT, REQUEST
+from tests.client.test_transport import EXPECTED_TEXT, LONG_TIMEOUTS, REQUEST
 from tests.router.dispatch.test_reconnection import FIELDS, begin_answer, get_retry_status, kill_router
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
@@ -88,6 +89,21 @@ async def test_continuation_does_not_replace_an_answer_that_its_router_may_commi
         assert client.raw_body.count(b"spotmesh-cursor") == 1
         await client.run_exchange(pair.first)
         assert get_text(client) == "one two"
+
+
+async def test_first_cursor_is_acknowledged_at_the_clients_request(tmp_path):
+    async with start_router_pair(tmp_path) as pair:
+        unseen = ManualClient(FIELDS | {"max_tokens": 1})
+        unseen.response.begin_exchange = partial(unseen.response.begin_exchange, may_miss_head=True)
+        await unseen.run_single_exchange(pair.first)
+        assert unseen.response.needs_acknowledgment
+        await wait_until(lambda: not pair.first.dispatcher.streams)
+        async with pair.create_client(**LONG_TIMEOUTS) as client:
+            reply = await client.post("/v1/chat/completions", json=REQUEST, headers={"Idempotency-Key": "id"})
+        assert (reply.json()["choices"][0]["message"]["content"], await get_retry_status(pair)) == (
+            EXPECTED_TEXT,
+            409,
+        )
 
 
 @pytest.mark.parametrize("fault", ["unavailable", "engine_exit", "no_room"])

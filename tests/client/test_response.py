@@ -57,9 +57,8 @@ def test_reply_restores_the_cursor_with_which_the_exchange_began():
 
 def run_call(respond, urls="abcde", pool=None):
     """respond(index) returns an exchange's body, or its reply. Return the exchanges and the time."""
-    call = ResumableCall(
-        b"{}", pool or RouterPool(urls), random.Random(1), reconnect_timeout_s=RECONNECT_TIMEOUT_S
-    )
+    (pool := pool or RouterPool(urls)).is_path_fast = True
+    call = ResumableCall(b"{}", pool, random.Random(1), reconnect_timeout_s=RECONNECT_TIMEOUT_S)
     exchanges, now = [], 0.0
     while not exchanges or call.end_exchange(now):
         exchanges.append(exchange := call.begin_exchange(now))
@@ -214,6 +213,19 @@ def test_new_request_on_a_slow_path_gets_the_longest_timeout_before_the_call_fai
     while not timeouts_s or call.end_exchange(sum(timeouts_s)):
         timeouts_s.append(call.begin_exchange(sum(timeouts_s)).head_timeout_s)
     assert timeouts_s == [factor * SILENCE_TIMEOUT_S for factor in (1, 2, 4, 8)]
+
+
+@pytest.mark.parametrize("owns_id", [True, False])
+def test_callers_id_is_committed_without_an_acknowledgment_only_on_a_path_that_was_fast(owns_id):
+    pool, headers = RouterPool("a"), []
+    for head_s in (0.1, 0.1, 1.5, 0.1, None, 0.1):
+        call = ResumableCall(b"", pool, random.Random(1), owns_id=owns_id)
+        headers.append(call.begin_exchange(0).resume_header)
+        if head_s:
+            call.feed_data(CURSOR + END, head_s)
+        call.end_exchange(head_s or SILENCE_TIMEOUT_S)
+    indexes = [index for index, header in enumerate(headers) if header == "new.acknowledge"]
+    assert indexes == ([] if owns_id else [0, 3, 5])
 
 
 def test_renewal_replaces_the_cursor_and_keeps_the_offset():

@@ -92,7 +92,9 @@ class ResumableCall:
                 # All other routers have failed recently, so leaving this one early would gain nothing.
                 self._head_timeout_count = MAX_SILENCE_DOUBLINGS - 1
         header, body = self.response.begin_exchange(
-            is_attach_only=self._is_attach_only, can_fail_over=is_first and bool(self._can_fail_over)
+            is_attach_only=self._is_attach_only,
+            can_fail_over=is_first and bool(self._can_fail_over),
+            may_miss_head=not (self._owns_id or self._routers.is_path_fast),
         )
         self._started_at, self._has_progress, self._read_at = now + delay_s, False, math.inf
         # If every router is slow, fixed timeouts would send each request to all of them, again and again.
@@ -103,6 +105,8 @@ class ResumableCall:
 
     def feed_data(self, data: bytes, now: float) -> bytes:
         """Call for the body of a response with the Spotmesh-Resume header. Return the caller's events."""
+        if self._read_at == math.inf:
+            self._routers.is_path_fast = now - self._started_at < self._silence_timeout_s / 2
         events, self._read_at = self.response.feed_data(data), now
         if not self._has_progress and (events or now - self._started_at > self._silence_timeout_s):
             self._has_progress = True
@@ -124,6 +128,8 @@ class ResumableCall:
             self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
         is_unanswered = self._read_at == math.inf and reply is None
         has_timed_out = is_unanswered and now - self._started_at > self._silence_timeout_s / 2
+        if has_timed_out or is_silent:
+            self._routers.is_path_fast = False
         has_longer_timeout = has_timed_out and self._head_timeout_count < MAX_SILENCE_DOUBLINGS
         self._head_timeout_count += has_longer_timeout
         if self._has_progress and not response.has_ended:

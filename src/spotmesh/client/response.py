@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from spotmesh.protocol.envelope import (
     ACKNOWLEDGE_COMMENT,
+    ACKNOWLEDGE_SUFFIX,
     ATTACH_ONLY_SUFFIX,
     BLOCK_END,
     CANCEL_SUFFIX,
@@ -71,7 +72,7 @@ class ResumableResponse:
         return self.cursor != self._initial_position[0]
 
     def begin_exchange(
-        self, *, is_attach_only: bool = False, can_fail_over: bool = False
+        self, *, is_attach_only: bool = False, can_fail_over: bool = False, may_miss_head: bool = False
     ) -> tuple[str, bytes]:
         """Return the Spotmesh-Resume header and the body of the next request."""
         self.reply, self._initial_position = None, (self.cursor, self.offset)
@@ -79,7 +80,8 @@ class ResumableResponse:
         self._partial_block.clear()
         self._pending_events.clear()
         if not self.cursor:
-            return NEW_RESPONSE + FAILOVER_SUFFIX * can_fail_over, self._request_body
+            suffix = FAILOVER_SUFFIX * can_fail_over + ACKNOWLEDGE_SUFFIX * may_miss_head
+            return NEW_RESPONSE + suffix, self._request_body
         self._attach_number += 1
         header = f"{self.cursor}.{self.offset}.{self._attach_number}.{len(self._transcript)}"
         return header + ATTACH_ONLY_SUFFIX * is_attach_only, self._request_body + self._transcript

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable
 
-from spotmesh.protocol.envelope import FAILOVER_SUFFIX, NEW_RESPONSE, RESUME_HEADER
+from spotmesh.protocol.envelope import ACKNOWLEDGE_SUFFIX, FAILOVER_SUFFIX, NEW_RESPONSE, RESUME_HEADER
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
@@ -15,7 +15,12 @@ from spotmesh.router.streams.cursor import CursorCodec, create_binding
 from spotmesh.router.streams.resumable import ResumableStream
 
 _HEADER_NAME, _NEW_RESPONSE = RESUME_HEADER.lower().encode(), NEW_RESPONSE.encode()
-_NEW_WITH_FAILOVER = _NEW_RESPONSE + FAILOVER_SUFFIX.encode()
+_FAILOVER_SUFFIX, _ACKNOWLEDGE_SUFFIX = FAILOVER_SUFFIX.encode(), ACKNOWLEDGE_SUFFIX.encode()
+_NEW_HEADERS = {
+    _NEW_RESPONSE + first + second
+    for first in (b"", _FAILOVER_SUFFIX)
+    for second in (b"", _ACKNOWLEDGE_SUFFIX)
+}
 
 
 def is_resumable(request: HttpRequest) -> bool:
@@ -23,11 +28,11 @@ def is_resumable(request: HttpRequest) -> bool:
 
 
 def has_cursor(request: HttpRequest) -> bool:
-    return request.headers.get(_HEADER_NAME, _NEW_RESPONSE).strip() not in (_NEW_RESPONSE, _NEW_WITH_FAILOVER)
+    return request.headers.get(_HEADER_NAME, _NEW_RESPONSE).strip() not in _NEW_HEADERS
 
 
 def can_fail_over(request: HttpRequest) -> bool:
-    return request.headers.get(_HEADER_NAME, b"").strip() == _NEW_WITH_FAILOVER
+    return _FAILOVER_SUFFIX in request.headers.get(_HEADER_NAME, b"")
 
 
 def _get_client_id(request: HttpRequest, key: RequestKey | None) -> bytes:
@@ -68,6 +73,7 @@ class ResumeApi:
             self._codec,
             binding,
         )
+        stream.needs_acknowledgment = key is not None and _ACKNOWLEDGE_SUFFIX in request.headers[_HEADER_NAME]
         dispatcher.reconnector.streams.add(stream)
         return stream
 

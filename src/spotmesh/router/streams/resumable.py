@@ -130,7 +130,8 @@ class ResumableStream(Stream):
         self.handle, self.attach_number, text = b"", 0, b""
         if not link.retains_answers:
             self._binding = None
-        self.needs_acknowledgment = bool(self._binding and self._cursor and self._attempt)
+        may_miss_cursor = self.needs_acknowledgment or (self._cursor and self._attempt)
+        self.needs_acknowledgment = bool(self._binding and may_miss_cursor)
         if self._binding:
             self.handle = secrets.token_bytes(HANDLE_BYTES)
             self._registry.streams_by_handle[self.handle] = self

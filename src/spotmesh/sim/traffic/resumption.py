@@ -29,6 +29,7 @@ class _ScenarioRouters(RouterPool):
         self._request = request
         self._router_index = router_index
         self._is_first_exchange = True
+        self.is_path_fast = True  # A simulated client stands for a transport that has made earlier requests.
 
     def __len__(self) -> int:
         return self._selector.router_count
