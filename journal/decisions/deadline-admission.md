@@ -79,13 +79,7 @@ Where no worker is far, a prompt now needs to leave no room for others' credit. 
 | known-17 | It still fails, and the variant without credit has more late refusals. |
 | apis-4 | Open. Replicas under notice now take answers of unknown length that can be resumed. One that cannot would be cut if it outlasts the notice, and nothing at admission tells whether it will. |
 
-## Not done
+## Afterwards
 
-The goal was half of the tuning constants. Admission and balancing had 46 at module level, and have 53. The memory estimate and the deadline queue added some, and credit and the fleet's pressures stayed.
-The model's rules for the stream limit by lag, for fairness, and for the choice by one cost were not built. Next:
-
-1. Reduce the handovers' work. Late ends of resumes are now most of the bad requests. Warm an old stream's successor first, and move it once that is prefilled.
-2. Send each resume's real slack to the agent, so that one which can still be in time goes before one which cannot.
-3. Remove stream credit, and then `is_uncontended` and `can_send_start`.
-4. Index prompts without a key, and let the agent report their shared prefix (loads-8, prefills-5).
-5. Charge clients for KV memory in a shortage. They are now ranked by streams.
+Admission and balancing had 46 tuning constants at module level before this design, and 53 after it.
+[The next step](priority-limits.md) built the model's other rules, removed credit after all, and fixed most of the known issues above.

@@ -4,3 +4,77 @@
 
 Admission had three mechanisms for one question. Agents granted credit, workers derived two pressures from their fleet's load, and a trunk reservation covered small fleets.
 Each had exceptions for the others, such as a random backoff for requests without credit. Eight of the known issues came from those seams.
+
+## Design
+
+[docs/routing.md](../../docs/routing.md#admission) has the rules. They follow rules 1, 5 and 6 of [the model](deadline-admission.md), with three changes.
+
+- **Workers compute the lag and the priority**, not agents. A refusal then costs no round trip, and agents of 0.3.0 need no new field.
+- **A priority is continuous.** The model was given two classes. A real shortage must cap the heaviest few of 10,000 tenants, so the priority is 2 minus the client's use over the heaviest one's.
+- **The agent applies the limit for long prompts**, which the worker sends with each request. Only the agent knows how much of a prompt is cached.
+
+## What each rule gains
+
+Bad requests per million after a wave of 20% with 30 s of notice, until 20 s after the deaths. These are [virtual time](../measurements/goodput.md), 6% of the fleet and one seed, so allow 20%.
+The fleets are too small on purpose. On 620 replicas without conversations, every row had no bad request.
+
+| Cumulative | Conversations, 640 replicas | None, 540 replicas (13% short) |
+| --- | --- | --- |
+| Before | 1,489 | 4,023 |
+| One choice by cost, no credit, no pressures, a fixed limit of 1.06, and oldest handovers first | 796 | 7,841 |
+| The stream limit by lag | 747 | 8,098 |
+| Priorities | 842 | 4,994 |
+
+- **The limit by lag gains nothing by itself.** Streams above the rated figure add no throughput. It is kept because priorities need it: with fixed limits, a flood of light clients would hold every replica at 1.25.
+- **Priorities halve the bad requests of an overload**, since they concentrate the refusals, and refuse the retries that are late anyway. The old pressures did the same. They score better in the first 20 s, because they hold 6% more streams open, where the lag has by then lowered the limit.
+  In a lasting overload of 20%, good streams used 99 to 105% of the rated ones from 5 s after the loss on, and no answer was late.
+
+## Credit is not needed
+
+[The previous comparison](deadline-admission.md#credit-stays) found that credit keeps huge prompts from displacing small ones. The queue limits by priority do that directly.
+A far replica gets a prompt of over 0.3 s only while half of the sample has room, so that a rejected one has somewhere to go.
+
+| `large-prompts-far.yaml`, seeds 1 to 3 | Bad requests, % | Late refusals |
+| --- | --- | --- |
+| Virtual time, 12 replicas, credit | 17, 20, 17 | 0, 2, 0 |
+| The same, without | 11, 12, 11 | 0, 0, 0 |
+| Virtual time, 6 replicas, credit | 22, 23, 22 | 0, 1, 0 |
+| The same, without | 22, 22, 22 | 0, 0, 0 |
+| Live, credit ([an earlier revision](admission.md)) | 22, 24, 26 | 0, 0, 0 |
+| Live, without (valid, no steal time) | 10, 10, 12 | 0, 0, 0 |
+
+`experiments/admission/credit_only.py` keeps credit as an alternative. Agents still report limits for routers of 0.3.0, but reserve nothing.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Rounding a light client's limit up, for small replicas | Once the lag exceeded every budget, all limits were equal: 69% of the light tenants' attempts were refused on 3 replicas. A heavy client's limit now falls below rated. |
+| A cached turn's limit on its own replica alone | 18% misses on a full fleet of small replicas, since chance takes each above it. On the mean of a sample, 2 to 7%. |
+| No bound on a conversation's queue but its deadline | After a surge, 1,058 late first tokens instead of 405. |
+| Shortest first with all of the other prompts' slack | After a loss of 7%, 71 late first tokens instead of 25. Estimates err, so 0.1 s now stays unused. |
+| A resume's whole slack, 2.7 s instead of 2 s | 428 per million against 407 after that loss, and 112 against 115 in the wave. |
+| 30% of the prefill time for resumes that can still be in time | 1,190 and 331. Late ends fell by a quarter and three quarters, but each one saved displaced four to ten turns. |
+| 50%, for short resumes only | 2,047 and 305. |
+| A floor of two streams below rated for heavy clients, instead of ten | 5,007 against 4,994 in the overload. |
+| Moving a turn instead of refusing it on a full fleet | At most 1% more served, on 16 seeds. |
+| Leaving any notice that `max_tokens` could outlast | Not measured. Warming already moves those conversations while queues are idle. |
+
+Warming an old stream's successor before the handover was not built. In these scenarios an old stream's output is longer than its prompt, so warming the prompt saves little, and the prefill time is the limit.
+Handing over the oldest streams first, instead of random ones, took known lengths on 660 replicas from 54 to 20 per million. It took hidden lengths on 680 from about 92 to 115.
+
+## The known issues
+
+| ID | Result |
+| --- | --- |
+| loads-2, loads-4, prefills-3, prefills-5, prefills-6, known-1 | Their tests pass. One replica in eight takes no blocking prompt, which costs a service of only such prompts an eighth of its prefill. |
+| loads-8 | Fixed once the agent has seen a hit at that age: it now indexes prompts without a key. Before that, 2 of 10 are refused. Assuming a cache would make requests wait behind misses. |
+| loads-1, known-18 | Open. Both need a prefill that can be paused. Cancelling and resending does that on an engine that keeps the finished blocks, but the simulated one does not, so a long prompt could starve. Not built. |
+| known-17 | Open. Two workers beyond 200 ms cannot both learn in time that one must refuse, unless one refuses on an idle fleet. |
+| apis-4 | Open. Admitting the stream risks cutting it, and a stream that has begun must finish. |
+
+## Constants
+
+The goal was 23 tuning constants, and it is missed. Named numeric constants in `router/balancing`, the load views, fairness, `agent/admission` and `protocol/bounds.py` fell from 57 to 45.
+The earlier count of 53 did not list its files. Nine belong to cells, and six bound memory. Numbers inside functions rose from 59 to 77, mostly as multiples of the short queue and of a batch.
+So there are fewer mechanisms, but hardly fewer numbers.

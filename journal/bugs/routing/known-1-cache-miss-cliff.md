@@ -85,3 +85,7 @@ the fixes. The first file has an expected failure for each open point.
 
 On a nearly full fleet, one replica's answers can be up to a quarter slower for a few seconds. Shedding begins a little earlier
 while queues are long. A request whose replica died can get its first token up to `stall_timeout_s` late instead of an error.
+
+## Later
+
+The test passes on three seeds since a cached turn's stream limit applies to the fleet's mean ([the decision](../../decisions/priority-limits.md)).

@@ -15,3 +15,7 @@ A reservation after a light client's refusal would have to reach the heavy clien
 **Test.** `tests/router/test_long_prompts.py` has an expected failure for each, beside a passing control.
 
 **Later.** loads-2 is fixed for fleets without far workers since [admission by deadline](../../decisions/deadline-admission.md#the-known-issues).
+
+## Later
+
+Queue limits by priority fixed loads-2, and a replica in eight that takes no blocking prompt fixed loads-4 ([the decision](../../decisions/priority-limits.md)).

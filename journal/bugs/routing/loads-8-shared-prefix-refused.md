@@ -8,3 +8,7 @@ Only the observed prefill rate corrects that, and uncached prompts pull it back.
 **Fix.** None was attempted. Keeping the keys on for shared prefixes would change the placement, credit and CPU cost of all single-turn traffic.
 
 **Test.** `test_cached_system_prompt_of_single_turns_causes_no_refusal` in `tests/router/test_long_prompts.py` is expected to fail.
+
+## Later
+
+Agents now index prompts without a key, and near workers ask them. That fixes it once an agent has seen a hit ([the decision](../../decisions/priority-limits.md)).
