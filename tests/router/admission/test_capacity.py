@@ -28,6 +28,7 @@ class SimulatedWorker:
     def __init__(self, monkeypatch, smooth_interval_s=SMOOTH_INTERVAL_S):
         self._now, self._cpu_s, self._wait_s = 0.0, 0.0, 0.0
         self.contention = 1.0
+        self.waiting_reconnect_count = 0
         self.history = LoadHistory()
         monkeypatch.setattr(cost_meter, "time", self)
         monkeypatch.setattr(cost_meter, "_read_run_queue_wait_s", lambda: self._wait_s)
@@ -43,6 +44,15 @@ class SimulatedWorker:
     def thread_time(self):
         return self._cpu_s
 
+    def _serve_reconnects(self, cost_factor):
+        """They take up to half of the core."""
+        count = min(self.waiting_reconnect_count, int(TICK_S / 2 / (cost_factor * REQUEST_CPU_S)))
+        self.waiting_reconnect_count -= count
+        self.stream_count += count
+        for _ in range(count):
+            self.model.record_reconnect()
+        return count
+
     def run(self, duration_s, rate, *, cpu_share=1.0, cost_factor=1.0, stall_s=0.0, own_share=1.0):
         """Return the refused share. cost_factor multiplies CPU time, and cpu_share withholds it."""
         refused_count = 0.0
@@ -56,6 +66,7 @@ class SimulatedWorker:
             # Half of a request's cost comes at its end.
             request_count = (admitted_count + self.stream_count * TICK_S / STREAM_DURATION_S) / 2
             request_cpu_s = factor * (request_count * REQUEST_CPU_S + excess_count * REFUSAL_CPU_S)
+            request_cpu_s += factor * REQUEST_CPU_S * self._serve_reconnects(factor)
             round_cpu_s = factor * self.stream_count * SEND_CPU_S
             round_s = round_cpu_s / max(0.01, cpu_share - request_cpu_s / TICK_S)
             self.gaps_s.append(gap_s := max(TOKEN_INTERVAL_S, self.model.flush_interval_s, round_s))
@@ -276,3 +287,19 @@ def test_single_stall_leaves_the_weight(worker):
     worker.run(30, SIZED_RATE)
     worker.run(TICK_S, SIZED_RATE, stall_s=0.15)
     assert worker.history.get_weight() == 1
+
+
+@pytest.mark.parametrize("reconnect_count", [1500, 3500])
+def test_worker_that_takes_over_from_a_killed_router_refuses_nothing(worker, reconnect_count):
+    worker.run(30, SIZED_RATE, cost_factor=1.4)
+    worker.waiting_reconnect_count = reconnect_count
+    assert worker.run(60, SIZED_RATE + reconnect_count / STREAM_DURATION_S, cost_factor=1.4) == 0
+
+
+def test_reconnects_that_add_no_stream_do_not_hide_a_surge(worker):
+    for _ in range(300):
+        for _ in range(100):
+            worker.model.record_reconnect()
+        worker.run(TICK_S, SIZED_RATE / 100)
+    worker.run(30, 3 * SATURATING_RATE)
+    assert max(worker.gaps_s) < MAX_GAP_S

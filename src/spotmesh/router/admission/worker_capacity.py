@@ -17,6 +17,7 @@ from collections import deque
 
 from spotmesh.router.admission.cost_meter import MEAN_TICK_COUNT, TICK_INTERVAL_S, WINDOW_TICK_COUNT, Costs
 from spotmesh.router.admission.fair_share import HISTORY_WINDOW_S
+from spotmesh.router.admission.takeover import Takeover
 from spotmesh.router.scheduling.client_poller import TIME_SLICE_S
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S
 from spotmesh.router.scheduling.send_queue import MAX_TOKEN_GAP_S
@@ -59,6 +60,7 @@ class CapacityModel:
         self._steady_tick_count = 0
         """Since the last surge or steep rise of the open streams, with which one begins."""
         self._saturated_tick_count = 0
+        self._takeover = Takeover()
         self._required_intervals_s: deque[float] = deque(maxlen=WINDOW_TICK_COUNT)
 
     @property
@@ -70,8 +72,12 @@ class CapacityModel:
         """Only then does a high load mean a slow machine, and justify long gaps."""
         return self._steady_tick_count >= MEAN_TICK_COUNT
 
+    def record_reconnect(self) -> None:
+        self._takeover.reconnect_count += 1
+
     def update(self, costs: Costs, demand_count: float, backlog_s: float, is_refusing: bool) -> None:
         """demand_count is the open streams, without those that the worker took over from siblings."""
+        actual_costs, (costs, demand_count) = costs, self._takeover.discount_tick(costs, demand_count)
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
         self.stall_safe_load = self._predict_utilization(costs, STALL_SAFE_INTERVAL_S) / MAX_UTILIZATION
         self._saturated_tick_count = (self._saturated_tick_count + 1) * (self.load * MAX_UTILIZATION > 1)
@@ -80,7 +86,7 @@ class CapacityModel:
         self._update_steadiness(demand_count, is_limiting)
         self._update_admission_rate(costs, is_limiting)
         if self.smooth_interval_s:
-            self.flush_interval_s = self._choose_flush_interval_s(costs, backlog_s)
+            self.flush_interval_s = self._choose_flush_interval_s(actual_costs, backlog_s)
 
     def _update_baseline(self, stream_count: float, is_refusing: bool) -> None:
         if is_refusing:

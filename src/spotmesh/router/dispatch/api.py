@@ -3,6 +3,7 @@
 import itertools
 import secrets
 import time
+from functools import partial
 from typing import cast
 from urllib.parse import unquote
 
@@ -152,8 +153,13 @@ class Api:
                 key = make_request_key(request.secret, client_id) if client_id else None
                 if not has_cursor(request):
                     self._admit_request(connection, request, key, serial_number)
-                elif refusal := self._resume_api.admit_reconnect(connection, request, key):
-                    self._reject_request(connection, request, refusal)
+                else:
+                    # Thousands arrive together when a router dies, and new requests have the nearer deadline.
+                    copy = msgspec.structs.replace(request, headers=dict(headers))
+                    request.body = b""
+                    self._admission.poller.call_after_backlog(
+                        partial(self._admit_reconnect, connection, copy, key)
+                    )
             elif request.method == b"OPTIONS":
                 connection.respond(200, b"", format_options_headers(routes.get_allowed_methods(request.path)))
             else:
@@ -193,6 +199,21 @@ class Api:
             stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
         stream.demand_token_count = demand_token_count
         dispatcher.add_stream(stream, link, key)
+
+    def _admit_reconnect(
+        self, connection: HttpConnection, request: HttpRequest, key: RequestKey | None
+    ) -> None:
+        if connection.is_closing:
+            return
+        self._admission.capacity.record_reconnect()
+        try:
+            if refusal := self._resume_api.admit_reconnect(connection, request, key):
+                self._reject_request(connection, request, refusal)
+        except ApiError as raised:
+            self._reject_request(connection, request, raised)
+        except Exception as error:
+            errors.log_internal_error(error)
+            connection.handle_internal_error()
 
     def _should_fail_over(self, connection: HttpConnection, request: HttpRequest) -> bool:
         """This worker could still serve the request, with long gaps, so its refusal must never be late."""

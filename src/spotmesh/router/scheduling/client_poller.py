@@ -36,7 +36,7 @@ class ClientPoller:
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], None]] = {}
         self._backlog: OrderedDict[int, float] = OrderedDict()
-        self._is_backlog_scheduled = False
+        self._is_backlog_scheduled = self._is_deferred_scheduled = False
         self._arrived_at: float | None = None
         """Of the socket from the backlog that is being read, or was read last."""
         self._deferred: deque[Callable[[], object]] = deque()
@@ -74,12 +74,18 @@ class ClientPoller:
         """
         self._extend_backlog(dict(self._epoll.poll(0, len(self._callbacks) + 1)))
         reads = [functools.partial(self._read_suspended, descriptor) for descriptor in self._backlog]
-        if not self._deferred:
-            self._loop.call_soon(self._run_deferred)
         for pair in itertools.zip_longest(reversed(reads), reversed(accepts)):
-            self._deferred.extend(filter(None, pair))
+            for callback in filter(None, pair):
+                self._defer_call(callback)
         self._backlog.clear()
         self._arrived_at = None
+
+    def call_after_backlog(self, callback: Callable[[], object]) -> None:
+        """Call now, unless sockets wait to be read. They then get most of the CPU time, but never all."""
+        if self._backlog or self._deferred:
+            self._defer_call(callback)
+        else:
+            callback()
 
     def get_wait_s(self, now: float) -> float:
         """Return the wait at the head of the backlog. During a read, that is the request's own wait."""
@@ -142,11 +148,20 @@ class ClientPoller:
         if callback := self._callbacks.get(descriptor):
             callback()
 
+    def _defer_call(self, callback: Callable[[], object]) -> None:
+        self._deferred.append(callback)
+        self._schedule_deferred()
+
+    def _schedule_deferred(self) -> None:
+        if self._deferred and not self._is_deferred_scheduled:
+            self._is_deferred_scheduled = True
+            self._loop.call_soon(self._run_deferred)
+
     def _run_deferred(self) -> None:
         self.batch_count += 1
+        self._is_deferred_scheduled = False
         try:
             for _ in range(min(len(self._deferred), _DEFERRED_BATCH_SIZE)):
                 self._deferred.popleft()()
         finally:
-            if self._deferred:
-                self._loop.call_soon(self._run_deferred)
+            self._schedule_deferred()
