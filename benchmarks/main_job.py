@@ -127,6 +127,9 @@ def run_benchmark(options, run_options, directory):
     scenario = {**SCENARIOS[options.scenario], "name": options.scenario}
     if options.lengths_file:
         scenario["traffic"] = {"lengths": str(options.lengths_file.resolve(strict=True))}
+    if options.conversations_file:
+        path = str(options.conversations_file.resolve(strict=True))
+        scenario["traffic"] = {"lengths": None, "conversations": path, "prompt_scale": 1 / 128}
     scenario_file, run_directory = directory / "scenario.yaml", directory / "run"
     scenario_file.write_text(json.dumps(scenario))
     environment = dict(os.environ)
@@ -150,6 +153,7 @@ def main():
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--flush-interval-s", type=float, help="replaces the workers' adaptive interval")
     parser.add_argument("--lengths-file", type=Path, help="CSV with ContextTokens and GeneratedTokens")
+    parser.add_argument("--conversations-file", type=Path, help="replaces the lengths")
     with tempfile.TemporaryDirectory() as directory:
         summary = run_benchmark(*parser.parse_known_args(), Path(directory))
     print(json.dumps(summary, separators=(",", ":")))

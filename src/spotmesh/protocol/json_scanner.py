@@ -50,8 +50,11 @@ class JsonScanner:
     def scan_part(self, part: bytes, *, is_last: bool = False) -> None:
         if self._get_error() is not None:
             return
-        window = (self._tail + part).replace(b"\\\\", b"__").replace(b'\\"', b"__")
-        self._find_lone_surrogates(window, is_last)
+        window = self._tail + part
+        # A search for one byte is many times faster than each of these three passes.
+        if b"\\" in window:
+            window = window.replace(b"\\\\", b"__").replace(b'\\"', b"__")
+            self._find_lone_surrogates(window, is_last)
         pieces = window[len(self._tail) :].split(b'"')
         self._count_tokens(b"".join(pieces[self._is_in_string :: 2]))
         self._is_in_string ^= len(pieces) % 2 == 0
