@@ -52,11 +52,11 @@ async def reshard_with_faults(service, release, rng):
     targets += [("store", name) for name in service.entries["store"] if name.startswith("ledger")]
     command = start_command(service, release)
     while command.poll() != 0:
-        if command.poll() is not None or rng.random() < 0.1:
+        if command.poll() is not None or rng.random() < 0.3:
             command.kill()
             command.wait()
             command = start_command(service, release)
-        await asyncio.sleep(rng.uniform(0.5, 3))
+        await asyncio.sleep(rng.uniform(0.3, 1.5))
         role, name = rng.choice(targets)
         if role != "store" and rng.random() < 0.5:
             print_step(f"pausing {name}")
