@@ -41,6 +41,9 @@ These came from going through the failures of each step. Each has a test in `tes
 | --- | --- | --- |
 | 1 to 2 | None | 4,784 attempts, and none was refused or failed. |
 | 2 to 4 | Two stores and two servers killed | 7 `ledger_unavailable`. All 3,710 IDs completed exactly once, and a replay of each was refused. |
+| Both, twice more | Servers and a router paused, and the command killed | Each run had 2 `ledger_unavailable`, in the rolling restart of two servers before the command. All 3,921 and 4,221 IDs completed exactly once. |
+
+A change of that size takes about a second, so few faults hit it. The model is what covers every step.
 
 One run at size, on loopback with one etcd member per shard, at a load average of 42 on 32 cores. The parent held 10 million IDs, and 64 workers committed 25,000 IDs/s.
 The command took 10.8 s. In the 25 s around it, one commit in 16 was sampled: all were granted, in 74 ms at the median, 388 ms at p99 and 830 ms at most.
