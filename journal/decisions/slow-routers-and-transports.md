@@ -8,12 +8,20 @@ Two get 0.3 of a core for 20 s, and then all three get 0.12.
 
 ## What was tried
 
-Each row is one run on 12 reserved cores. Attempts are counted in the busiest 2 s of the second slowdown, in which 1,200 requests are due.
+Each row is one run on 12 reserved cores. Attempts are counted in the last 4 s of the second slowdown, in which 2,400 requests are due.
+Steal time was at most 0.1%. The first slowdown cost at most a few requests in any run. Other changes to routers landed between the runs, and batch jobs may have disturbed all but the first and the last.
 
-| Code | Reconnects | Streams lost | Attempts | Normal again after | Remarks |
-| --- | --- | --- | --- | --- | --- |
-| A heartbeat after each silent check, fixed timeouts for a response | 0 | 0 | 9,265 | 6 s | Valid. From 8 s on, nearly every attempt timed out. |
-| The timeout doubles per router, and no heartbeat within a long flush interval | 1,831 | 1,059 | 5,295 | 8 s | Generators lagged by 24.5 ms, which is invalid. |
+| Code | Reconnects | Streams lost | Attempts | Bad of 58,996 | Normal again after | Valid |
+| --- | --- | --- | --- | --- | --- | --- |
+| A heartbeat after each silent check, and fixed timeouts for a response | 0 | 0 | 16,922 | 13,093 | 6 s | Yes |
+| The timeout doubles per router, and no heartbeat within a long flush interval | 1,831 | 1,059 | 10,276 | 15,099 | 8 s | No: generators lagged by 24.5 ms |
+| The timeout doubles, and a worker that is behind sends heartbeats to all | 0 | 0 | 9,420 | 11,930 | 2 s | Yes |
+| The same, and no failover while all routers have failed recently | 2 | 0 | 9,425 | 12,575 | 4 s | Yes |
+| Plain clients, with the third row's routers | | 0 | 5,784 | 7,077 | 2 s | Yes |
+
+No storm outlasted its slowdown by more than the clients' backoff. **During the slowdown of all routers, transports do worse than plain clients:** almost none of their new requests
+was answered in time, against 17 to 62%. Each first request goes to three routers, the backlog passes the timeout, and every timeout costs a new connection.
+The fourth row lowered the attempts by 15 to 25% in the middle of the slowdown, and gained nothing else. It should matter more for long-lived transports, which remember failures across requests. That was not measured.
 
 **A wrong guess:** that a slow worker should save its heartbeats. At a flush interval of 1 s they double its sends, so I allowed gaps of 1.6 s.
 Late ticks then exceeded the timeout. Those clients waited behind the new requests at every router, until their reconnect timeout.
@@ -23,5 +31,6 @@ A heartbeat costs about a thirtieth of a reconnect.
 
 - A worker sends heartbeats to all resumable streams when its check is late or its send queue is behind. Otherwise a silent stream gets one every 0.8 s.
 - A transport doubles its wait for a response after each router that gave none. A first request therefore needs 12 s to get past three vanished routers instead of 5. Later ones avoid them.
+- While all its other routers have failed recently, a transport waits 7 s for one, and passes its `router_overloaded` on.
 
 Keeping the old connection open during a reconnect would be safer still. But httpcore closes a connection at its read timeout, so the synchronous transport would need a thread per stream.

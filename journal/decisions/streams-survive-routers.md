@@ -62,10 +62,11 @@ The prototype waited 6 s, because an idle stream gets a comment only every 1.5 t
 
 - The router sends the envelope's head at admission, and a heartbeat after 0.4 to 0.8 s without output. An HTTP error then has to travel inside the 200.
   The same wrapper carries non-streaming replies, so those needed nothing else.
+- [Slow routers](slow-routers-and-transports.md) later changed when heartbeats are sent.
 - A heartbeat for every stream would have added about a quarter to the sends of a busy worker (1.4 per second to 6). Silence is read from the transcript's length instead, so the token path is unchanged.
 - **A wrong guess:** that a fixed 1.75 s was safe. On a starved host, where every router and client had gaps of seconds, streams reconnected again and again:
   2,524 reconnects without a fault, and 2,559 streams given up. That run was invalid, but the feedback is real. A response's read timeout now doubles with each silence.
-  Adapting to the observed gaps would be better, but httpcore fixes the timeout when the body begins. The doubling has not been measured under that load.
+  Adapting to the observed gaps would be better, but httpcore fixes the timeout when the body begins.
 - A router that reaches no replica used to hold its clients with heartbeats until their streams failed. It now cuts them, and they go elsewhere.
   So does one whose commit times out. I first made that error final, but another router can commit the same token.
 

@@ -62,9 +62,9 @@ Each lost answer ended with an explicit error.
 | checks-1 | A connection to a healthy router breaks, and the next router cannot reach the replica. | The transport never returned to the first router: 10 of 30 answers were lost, and 7 more generated again. | Fixed in 70ae8d44. 30 of 30 since. |
 | checks-2 | The overflow endpoint dies during a stream of `/v1/responses`. | 3 of 3 were lost, while 9 of 9 on other APIs continued. | Fixed in d41a9ab9. 12 of 12 since. |
 | checks-3 | A current UUIDv7 arrives within about 60 s of a reboot. | `request_id_expired`, for which the API page gave only other causes. | Documented in d41a9ab9. |
-| checks-4 | A connection falls silent, and the answer moves and ends before the client's timeout. The new cursor is lost. | 5 of 10 got `request_completed`; none without the move. | Open, and now a known issue. |
+| checks-4 | A connection falls silent, and the answer moves and ends before the client's timeout. The new cursor is lost. | 5 of 10 got `request_completed`; none without the move. | [Fixed later](../bugs/router/checks-4-lost-cursor.md). 10 of 10 since. |
 | checks-5 | A connection breaks at the marker while one of two replicas pauses for 2.5 s. | 5 of 10 got `request_completed`. | Fixed in 095729f9. 10 of 10 since. |
-| checks-6 | A router is cut off from some replicas, and the only engine that it tries has just died. | Two transports got the final `replica_failed`, and did not try another router. | Open. Seen in run 7, and not reproduced. |
+| checks-6 | A router is cut off from some replicas, and the only engine that it tries has just died. | Two transports got the final `replica_failed`, and did not try another router. | Seen in run 7. [Reproduced and fixed later](../bugs/router/checks-6-local-failure.md). |
 
 ## Fault runs
 

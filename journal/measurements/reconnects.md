@@ -1,13 +1,25 @@
 # Reconnects: pauses, real clients and the agent's cost
 
-These belong to [streams that survive a router](../decisions/streams-survive-routers.md). All ran on one shared machine of 32 cores, at a load average of 45 to 95.
+These belong to [streams that survive a router](../decisions/streams-survive-routers.md). All ran on one shared machine of 32 cores. Runs without reserved cores had a load average of 45 to 95.
 
 ## A worker killed at its rated load
 
 The targets were that every stream completes, a p99 pause under 1 s, and a work amplification of at most 1.01.
-**No run with a reconnect was valid, because the generators lagged, and none met the pause.** Repeat this on idle cores.
+`benchmarks/scenarios/worker-kill.yaml` ran on 12 reserved cores, with pinned routers and idle survivors. Every stream completed, and the amplification was 1.000.
 
-`benchmarks/scenarios/worker-kill.yaml` kills a worker that has about 2,900 streams. Routers are pinned, but other processes shared their CPUs.
+| Reconnects | Surviving workers | Pause, p50 | p99 | Bad requests | Valid | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,634 | 2 | 0.43 s | 0.57 s | 0 of 7,221 | Yes | 0.3% |
+| 1,640 | 1 | 0.73 s | 1.15 s | 16 refused, after up to 0.9 s | Yes | 0.3% |
+| 2,971 | 2 | 0.91 s | 1.18 s | 0 of 13,191 | No: generators lagged by 50 ms | 0.7% |
+
+**Kills between the commit and the marker.** In a patched copy, each of six workers killed itself when it received a grant, before the marker, about every 10 s.
+There were 71 kills in 120 s, with 228 streams waiting for their commit. All 11,692 scored requests completed, so no ID was used up, and the amplification was 1.001.
+The cores were shared. The checker did not know of the kills, so it reported 85 connections that closed without a response.
+
+### Earlier runs on shared cores
+
+None was valid, because the generators lagged. The worker had about 2,900 streams. Routers were pinned, but other processes shared their CPUs.
 
 | Surviving workers | Generators | Pause, p50 | p99 | Streams given up | Amplification | Bad requests | Generators' p99 lag | Steal |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -43,6 +55,21 @@ and compares the text with an uninterrupted answer at temperature 0. Each case r
 | Codex 0.183 through `spotmesh proxy` | 1 of 1, nothing generated again | Not run |
 
 An earlier run passed three cases and then failed with `invalid_cursor`: I changed the cursor's key while it ran, so its two routers had different code.
+
+## The router's cost
+
+One worker served 200 requests/s and 1,600 streams, of which 55% ended in a withheld tool call. Agents flushed every 100 ms, as for a busy worker. Shorter intervals make the share smaller.
+The variants ran at the same time on six reserved cores. The figures are the worker's cores over 30 s.
+
+| Code | Resuming clients | Plain clients | Ratio | Release 0.3.0, plain |
+| --- | --- | --- | --- | --- |
+| At first | 0.291 | 0.261 | 1.12 | 0.231 |
+| Half as many heartbeats, found by comprehensions, and no separate hash of the body | 0.263, 0.275, 0.272 | 0.236, 0.246, 0.245 | 1.11 to 1.12 | 0.213, 0.227, 0.253 |
+
+In a profile of the second row, the envelope's extra writes took 2.9% of the time, the cursor's encryption 1.7%, and the checks for silence and renewal 1.7%.
+Sending the head together with the first token would save about one point. It was not built, because a router's death would then leave requests in prefill without a cursor.
+For plain clients the envelope adds only a call through `Responder` at each end of a response. The difference from 0.3.0 includes commit confirmations and all other changes.
+Three more comparisons on shared cores gave 1.12, 1.13 and, in an overloaded run, 1.00.
 
 ## The agent's cost
 

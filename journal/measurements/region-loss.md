@@ -48,4 +48,25 @@ In the final run with resuming clients, 6.4% of the streams had a gap over 250 m
 No stream that had begun failed, except 38 whose duplicate completed first.
 
 With plain clients, 3.6% of the streams had such a gap, and 26 requests were refused more than 10 s after the region's loss, which misses the target of none. Both runs had 26.
-The likely cause is that the lost router's clients time out together after 10 s and retry on a fleet that is three replicas short. That was not verified.
+The next section has the causes.
+
+## The causes of those misses
+
+- **Long gaps** were the traffic generators' own. They replaced their progress file on the event loop, and a busy disk blocked that for up to 0.74 s. Both generators stalled together, with 0.01 s of CPU time,
+  while no router did. A thread now writes the records.
+- **Streams that lost to their duplicate.** Of 39, 37 had their duplicate on the other side of the failed link. [Claims are per ledger server](../decisions/ledger-forwarding.md), so both sides generated, and the later commit was refused.
+  In all but one the original won, and every such ID completed. This remains. The other two had lost their claim with their router. A reattached stream now takes the claim over.
+- **Refusals with plain clients** are a real shortage. The lost router's clients time out together after 10 s, and start again. At a fleet scale of 0.3, open streams then rose to 3,378 on replicas rated for 3,220.
+  36 requests were refused 10 to 18 s after the loss, and none later.
+- **The first launch after a split** came after 4.0, 4.2, 4.2 and 4.4 s in four more runs, at a load of about 40. The 6.2 s did not recur. The ledger's store needed 1.8 to 3.3 s for its election in these runs,
+  with 200 ms between the surviving members, so repeated split votes in the control store could explain it. That was not verified.
+
+| Clients | Fleet scale | Cores | Valid | Cost of each lost router | Bad between events | Amplification | Gaps over 250 ms | Violated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Resuming, before these fixes | 0.05 | Shared | Yes | 3.8, 4.4 s | 1 | 1.003 | 2.35% | `smooth_streams` |
+| Plain, before these fixes | 0.05 | 6 reserved | Yes | 11.1, 12.1 s | 41 | 1.006 | 2.99% | `smooth_streams` |
+| Plain, the region's loss alone, for 90 s | 0.3 | 12 reserved | Yes | 10.9 s | 36 | 1.010 | 0.47% | None |
+| Resuming | 0.5 | 18 reserved, 86% busy | No: generators lagged by 50 ms | 3.6, 4.7 s | 356 | 1.003 | 8.23% | Both timing promises |
+
+In the last run, the first launch came 3.0 s after the loss. 351 of the 356 bad requests were late first tokens, which the checker attributes to stalled generators. Two IDs were committed just before both their router and their replica died.
+452 streams failed whose ID another response completed.
