@@ -199,8 +199,11 @@ export class ResumableCall {
 
   #shouldRetryReply({ status, headers, body }) {
     const isRetryable = headers["x-should-retry"] !== "false";
-    if (status === 409 && this.#ownsId && this.#wasCut && !this.response.cursor) {
-      // An exchange of which nothing arrived has taken the ID. The caller has seen neither.
+    const canRestart = this.#ownsId && this.#wasCut && !this.response.hasOutput;
+    if (status === 409 && canRestart && !this.#isRecheck && !this.#isAttachOnly) {
+      // An exchange that was cut has taken the ID. The caller has seen neither that ID nor any output.
+      this.response.discardAnswer();
+      this.#recordProgress();
       this.#wasCut = false;
       return (this.needsNewId = true);
     }

@@ -74,6 +74,12 @@ export class ResumableResponse {
     return { header: isAttachOnly ? header + ATTACH_ONLY_SUFFIX : header, body };
   }
 
+  /** Call only without hasOutput. The next exchange starts a new response. */
+  discardAnswer() {
+    this.cursor = this.#transcript = "";
+    this.#offset = 0;
+  }
+
   /** An exchange that ends with a reply had no record, and its cursors name no answer. */
   setReply(reply) {
     this.reply = reply;

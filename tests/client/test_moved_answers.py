@@ -15,7 +15,7 @@ from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.streams.cursor import CURSOR_RENEWAL_S, MAX_CURRENT_AGE_S
 from spotmesh.router.streams.failure_history import MAX_FAILURES
 from tests.client.test_fetch import join_text, run_in_node
-from tests.client.test_partial_partition import make_replica_unreachable, run_in_python
+from tests.client.test_partial_partition import cut_streams, make_replica_unreachable, run_in_python
 from tests.client.test_transport import EXPECTED_TEXT, LONG_TIMEOUTS, REQUEST
 from tests.router.dispatch.test_reconnection import FIELDS, begin_answer, get_retry_status, kill_router
 from tests.support.data_plane import wait_until
@@ -104,6 +104,22 @@ async def test_first_cursor_is_acknowledged_at_the_clients_request(tmp_path):
             EXPECTED_TEXT,
             409,
         )
+
+
+@pytest.mark.parametrize("run_client", CLIENTS)
+async def test_transport_starts_an_unseen_answer_again_if_its_replica_dies_after_the_commit(
+    tmp_path, run_client
+):
+    async with start_router_pair(tmp_path, 2) as pair:
+        ledger, verdicts = pair.first.dispatcher.ledger, []
+        commit = ledger.commit
+        ledger.commit = lambda key, token, *_: commit(key, token, verdicts.append)
+        fetching = asyncio.create_task(run_client(pair, REQUEST | {"stream": False}))
+        await wait_until(lambda: verdicts)
+        ledger.commit = commit
+        next(each for each in pair.plane.replicas if len(each.replica.answers)).kill()
+        cut_streams(pair.first)
+        assert join_text(await fetching, is_streaming=False) == EXPECTED_TEXT
 
 
 @pytest.mark.parametrize("fault", ["unavailable", "engine_exit", "no_room"])

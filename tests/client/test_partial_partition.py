@@ -12,9 +12,9 @@ from tests.support.data_plane import wait_until
 from tests.support.router_pair import start_router_pair
 
 
-async def run_in_python(pair, body):
+async def run_in_python(pair, body, headers=None):
     async with pair.create_client(**LONG_TIMEOUTS) as client:
-        reply = await client.post("/v1/chat/completions", json=body)
+        reply = await client.post("/v1/chat/completions", json=body, headers=headers)
         return {"status": reply.status_code, "text": reply.text}
 
 

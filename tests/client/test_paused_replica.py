@@ -42,7 +42,9 @@ async def test_committed_answer_arrives_after_the_pause(tmp_path, is_streaming):
         ledger, verdicts = pair.first.dispatcher.ledger, []
         commit = ledger.commit
         ledger.commit = lambda key, token, *_: commit(key, token, verdicts.append)
-        fetching = asyncio.create_task(run_in_python(pair, REQUEST | {"stream": is_streaming}))
+        # The transport cannot replace this ID, and so cannot start again.
+        body, headers = REQUEST | {"stream": is_streaming}, {"Idempotency-Key": "id"}
+        fetching = asyncio.create_task(run_in_python(pair, body, headers))
         await wait_until(lambda: verdicts)
         ledger.commit = commit
         replica = next(each for each in pair.plane.replicas if len(each.replica.answers))

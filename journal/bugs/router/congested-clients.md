@@ -29,6 +29,7 @@ An independent model tester then delayed and silenced clients' connections in a 
 | paths-1 | At a round trip of 3 s, the first exchange timed out, and its router committed a short answer. The second got `request_completed`. | A transport that created the ID replaces it. With the caller's ID, it asks for an acknowledgment unless its last response began in time. |
 | paths-1 | At 8 s, the call ended after one round of routers, with a last timeout of 7 s. | A call goes on until it has used the longest timeout, 14 s. |
 | paths-2 | After 40 s of silence, the committed answer had expired. | Answers are retained for 75 s instead of 30. Drains still wait 30 s. |
+| paths-3 | The client left a slow connection that carried the committed answer, and the replica died before the reconnect. | A transport that created the ID, and has passed on no output, starts again with a new one. Otherwise this is the known double loss. |
 
 The longer retention takes 2.5 times the memory, by calculation 54 to 189 MB at 12,000 tokens/s. The cap of 256 MiB is unchanged.
 

@@ -177,8 +177,11 @@ class ResumableCall:
 
     def _should_retry_reply(self, reply: Reply) -> bool:
         is_retryable = reply.headers.get("x-should-retry") != "false"
-        if reply.status == 409 and self._owns_id and self._was_cut and not self.response.cursor:
-            # An exchange of which nothing arrived has taken the ID. The caller has seen neither.
+        can_restart = self._owns_id and self._was_cut and not self.response.has_output
+        if reply.status == 409 and can_restart and not (self._is_recheck or self._is_attach_only):
+            # An exchange that was cut has taken the ID. The caller has seen neither that ID nor any output.
+            self.response.discard_answer()
+            self._record_progress()
             self.needs_new_id, self._was_cut = True, False
             return True
         if reply.status == 409 and is_retryable:

@@ -86,6 +86,11 @@ class ResumableResponse:
         header = f"{self.cursor}.{self.offset}.{self._attach_number}.{len(self._transcript)}"
         return header + ATTACH_ONLY_SUFFIX * is_attach_only, self._request_body + self._transcript
 
+    def discard_answer(self) -> None:
+        """Call only without has_output. The next exchange starts a new response."""
+        self.cursor, self.offset = "", 0
+        self._transcript.clear()
+
     def format_cancel_header(self) -> str:
         """Send it with the original body."""
         return self.cursor + CANCEL_SUFFIX

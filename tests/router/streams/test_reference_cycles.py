@@ -20,11 +20,13 @@ def list_cyclic_requests():
         gc.collect()
         return [each for each in gc.garbage if isinstance(each, Stream | HttpRequest)]
 
-    gc.collect()
+    # An earlier test's objects may lose their last reference during this one.
+    gc.freeze()
     gc.disable()
     yield list_garbage
     gc.set_debug(0)
     gc.garbage.clear()
+    gc.unfreeze()
     gc.enable()
 
 
