@@ -40,5 +40,29 @@ has 192 workers on 30 to 36 replicas, where the budget is 10 to 12. One run each
 
 So a fleet this small for its workers may prefill up to 7% more.
 
-**Left.** At 1,000 workers, each of many cells fills up to its minimum with the nearest replicas, which probably causes the maximum of 477.
-Worker 0 gives a replica up to one link per router. No agent's CPU time was measured again.
+**Later.** [Cells as windows](cell-windows.md) removed the maximum of 477, whose cause was not the cells' minimum. Worker 0 still gives a replica up to one link per router.
+
+## An agent's CPU time
+
+`python -m benchmarks.scale.agent_links --side-by-side --flush-interval-s 0.0667`: one real agent with the sleeping engine, at 46 requests/s, with mutual TLS.
+All versions ran at the same time, three times each, at a load average of about 65 on 32 cores. Figures are cores.
+
+| Links | 0.3.0: idle | loaded | With a linear credit sum: idle | loaded | Without credit, and with shared timers: idle | loaded |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32 | 0.016-0.018 | 0.160-0.165 | 0.013-0.015 | 0.157-0.163 | 0.012-0.013 | 0.158-0.169 |
+| 128 | 0.078-0.087 | 0.307-0.366 | 0.037-0.041 | 0.217-0.236 | 0.032-0.035 | 0.207-0.233 |
+| 256 | 0.202-0.251 | 0.413-0.703 | 0.061-0.071 | 0.264-0.310 | 0.056-0.062 | 0.262-0.297 |
+
+At 256 links, 0.3.0 twice got too little CPU time to send all its frames, so its lower figures understate it. The cost is now linear: 0.0002 core for an idle link, and 0.0005 for
+one with streams. **The cost per link hardly fell in this round.** A frame costs about 70 µs, of which about 40 are the write through TLS and the kernel, and 20 its Status.
+
+| Tried, in single runs side by side unless stated | Gain at 32 links | at 128 | Why it was not kept |
+| --- | --- | --- | --- |
+| One flush timer for all outboxes | 2% | 4% | It complicates cancelling a flush. |
+| Inlined arithmetic in a load report | 4% | 5% | It included the credit, which has since been removed. |
+| Pregenerated tokens in the engine, and two inlined calls per output | 0% | -2% | No gain |
+| A Status at most every 0.09 s instead of 0.05 s (three runs) | 2% | 3 to 6% | Every worker's view of the load would be older. |
+| Heartbeats every 0.375 s instead of 0.25 s on idle links | Not run | | A stall of 0.28 s would eject the replica, and its conversations would miss the cache. |
+| A Status to all links only with their next flush | Not run | | In a wave of 20% in virtual time, a replica sent at most 1.3 such broadcasts per second. |
+
+What does matter is the number of frames: at 32 links, flushing every token took 1,052 frames/s and 0.21 core, against 441 and 0.15 at an interval of 0.1 s.

@@ -3,7 +3,7 @@
 ## Problem
 
 A request cost 1.7 ms in its generator and 1.8 ms in its replica, against 1.4 ms in its router. The harness was therefore most of a large run, and its
-saturation spoiled the measurements. The goal was half of each, with every byte still checked. **It was missed:** the generator now takes 0.65 to 0.70 of its
+saturation spoiled the measurements. The goal was half of each, with every byte still checked. **It was missed:** the generator now takes about two thirds of its
 former time, and the replica is unchanged.
 
 ## Generator
@@ -48,6 +48,9 @@ Each change by itself, side by side with the unchanged generator, at 1,500 strea
 | Timeouts are scanned every 90 ms | 1.56, 1.35 | 1.57, 1.30 | No |
 | Conversations and resuming clients: an ended exchange drops its callback (in consecutive runs) | 2.07 | 1.71 | Yes |
 
+In the first of those runs, 0.3.0 took 2.4 ms, so the ratio with the merge is 0.68. Routers now flush two tokens at a time instead of three, so
+`count_generators` plans for 60,000 tokens/s instead of 75,000: it starts more generators than before, not fewer.
+
 The merge still checks every byte: it compares the bytes between the texts with one event that it has decoded. A property test damages events, and requires
 the same verdict with and without it. The table of tokens was twice as fast in a loop, and slower in the generator, where its 3 MB miss the cache.
 
@@ -59,7 +62,12 @@ Without the cycle, 50 s had no full collection, the longest lag of the schedule 
 py-spy sampled one replica at about 270 streams for 20 s. 39% of the samples were inside the event loop, where py-spy cannot tell work from waiting for a CPU.
 The engine's steps were 24%, and over half of that was the agent's answer path, which they call. The rest was the agent's outbox, links, admission and
 ticks. So the simulator's own code is about a quarter of the replica's Python time, and removing all of it would not halve the cost.
-Only a fake agent would, and a run must test the real one. Nothing was changed.
+Only a fake agent would, and a run must test the real one.
+
+A second profile, at 128 links, was flat too: 29% for writing frames, 21% for the engine's steps with the answer path, 12% for statuses, 9% for taking outputs and 14% for starting
+requests. [Four small changes](link-budget.md#an-agents-cpu-time) gained 0 to 6% each. At 32 links a request costs 3.3 to 3.6 ms on this busy machine, in 0.3.0 and now.
+The engine could emit once per flush instead of once per step, which would save an estimated 15%. That was not built: a step that ran 10 ms late would then miss
+its flush, and double a token gap that the run is meant to measure.
 
 ## A stall that fed itself
 

@@ -23,9 +23,9 @@ from spotmesh.sim.traffic.load_balancer import LoadBalancer
 from spotmesh.sim.traffic.polling import LoopPoller
 from spotmesh.sim.traffic.routing import RouterSelector, list_distant_routers
 
-TOKENS_PER_GENERATOR_S = 75_000
-"""About 2,300 streams, or two thirds of a core at three tokens per read
-(journal/decisions/traffic-and-checker.md)."""
+TOKENS_PER_GENERATOR_S = 60_000
+"""About 1,850 streams. At two tokens per read that is 0.4 of a core, or 0.6 of a slow one
+(journal/decisions/simulation-cost.md)."""
 UNMERGED_TOKENS_PER_GENERATOR_S = 39_000
 """About 1,200 streams: the same CPU at one token per read, which is how routers with idle time deliver."""
 MAX_UNMERGED_GENERATORS = 16
