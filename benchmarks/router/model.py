@@ -37,6 +37,7 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
     reconnects: bool = False
     has_client_tls: bool = False
     has_internal_tls: bool = False
+    has_usage_records: bool = False
     flush_interval_s: float = 0.0
     has_fixed_interval: bool = False
     """Agents flush at flush_interval_s whatever the router asks for, so that versions do equal work."""

@@ -210,7 +210,12 @@ class Deployment:
             "admin_address": f"127.0.0.1:{LEDGER_PORT + 1}",
         }
         ledger_store = {"kind": "sqlite", "database_file": f"{directory}/ledger.db"}
-        return {
+        usage_records = (
+            {"usage_records": {"output_directory": "usage", "buffer_directory": "."}}
+            if case.has_usage_records
+            else {}
+        )
+        return usage_records | {
             "name": "bench",
             "model": "bench",
             "min_ready_replicas": case.count_replicas() // -(-case.worker_count // 4),

@@ -139,6 +139,16 @@ def list_peak_jobs(routers, _peers):
             yield Job(f"{interval_s}/{proxy}", case.with_streams(BASELINE_STREAM_COUNT), measure_once)
 
 
+def list_usage_jobs(routers, _peers):
+    """With and without usage records. Answers of one token are the worst case for them."""
+    chat = Case(proxy=routers[0], flush_interval_s=DEFAULT_FLUSH_INTERVAL_S, has_fixed_interval=True)
+    chat = replace(chat, replica_count=USUAL_REPLICA_COUNT).with_streams(BASELINE_STREAM_COUNT)
+    one_token = Case(proxy=routers[0], replica_count=32, preload_s=0, **SHAPES["keep-alive"])
+    for name, case in {"chat": chat, "one-token": one_token}.items():
+        yield Job(f"{name}/off", case, measure_once)
+        yield Job(f"{name}/on", replace(case, has_usage_records=True), measure_once)
+
+
 def list_storm_jobs(routers, _peers):
     for proxy in routers:
         case = Case(proxy=proxy, flush_interval_s=DEFAULT_FLUSH_INTERVAL_S, has_client_tls=True, window_s=12)
@@ -175,6 +185,7 @@ SUITES = {
     "tls": list_tls_jobs,
     "shapes": list_shape_jobs,
     "peak": list_peak_jobs,
+    "usage": list_usage_jobs,
     "storm": list_storm_jobs,
     "overload": list_overload_jobs,
     "scaling": list_scaling_jobs,

@@ -28,6 +28,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 time to first token exceeds 1.5 s."
+      - alert: SpotmeshUsageRecordsLost
+        expr: increase(spotmesh_router_lost_usage_records_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Router {{ $labels.instance }} has lost usage records."
       - alert: SpotmeshRouterNotReady
         expr: spotmesh_router_ready == 0
         for: 1m

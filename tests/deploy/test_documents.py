@@ -23,6 +23,7 @@ HEADING_BY_SECTION = {
     "ScheduleConfig": "schedules.NAME",
     "OverflowConfig": "overflow",
     "OverflowAgentConfig": "overflow.agents.NAME",
+    "UsageRecordsConfig": "usage_records",
     "PolicyConfig": "policy",
     "RouterConfig": "routers.NAME",
     "CertificateConfig": "routers.NAME.tls",

@@ -109,7 +109,8 @@ class RecordedGeneration:
         self.is_sealed |= not may_resume
         self.is_pinned |= may_resume
 
-    def finish(self, end, counts, last_events=b""):
+    def finish(self, end, counts, last_events=b"", usage=None):
+        self.reported_usage = usage
         self.end, self.counts, self.last_events = last_events + end, counts, last_events
         self.outcome.set_result("finished")
 

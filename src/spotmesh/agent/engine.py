@@ -3,6 +3,7 @@
 from typing import NamedTuple, Protocol, runtime_checkable
 
 from spotmesh.protocol.frames import CutCause, Start
+from spotmesh.protocol.usage import TokenUsage
 
 
 class TokenCounts(NamedTuple):
@@ -47,10 +48,13 @@ class Generation(Protocol):
     def seal(self, *, may_resume: bool = False) -> None:
         """No engine can continue the output that follows. With may_resume, one perhaps can."""
 
-    def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
+    def finish(
+        self, end: bytes, counts: TokenCounts, last_events: bytes = b"", usage: TokenUsage | None = None
+    ) -> None:
         """end is a stream's completion marker, or the body of a non-streaming reply.
 
         last_events precede it. They have no transcript entry, since no cut can separate them from end.
+        usage is what the client is told, or would be if it asked.
         """
 
     def respond(self, status: int, body: bytes) -> None:

@@ -10,6 +10,7 @@ from spotmesh.agent.replica import Replica
 from spotmesh.protocol.control import HUNG_SPEED
 from spotmesh.protocol.frames import CutCause, Start
 from spotmesh.protocol.load import Endpoint, Workload
+from spotmesh.protocol.usage import TokenUsage
 
 PROBE_INTERVAL_S = 2.0
 IDLE_PROBE_INTERVAL_S = 3.0
@@ -58,7 +59,9 @@ class _Probe:
     def seal(self, *, may_resume: bool = False) -> None:
         pass
 
-    def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
+    def finish(
+        self, end: bytes, counts: TokenCounts, last_events: bytes = b"", usage: TokenUsage | None = None
+    ) -> None:
         self.end()
         if self._meter.speed < HUNG_SPEED:
             self._meter.reset_speed()

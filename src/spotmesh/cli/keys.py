@@ -16,9 +16,8 @@ from spotmesh.cli.options import ConfigOption, read_config
 from spotmesh.config.base import ConfigError
 from spotmesh.router.auth.api_keys import (
     FLEX_OPTION,
-    GROUP_NAME_RULE,
-    GROUP_OPTION,
-    is_group_name,
+    OPTION_VALUE_RULE,
+    is_option_value,
     load_api_keys,
     read_keys_file,
     split_line,
@@ -68,13 +67,15 @@ def add_key(
     group_name: Annotated[
         str | None, typer.Option("--group", help="It shares cached prompts with this group's other keys.")
     ] = None,
+    name: Annotated[str | None, typer.Option("--name", help="Its name in usage records.")] = None,
 ) -> None:
     """Generate a key, append it to the file and print it."""
     options = [FLEX_OPTION] if is_flex else []
-    if group_name is not None:
-        if not is_group_name(group_name):
-            raise ConfigError(f"--group must consist of {GROUP_NAME_RULE}, not {group_name!r}")
-        options.append(GROUP_OPTION + group_name)
+    for option, value in (("group", group_name), ("name", name)):
+        if value is not None:
+            if not is_option_value(value):
+                raise ConfigError(f"--{option} must consist of {OPTION_VALUE_RULE}, not {value!r}")
+            options.append(f"{option}={value}")
     key = generate_api_key()
     with _edit_lines(read_config(config_file).security.api_keys_file) as lines:
         lines.append(" ".join([key, *options]))
@@ -83,11 +84,11 @@ def add_key(
 
 def list_keys(
     config_file: ConfigOption,
-    is_verbose: Annotated[bool, typer.Option("--verbose", help="Add the logs' key_id and the tier.")] = False,
+    is_verbose: Annotated[bool, typer.Option("--verbose", help="Add key_id, the tier and the name.")] = False,
 ) -> None:
     """Print the last characters of each key, oldest first."""
     for secret, key in load_api_keys(read_config(config_file).security.api_keys_file).items():
-        details = f" {format_key_id(key.id)} {FLEX_OPTION if key.is_flex else 'standard'}"
+        details = f" {format_key_id(key.id)} {FLEX_OPTION if key.is_flex else 'standard'} {key.name}".rstrip()
         typer.echo(secret[-KEY_SUFFIX_LENGTH:].decode() + (details if is_verbose else ""))
 
 

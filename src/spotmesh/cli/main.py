@@ -21,6 +21,7 @@ from spotmesh.cli import (
     setup,
     simulate,
     store,
+    usage,
 )
 from spotmesh.cli.exits import USAGE_ERROR_EXIT_CODE, print_error
 from spotmesh.config.base import ConfigError
@@ -29,7 +30,7 @@ MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
     "Set up": (setup,),
     "Run one process": (roles, host, proxy),
-    "Operate": (operate, ledger, reshard, store, keys),
+    "Operate": (operate, ledger, reshard, store, keys, usage),
 }
 
 

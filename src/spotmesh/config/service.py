@@ -23,6 +23,7 @@ from spotmesh.config.router import LimitsConfig, RouterConfig
 from spotmesh.config.schedule import ScheduleConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.config.store import StoreConfig
+from spotmesh.config.usage_records import UsageRecordsConfig
 
 __all__ = ["SAME_GEOGRAPHY_ROUND_TRIP_S", "FleetConfig", "RegionConfig", "ReplicaConfig", "ServiceConfig"]
 
@@ -95,6 +96,7 @@ class ServiceConfig(FleetConfig, frozen=True, kw_only=True):
     limits: LimitsConfig = LimitsConfig()
     engine: EngineConfig = EngineConfig()
     overflow: OverflowConfig | None = None
+    usage_records: UsageRecordsConfig | None = None
     agent_admin_port: PositiveInt | None = None
     """If set, every agent serves metrics and probes on this port of its machine."""
 

@@ -11,6 +11,7 @@ import msgspec
 from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Endpoint as Endpoint
 from spotmesh.protocol.load import Status, Warm, Workload
+from spotmesh.protocol.usage import TokenUsage
 
 CutCause = Literal[
     "rejected",
@@ -66,6 +67,7 @@ class Start(Message, tag=0):
     """From an earlier replica's PromptDetails, or empty. None if the worker does not decode that message."""
     needs_acknowledgment: bool = False
     """The worker will not commit this stream's Finish. Only the Finish that follows an Attach counts."""
+    traceparent: str = ""
 
 
 class Cancel(Message, tag=1):
@@ -102,6 +104,8 @@ class Finish(Message, tag=5):
     cached_tokens: int | None
     last_output: bytes = b""
     """An HTTP chunk of the text that was held until the end. It does not wait for the ledger's grant."""
+    usage: TokenUsage | None = None
+    """For the usage record."""
 
 
 class Response(Message, tag=6):

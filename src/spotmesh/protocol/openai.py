@@ -81,6 +81,8 @@ class ApiKey(msgspec.Struct, frozen=True, gc=False):
     is_flex: bool = False
     group_id: int = 0
     """A hash of the name of its cache group, or 0 if it shares cached prompts with no other key."""
+    name: str = ""
+    """For usage records. Several keys may have the same."""
 
 
 DEFAULT_API_KEY = ApiKey()
@@ -115,6 +117,8 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """Set if the request has no ID and counts as demand."""
     cache_group_id: int = 0
     """Only requests with the same value share cached prompts. It is api_key_id for a key without a group."""
+    key_name: str = ""
+    traceparent: str = ""
 
 
 def parse_request(
@@ -177,6 +181,7 @@ def parse_request(
         segments=segments,
         opening_count=opening_count,
         cache_group_id=api_key.group_id or api_key.id,
+        key_name=api_key.name,
     )
 
 

@@ -56,7 +56,7 @@ def write_agent_files(secrets: Mapping[str, str], directory: Path) -> Path:
         tls=MutualTlsConfig(paths["replica.crt"], paths["replica.key"], paths["ca.crt"]),
     )
     engine = replace(config.engine, api_key_file=paths.get("engine-api-key"))
-    agent_config = replace(config, security=security, engine=engine)
+    agent_config = replace(config, security=security, engine=engine, usage_records=None)
     write_config(agent_config, directory / "agent.json")
     return directory / "agent.json"
 

@@ -8,6 +8,7 @@ from aiohttp import web
 from spotmesh.agent.answer.client_fields import decode_client_fields
 from spotmesh.protocol.load import Workload
 from spotmesh.protocol.openai import ApiKey, parse_request
+from spotmesh.router.auth.api_keys import describe_key
 from spotmesh.router.balancing.affinity import ConversationKeys
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.sim.engine import SleepingEngine
@@ -65,9 +66,8 @@ async def test_keys_share_cached_prompts_only_while_they_are_in_one_group(tmp_pa
 
         secrets = frozenset([API_KEY.encode(), OTHER_API_KEY.encode()])
         for step, is_grouped in enumerate([False, True, False]):
-            plane.worker._api.set_keys(
-                ApiKeys(secrets, group_ids=dict.fromkeys(secrets, 7) if is_grouped else {})
-            )
+            grouped_keys = {secret: describe_key(secret, group_name="group") for secret in secrets}
+            plane.worker._api.set_keys(ApiKeys(secrets, keys_with_options=grouped_keys if is_grouped else {}))
             assert await detect_hit(API_KEY, f"{step} {PROMPT}") == (False, False)
             assert await detect_hit(API_KEY, f"{step} {PROMPT}") == (True, True)
             assert await detect_hit(OTHER_API_KEY, f"{step} {PROMPT}") == (is_grouped, is_grouped)

@@ -187,3 +187,15 @@ def test_edit_of_two_distant_lines_parses_little(tmp_path, monkeypatch):
     path.write_bytes(b"\n".join(secrets[1:-1]))
     monkeypatch.setattr(api_keys, "split_line", split_line := Mock(wraps=api_keys.split_line))
     assert keys_file.reload() == {secrets[0], secrets[-1]} and split_line.call_count < 2000
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_name"),
+    [("name=acme", "acme"), ("group=g name=a.1 flex", "a.1"), ("name=", None), ("name=a name=b", None)],
+)
+def test_key_name_reaches_the_workers(tmp_path, options, expected_name):
+    (path := tmp_path / "keys").write_text(f"{OLD}\n{NEW} {options}\n")
+    (message,) = KeyGrants(str(path)).build_snapshot()
+    names = {secret.decode(): key.name for secret, key in message.keys_with_options.items()}
+    assert names == ({NEW: expected_name} if expected_name else {})
+    assert (NEW.encode() in message.keys) == bool(expected_name)

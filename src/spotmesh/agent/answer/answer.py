@@ -53,6 +53,7 @@ from spotmesh.agent.answer.transcript import (
 from spotmesh.agent.answer.verifier import ContinuationVerifier
 from spotmesh.agent.engine import Generation, TokenCounts
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
+from spotmesh.protocol.usage import read_reported_usage
 
 __all__ = ["Answer", "Ending", "TextSegment"]
 
@@ -316,7 +317,8 @@ class Answer:
         format_end = self._output.format_marker if self.request.is_streaming else self._output.format_reply
         end = format_end(delta, ending.finish_reason, ending.extras, usage_fields | {"usage": usage})
         counts = TokenCounts(self._prompt_tokens, usage["completion_tokens"], self._cached_tokens)
-        self._generation.finish(end, correct_counts(counts, self._generation.request), last_events)
+        counts = correct_counts(counts, self._generation.request)
+        self._generation.finish(end, counts, last_events, read_reported_usage(usage))
 
     def build_usage(self, completion_tokens: int, engine_usage: JsonObject) -> JsonObject:
         """Return usage for the client's prompt and the whole answer."""

@@ -5,6 +5,7 @@ import contextlib
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextvars import ContextVar
 
 import aiohttp
 import msgspec
@@ -24,6 +25,9 @@ from spotmesh.agent.http_engine.unsalted_cache import UnsaltedCache
 
 CHAT_PATH = "/v1/chat/completions"
 COMPLETIONS_PATH = "/v1/completions"
+
+current_traceparent = ContextVar("traceparent", default="")
+"""Set in the task of a generation, so that each of its requests belongs to the client's trace."""
 
 ReplyHook = Callable[[], Awaitable[object]]
 """Awaited between the head of a reply and its body."""
@@ -167,9 +171,10 @@ class ServerClient:
         if fields and self.unsalted_cache:
             fields = self.unsalted_cache.restrict_reuse(fields)
         method, data = ("GET", None) if fields is None else ("POST", msgspec.json.encode(fields))
+        headers = {"traceparent": traceparent} if (traceparent := current_traceparent.get()) else None
         try:
             async with self.session.request(
-                method, self.url + path, data=data, allow_redirects=False
+                method, self.url + path, data=data, headers=headers, allow_redirects=False
             ) as reply:
                 if on_head:
                     await on_head()

@@ -25,7 +25,7 @@ from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, parse_answer_reque
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.cache_counter import CacheCounter
-from spotmesh.agent.http_engine.client import ServerClient
+from spotmesh.agent.http_engine.client import ServerClient, current_traceparent
 from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.kv_monitor import KvMonitor
@@ -255,6 +255,7 @@ class HttpEngine:
 
     async def _run_generation(self, generation: Generation) -> None:
         """vLLM rejects a token limit that exceeds the rest of its context, which then bounds the answer."""
+        current_traceparent.set(generation.request.traceparent)
         is_bounded = self._max_tokens is None or (self.max_model_len or math.inf) <= self._max_tokens
         # A default limit of the server would end such a response as `completed`.
         needs_limit = self.traits.hides_truncation and generation.request.endpoint == "responses"

@@ -40,6 +40,7 @@ from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids, has_special_token, tokenize_suffix
 from spotmesh.config.engine import WithheldOutput
+from spotmesh.protocol.usage import read_reported_usage
 
 MAX_HIDDEN_TOKENS = 8
 MAX_ECHO_RETRIES = 7
@@ -270,7 +271,8 @@ class Exchange:
             await confirm_unproven_ending(self._client, generation, self._traits)
         if options:
             relay.remove_unrequested_fields(reply)
-        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
+        usage = read_reported_usage(reply.get("usage"))
+        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts, usage=usage)
 
     async def _confirm_choice(self, choice: JsonObject, prompt_token_count: int) -> bool:
         # Only vLLM, which has stop_reason, is known to include the end-of-turn token in token_ids.

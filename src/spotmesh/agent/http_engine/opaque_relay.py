@@ -11,6 +11,7 @@ from spotmesh.agent.answer.request import AnswerRequest
 from spotmesh.agent.engine import Generation, TokenCounts
 from spotmesh.agent.http_engine.replies import Choice, Usage, estimate_token_count, parse_reply
 from spotmesh.config.engine import WithheldOutput
+from spotmesh.protocol.usage import read_reported_usage
 
 
 def _get_token_counts(usage: Usage | None, generation: Generation) -> TokenCounts:
@@ -44,6 +45,7 @@ class OpaqueRelay:
         self._finish_events = bytearray()
         self._usage_event = b""
         self._usage: Usage | None = None
+        self._reported_usage: JsonObject | None = None
         self._is_finished_by_index: dict[int, bool] = {}
         self.options: JsonObject = {}
         """What the agent adds to the client's request."""
@@ -64,6 +66,7 @@ class OpaqueRelay:
         correct_cached_tokens(fields.get("usage"), self._generation.request)
         event, choices = format_event(fields | self._identity), reply.choices or []
         self._usage = reply.usage or self._usage
+        self._reported_usage = fields.get("usage") or self._reported_usage
         for choice in choices:
             is_finished = self._is_finished_by_index.get(choice.index, False)
             self._is_finished_by_index[choice.index] = is_finished or bool(choice.finish_reason)
@@ -78,7 +81,10 @@ class OpaqueRelay:
                 self._generation.record_tokens(_estimate_event_tokens(choices), None)
         elif self._output.is_sealed or any(choice.get_output() for choice in choices):
             self._output.seal()
-            self._output.add_events(b"".join(self._opening_events) + event, _estimate_event_tokens(choices))
+            # The entry has only the count, for the usage record of an answer that does not finish.
+            token_count = _estimate_event_tokens(choices)
+            entry = b"[%d,{}]\n" % token_count
+            self._output.add_events(b"".join(self._opening_events) + event, token_count, entry)
             self._opening_events.clear()
         else:
             self._opening_events.append(event)
@@ -88,7 +94,8 @@ class OpaqueRelay:
         if not self._is_finished_by_index or not all(self._is_finished_by_index.values()):
             raise EngineError("the server sent [DONE] before a finish_reason for every choice")
         marker = b"".join([*self._opening_events, self._finish_events, self._usage_event, DONE_EVENT])
-        self._generation.finish(marker, _get_token_counts(self._usage, self._generation))
+        counts = _get_token_counts(self._usage, self._generation)
+        self._generation.finish(marker, counts, usage=read_reported_usage(self._reported_usage))
 
     def parse_whole_reply(self, body: bytes) -> tuple[JsonObject, TokenCounts]:
         fields, reply = parse_reply(body)

@@ -20,6 +20,7 @@ from spotmesh.protocol.frames import (
     StreamMessage,
     format_chunk,
 )
+from spotmesh.protocol.usage import TokenUsage
 
 NON_STREAMING_INTERVAL_S = 0.5
 """The router needs a non-streaming answer's transcript only to resume."""
@@ -180,9 +181,11 @@ class ForwardedGeneration:
             self.recorder.record_seal(message)
         self._add_message(message, is_urgent=True)
 
-    def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
+    def finish(
+        self, end: bytes, counts: TokenCounts, last_events: bytes = b"", usage: TokenUsage | None = None
+    ) -> None:
         self.counts = counts
-        message = Finish(self._stream_id, end, *counts, last_events and format_chunk(last_events))
+        message = Finish(self._stream_id, end, *counts, last_events and format_chunk(last_events), usage)
         if self.recorder is not None:
             self.recorder.record_finish(message)
         self._owner.handle_end(self)

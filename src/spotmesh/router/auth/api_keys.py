@@ -1,4 +1,7 @@
-"""The API keys file. Each line is `KEY [flex] [group=NAME]`. `#` at the start of a word begins a comment."""
+"""The API keys file.
+
+Each line is `KEY [flex] [group=NAME] [name=NAME]`. `#` at the start of a word begins a comment.
+"""
 
 import codecs
 import hashlib
@@ -12,9 +15,9 @@ from spotmesh.protocol.openai import ApiKey
 from spotmesh.runtime.credentials import MIN_SECRET_LENGTH, is_heading
 
 FLEX_OPTION = "flex"
-GROUP_OPTION = "group="
-GROUP_NAME_RULE = "ASCII letters, digits, `.`, `_` and `-`"
-is_group_name = re.compile(r"[\w.-]+", re.ASCII).fullmatch
+VALUE_OPTIONS = ("group", "name")
+OPTION_VALUE_RULE = "ASCII letters, digits, `.`, `_` and `-`"
+is_option_value = re.compile(r"[\w.-]+", re.ASCII).fullmatch
 _COMPARED_BLOCK_BYTES = 16 << 10
 
 
@@ -27,20 +30,20 @@ def _compute_id(text: bytes, namespace: bytes) -> int:
     return int.from_bytes(hashlib.blake2b(text, digest_size=8, person=namespace).digest()) >> 1
 
 
-def describe_key(secret: bytes, *, is_flex: bool = False, group_name: str = "") -> ApiKey:
+def describe_key(secret: bytes, *, is_flex: bool = False, group_name: str = "", name: str = "") -> ApiKey:
     group_id = _compute_id(group_name.encode(), b"spotmesh-group") if group_name else 0
-    return ApiKey(_compute_id(secret, b"spotmesh-key-id"), is_flex, group_id)
+    return ApiKey(_compute_id(secret, b"spotmesh-key-id"), is_flex, group_id, name)
 
 
-def _find_group_name(options: list[str]) -> str | None:
-    """Return "" for a key without a group, and None unless each option is valid and occurs once."""
-    if FLEX_OPTION in options:
-        options = [*options]
-        options.remove(FLEX_OPTION)
-    if not options:
-        return ""
-    name = options[0].removeprefix(GROUP_OPTION)
-    return name if options == [GROUP_OPTION + name] and is_group_name(name) else None
+def _parse_options(words: list[str]) -> dict[str, str] | None:
+    """Return None unless each option is valid and occurs once."""
+    options: dict[str, str] = {}
+    for word in words:
+        name, _, value = word.partition("=")
+        if name in options or not (word == FLEX_OPTION or (name in VALUE_OPTIONS and is_option_value(value))):
+            return None
+        options[name] = value
+    return options
 
 
 @dataclass
@@ -55,14 +58,18 @@ def _parse_lines(content: bytes) -> _Lines:
     for line_number, line in enumerate(content.decode(errors="replace").splitlines(), start=1):
         if not (words := split_line(line)):
             continue
-        word, *options = words
-        group_name = _find_group_name(options)
-        if group_name is not None and is_heading(word):
+        word, options = words[0], _parse_options(words[1:])
+        if options is not None and is_heading(word):
             continue
-        if group_name is not None and len(word) >= MIN_SECRET_LENGTH and word.isascii():
+        if options is not None and len(word) >= MIN_SECRET_LENGTH and word.isascii():
             if (secret := word.encode()) in result.keys:
                 result.repeated_secrets.add(secret)
-            result.keys[secret] = describe_key(secret, is_flex=FLEX_OPTION in options, group_name=group_name)
+            result.keys[secret] = describe_key(
+                secret,
+                is_flex=FLEX_OPTION in options,
+                group_name=options.get("group", ""),
+                name=options.get("name", ""),
+            )
         else:
             result.invalid_line_numbers.append(line_number)
     return result
@@ -124,8 +131,8 @@ class KeysFile:
         changed_secrets = set() if content == self._content else self._apply_content(content)
         self.errors = [
             f"{path}, line {line_number}: expected a key of {MIN_SECRET_LENGTH} or more ASCII characters "
-            f"without spaces, optionally followed by {FLEX_OPTION!r} and by '{GROUP_OPTION}NAME', "
-            f"where NAME consists of {GROUP_NAME_RULE}"
+            f"without spaces, optionally followed by {FLEX_OPTION!r}, 'group=NAME' and 'name=NAME', "
+            f"where NAME consists of {OPTION_VALUE_RULE}"
             for line_number in self._lines.invalid_line_numbers
         ] or ([] if self.keys else [f"{path}: {problem}"])
         return changed_secrets

@@ -6,6 +6,7 @@ import logging
 from collections.abc import Callable, Iterable, Iterator
 
 from spotmesh.config.base import ConfigError
+from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.auth.api_keys import read_keys_file
 from spotmesh.router.telemetry.messages import ApiKeys
 
@@ -69,8 +70,10 @@ class KeyGrants:
     def _build_message(self, secrets: list[bytes]) -> ApiKeys:
         granted = frozenset(filter(self._keys.__contains__, secrets))
         flex = frozenset(secret for secret in granted if self._keys[secret].is_flex)
-        group_ids = {secret: group_id for secret in granted if (group_id := self._keys[secret].group_id)}
-        return ApiKeys(granted, flex, frozenset(secrets) - granted, group_ids)
+        with_options = {
+            secret: key for secret in granted if (key := self._keys[secret]) != ApiKey(key.id, key.is_flex)
+        }
+        return ApiKeys(granted, flex, frozenset(secrets) - granted, with_options)
 
     def _set_errors(self, errors: list[str]) -> None:
         self.errors = errors

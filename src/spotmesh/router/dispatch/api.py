@@ -4,7 +4,7 @@ import itertools
 import secrets
 import time
 from functools import partial
-from typing import cast
+from typing import Literal, cast
 from urllib.parse import unquote
 
 import msgspec
@@ -28,7 +28,6 @@ from spotmesh.router.http.responses import CORS_HEADERS, format_options_headers
 from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.streams.stream import Stream
 from spotmesh.router.telemetry.messages import ApiKeys
-from spotmesh.router.telemetry.request_log import Outcome
 from spotmesh.router.telemetry.summary import DRAINING_REASON
 
 _COMPLETION_ID_FORMATS = {
@@ -49,7 +48,7 @@ class Api:
         """Oldest first."""
         self._keys: dict[bytes, bool] = {}
         """Whether each secret is a flex key. There may be millions, so its ID is computed when it is used."""
-        self._group_ids: dict[bytes, int] = {}
+        self._keys_with_options: dict[bytes, ApiKey] = {}
         self._id_headers = [
             b"idempotency-key",
             *(name.lower().encode() for name in self.limits.request_id_headers),
@@ -68,8 +67,8 @@ class Api:
         for secret in message.removed_keys:
             self._keys.pop(secret, None)
         for secret in message.keys | message.removed_keys:
-            self._group_ids.pop(secret, None)
-        self._group_ids.update(message.group_ids)
+            self._keys_with_options.pop(secret, None)
+        self._keys_with_options.update(message.keys_with_options)
 
     def get_unready_reason(self) -> str | None:
         """A ledger outage is not a reason: requests without an ID are still served."""
@@ -128,7 +127,9 @@ class Api:
         error, client_id = request.error, None
         # The keys may have changed while the body arrived, or while the request was pipelined.
         if (is_flex := self._keys.get(request.secret)) is not None:
-            request.api_key = ApiKey(request.api_key.id, is_flex, self._group_ids.get(request.secret, 0))
+            request.api_key = self._keys_with_options.get(request.secret) or ApiKey(
+                request.api_key.id, is_flex
+            )
         elif request.secret and request.path not in routes.PROBE_PATHS:
             error = _create_key_error()
         elif connection.unsent and connection in self._keyless_connections:
@@ -238,6 +239,8 @@ class Api:
             raise ApiError(400, "http_version_not_supported", message)
         if b"x-request-id" in request.headers:
             completion.trace_id = routes.get_trace_id(request.headers)
+        if b"traceparent" in request.headers:
+            completion.traceparent = routes.get_traceparent(request.headers)
         return completion
 
     def _reject_request(
@@ -250,7 +253,7 @@ class Api:
         is_flex: bool = False,
     ) -> None:
         if request.path not in routes.PROBE_PATHS:
-            outcome: Outcome = "invalid"
+            outcome: Literal["invalid", "refused"] = "invalid"
             if error.status in (429, 503):
                 outcome = "refused"
                 self._counters.totals["flex_refused" if is_flex else "refused"] += 1
@@ -263,6 +266,8 @@ class Api:
                 api_key_id=request.api_key.id,
                 is_flex=is_flex,
             )
+            if (recorder := self._dispatcher.usage_recorder) and request.secret and request.endpoint:
+                recorder.record_rejection(request, outcome, error, completion, is_flex)
         if b"anthropic-version" in request.headers and not request.endpoint:
             request.endpoint = "messages"
         headers = _format_id_header(request)

@@ -23,6 +23,7 @@ from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.scheduling.batch_queue import BatchQueue
 from spotmesh.router.scheduling.send_queue import SendQueue
 from spotmesh.router.streams.stream import State, Stream
+from spotmesh.router.streams.usage_recorder import UsageRecorder
 from spotmesh.router.telemetry.counters import Counters
 
 AGENT_LINK_TIMEOUT_S = ReplicaLink.heartbeat_interval_s * (ReplicaLink.max_silent_intervals + 1)
@@ -44,6 +45,7 @@ class Dispatcher:
         self.id_retention_s = config.ledger.retention_s
         self.bounds = derive_replica_bounds(config)
         self.counters = Counters()
+        self.usage_recorder: UsageRecorder | None = None
         self.send_queue = SendQueue(1 / config.replica.tokens_per_s)
         self.balancer = Balancer(config, self.bounds)
         self.placements = self.balancer.placements
@@ -78,6 +80,8 @@ class Dispatcher:
     def add_stream(self, stream: Stream, link: ReplicaLink | None, key: RequestKey | None) -> None:
         """Without a link, the caller attaches the stream."""
         self.streams.add(stream)
+        if self.usage_recorder is not None:
+            stream.start_usage_record(self.usage_recorder)
         if stream.request.is_streaming:
             self._streams_before_keep_alive[stream] = None
         self.flex_stream_count += stream.request.is_flex

@@ -18,7 +18,8 @@ EMPTY_COMMENT_CHUNK = b"3\r\n:\n\n\r\n"
 CORS_HEADERS = (
     b"Access-Control-Allow-Origin: *\r\n"
     b"Access-Control-Expose-Headers: "
-    b"x-request-id, request-id, retry-after, retry-after-ms, x-should-retry, spotmesh-resume\r\n"
+    b"x-request-id, request-id, retry-after, retry-after-ms, x-should-retry, spotmesh-resume, "
+    b"spotmesh-region, spotmesh-revision\r\n"
 )
 """Any origin is safe, because a browser attaches no key by itself."""
 RETRY_DELAY_RANGE_MS = (1000, 3000)

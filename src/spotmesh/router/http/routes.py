@@ -17,6 +17,9 @@ ENDPOINTS = {
 }
 
 _match_id = re.compile(rb"[\x20-\x7e]{1,%d}" % MAX_REQUEST_ID_LENGTH).fullmatch
+_match_traceparent = re.compile(
+    rb"(?!ff)[0-9a-f]{2}-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}"
+).fullmatch
 _ORIGIN = re.compile(rb"\Ahttps?://[^/]*")
 
 
@@ -59,6 +62,12 @@ def get_idempotency_key(headers: dict[bytes, bytes], names: Sequence[bytes]) -> 
                 raise ApiError(400, "invalid_request_id", message)
             return value
     return None
+
+
+def get_traceparent(headers: dict[bytes, bytes]) -> str:
+    """Return the header of W3C Trace Context, which specifies that an invalid one is ignored."""
+    value = headers.get(b"traceparent")
+    return value.strip().decode() if value and _match_traceparent(value.strip()) else ""
 
 
 def get_trace_id(headers: dict[bytes, bytes]) -> bytes:

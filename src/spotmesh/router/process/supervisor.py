@@ -32,6 +32,7 @@ from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerReport
 from spotmesh.router.telemetry.metrics import collect_router_metrics
 from spotmesh.router.telemetry.request_log import RequestLog
 from spotmesh.router.telemetry.summary import DRAINING_REASON, RouterSummary
+from spotmesh.router.telemetry.usage_collector import UsageCollector
 from spotmesh.runtime.admin import read_chain_expiry_time, read_expiry_times, serve_admin
 from spotmesh.runtime.credentials import create_tls_context, load_credentials
 from spotmesh.runtime.link import Link, TrackedLink, maintain_link
@@ -95,6 +96,7 @@ class Supervisor:
         self._instance_id = secrets.token_hex(8)
         self._traffic = TrafficWindow()
         self._request_log = RequestLog(name)
+        self._usage = UsageCollector(config.usage_records, name) if config.usage_records else None
         self._certificate_expires_at = self._first_expiry_at = math.inf
         """When verifying clients fail, and when any certificate in the client port's file expires."""
 
@@ -103,6 +105,8 @@ class Supervisor:
         with contextlib.ExitStack() as stack:
             self._check_listener(stack)
             self._check_worker_cpus()
+            if self._usage:
+                stack.enter_context(self._usage.run_in_thread(self._router.worker_count))
             await self._run_tasks()
 
     async def _run_tasks(self) -> None:
@@ -298,9 +302,13 @@ class Supervisor:
         """This does not fail /readyz: a balancer that verifies no certificate would drop every router."""
         return time.time() > self._certificate_expires_at
 
+    def _list_file_errors(self) -> list[str]:
+        usage_error = self._usage.get_error() if self._usage else None
+        return [*self._key_grants.errors[:1], *filter(None, [usage_error])]
+
     def _list_warnings(self) -> list[str]:
         has_expired_ancestor = self._first_expiry_at < time.time() <= self._certificate_expires_at
-        return [*self._key_grants.errors[:1], *[EXPIRED_ANCESTOR_WARNING] * has_expired_ancestor]
+        return [*self._list_file_errors(), *[EXPIRED_ANCESTOR_WARNING] * has_expired_ancestor]
 
     def _get_unready_reason(self) -> str | None:
         return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
@@ -309,7 +317,7 @@ class Supervisor:
         return build_router_status(self._router.region, [self._traffic])
 
     def _get_degraded_reasons(self) -> list[str]:
-        errors = [*self._key_grants.errors[:1], *[EXPIRED_REASON] * self._is_certificate_expired()]
+        errors = [*self._list_file_errors(), *[EXPIRED_REASON] * self._is_certificate_expired()]
         reasons = self._summarize().get_degraded_reasons(self._build_router_status().traffic)
         return reasons + [f"router {self._name}: {error}" for error in errors]
 
@@ -343,6 +351,9 @@ class Supervisor:
             "store_connected": ("1 while the slot records are current.", self._directory.is_current),
         }
         self._all_counters.totals["suppressed_log_lines"] = self._request_log.suppressed_count
+        if self._usage:
+            self._all_counters.totals["usage_records"] = self._usage.written_count
+            self._all_counters.totals["lost_usage_records"] = self._usage.lost_count
         return collect_router_metrics(self._all_counters, self._pool.reports, flags)
 
 

@@ -27,7 +27,9 @@ from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.replicas import health
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S, PollPacer
 from spotmesh.router.streams.cursor import CursorCodec
+from spotmesh.router.streams.usage_recorder import UsageRecorder
 from spotmesh.router.telemetry.messages import ApiKeys, Isolation, SupervisorMessage, WorkerReport
+from spotmesh.router.telemetry.usage_buffer import create_buffer
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
@@ -75,6 +77,8 @@ class Worker:
         self._credentials = load_credentials(config.security)
         self._tls = ClientTls(router.tls) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials, name))
+        if config.usage_records is not None:
+            self.dispatcher.usage_recorder = UsageRecorder(create_buffer(config.usage_records, name))
         admin_token = read_secrets(config.security.admin_token_file)[0]
         self._backups = CheckpointBackups(
             self.dispatcher.ledger, self.dispatcher.links, config.name, admin_token

@@ -134,6 +134,7 @@ class ReplicaLink(Link[AgentFrame]):
                 client_transcript_size=stream.client_transcript_size,
                 first_prompt_details=stream.prompt_details,
                 needs_acknowledgment=stream.needs_acknowledgment,
+                traceparent=request.traceparent,
             )
         )
 

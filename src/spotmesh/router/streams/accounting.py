@@ -1,17 +1,39 @@
-"""The part of a stream that counters and the request log see."""
+"""The part of a stream that counters, the request log and usage records see."""
 
 import time
 
 from spotmesh.protocol.frames import Finish
 from spotmesh.protocol.openai import ApiError, CompletionRequest
+from spotmesh.protocol.usage import UsageOutcome
 from spotmesh.router import errors
 from spotmesh.router.streams.assignment import Assignment
+from spotmesh.router.streams.usage_recorder import UsageRecorder
 from spotmesh.router.telemetry.counters import Counters
 from spotmesh.router.telemetry.request_log import Outcome
 
+_REFUSALS = (errors.OVER_CAPACITY, errors.CURRENT_ID_REFUSED, errors.LEDGER_UNAVAILABLE)
+_USAGE_OUTCOMES: dict[str, UsageOutcome] = {
+    "completed": "completed",
+    "cancelled": "cancelled",
+    "failed": "failed",
+}
+
 
 class AccountedStream(Assignment):
-    __slots__ = ("_counters", "_ttft_s", "admitted_at", "demand_token_count", "request", "request_id")
+    __slots__ = (
+        "_counters",
+        "_error",
+        "_ttft_s",
+        "_usage_recorder",
+        "admitted_at",
+        "demand_token_count",
+        "finish",
+        "reconnect_count",
+        "request",
+        "request_id",
+        "resume_count",
+    )
+    completion_id: str
 
     def __init__(self, counters: Counters, request: CompletionRequest, request_id: bytes) -> None:
         super().__init__()
@@ -22,15 +44,28 @@ class AccountedStream(Assignment):
         """Counted as demand at the first token or the end, unless the engine rejects the prompt."""
         self._counters = counters
         self._ttft_s: float | None = None
+        self.finish: Finish | None = None
+        self.resume_count = self.reconnect_count = 0
+        self._error: ApiError | None = None
+        self._usage_recorder: UsageRecorder | None = None
+
+    @property
+    def ttft_s(self) -> float | None:
+        return self._ttft_s
 
     @property
     def has_first_token(self) -> bool:
         return self._ttft_s is not None
 
+    def start_usage_record(self, recorder: UsageRecorder) -> None:
+        self._usage_recorder = recorder
+        recorder.count_start()
+
     def count_event(self, name: str) -> None:
         self._counters.totals["flex_" + name if self.request.is_flex else name] += 1
 
     def log_event(self, outcome: Outcome, cause: str) -> None:
+        self.resume_count += outcome == "resumed"
         self._counters.log_request(
             outcome,
             cause,
@@ -48,7 +83,7 @@ class AccountedStream(Assignment):
             self._counters.record_ttft(self._ttft_s)
 
     def _count_tokens(self, finish: Finish) -> None:
-        totals = self._counters.totals
+        self.finish, totals = finish, self._counters.totals
         totals["tokens"] += finish.completion_tokens
         if not self.request.is_flex:
             # Controllers apply this hit rate to the demand, which excludes flex.
@@ -56,13 +91,19 @@ class AccountedStream(Assignment):
             totals["cached_prompt_tokens"] += finish.cached_tokens or 0
 
     def _count_error(self, error: ApiError) -> None:
-        is_refusal = error in (errors.OVER_CAPACITY, errors.CURRENT_ID_REFUSED, errors.LEDGER_UNAVAILABLE)
-        self.log_event("refused" if is_refusal else "failed", error.code)
+        self._error = error
+        self.log_event("refused" if error in _REFUSALS else "failed", error.code)
         self._counters.errors[error.code] += 1
 
     def _count_end(self, outcome: str) -> None:
         self._counters.totals[outcome] += 1
         self._count_demand()
+        if self._usage_recorder is not None:
+            error = self._error
+            usage_outcome = "refused" if error in _REFUSALS else _USAGE_OUTCOMES.get(outcome, "moved")
+            self._usage_recorder.record_stream(self, usage_outcome, error.code if error else None)
+        # A raised error's traceback would keep this stream in a reference cycle.
+        self._error = None
 
     def _count_demand(self) -> None:
         self._counters.totals["prompt_tokens"] += self.demand_token_count

@@ -24,6 +24,8 @@ class StreamLink(Protocol):
 
     def discard_sender(self, stream: "Stream") -> None: ...
 
+    def update_transcripts(self) -> None: ...
+
 
 class Assignment:
     __slots__ = (
@@ -42,6 +44,7 @@ class Assignment:
         "needs_acknowledgment",
         "needs_admission",
         "prompt_details",
+        "region",
         "revision",
         "served_at",
         "slot_id",
@@ -74,7 +77,7 @@ class Assignment:
         self.entry_count = 0
         """The transcript's non-empty entries from the current replica."""
         self.stream_id = 0
-        self.slot_id = self.revision = ""
+        self.slot_id = self.region = self.revision = ""
         self.is_pinned = False
         """A resume may fail, so the stream leaves only a replica that has stopped serving it."""
 
@@ -95,6 +98,7 @@ class Assignment:
 
     def attach(self, link: StreamLink, stream_id: int) -> None:
         self.link, self.stream_id, self.slot_id, self.revision = link, stream_id, link.slot_id, link.revision
+        self.region = link.entry.region
         self.attached_at, self.served_at, self.entry_count = time.monotonic(), None, 0
 
     def detach(self) -> None:

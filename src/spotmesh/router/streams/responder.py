@@ -1,5 +1,8 @@
 """Writes the beginning and the end of a stream's response: plainly, or in the envelope of a resumable one."""
 
+import functools
+from urllib.parse import quote
+
 import msgspec
 
 from spotmesh.protocol import envelope
@@ -12,15 +15,21 @@ _ENVELOPE_HEADER = b"%b: 1\r\n" % envelope.RESUME_HEADER.encode()
 _NEWLINES_TO_SPACES = bytes.maketrans(b"\r\n", b"  ")
 
 
+@functools.lru_cache(1024)
+def format_replica_headers(region: str, revision: str) -> bytes:
+    return f"spotmesh-region: {quote(region)}\r\nspotmesh-revision: {quote(revision)}\r\n".encode()
+
+
 class Responder:
     """The methods that end a complete response return the size of its end, of which no byte may have been
     sent if the ID is to be freed."""
 
-    __slots__ = ("_connection", "_request_id")
+    __slots__ = ("_connection", "_request_id", "replica_headers")
 
     def __init__(self, connection: HttpConnection, request_id: bytes) -> None:
         self._connection = connection
         self._request_id = request_id
+        self.replica_headers = b""
 
     def send_head(self, output: bytes) -> None:
         self._connection.write(self._format_head(b"") + output)
@@ -35,6 +44,7 @@ class Responder:
         self._connection.abort_response(format_chunk(error_event))
 
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
+        headers += self.replica_headers
         self._connection.respond(status, body, b"x-request-id: %b\r\n%b" % (self._request_id, headers))
         # A reply is incomplete without its closing brace.
         return len(body) - len(body.rstrip()) + 1
@@ -43,6 +53,7 @@ class Responder:
         self.send_reply(error.status, error.encode(endpoint), format_error_headers(error))
 
     def _format_head(self, headers: bytes) -> bytes:
+        headers += self.replica_headers
         return STREAM_HEAD % (self._request_id, headers + self._connection.announce_last_stream())
 
 
@@ -79,7 +90,8 @@ class EnvelopeResponder(Responder):
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
         if not self._has_envelope and status != 200:
             return super().send_reply(status, body, headers)
-        fields = dict(line.split(": ") for line in headers.decode().lower().splitlines())
+        lines = (headers.lower() + self.replica_headers).decode().splitlines()
+        fields = dict(line.split(": ") for line in lines)
         head = msgspec.json.encode([status, fields | {"content-type": "application/json"}])
         # In JSON, a raw line break can only be whitespace.
         parts = (envelope.REPLY_PREFIX, head, envelope.REPLY_BODY_PREFIX, body.translate(_NEWLINES_TO_SPACES))

@@ -100,6 +100,7 @@ class ResumableStream(Stream):
         """Take the client's transcript, which applies unless the cursor's replica supplies its own."""
         cursor, self.reconnect = reconnect.cursor, reconnect
         self.created, self.revision, self.slot_id = cursor.created, cursor.revision, cursor.replica.slot_id
+        self.reconnect_count = reconnect.attach_number
         if self.request.is_streaming:
             self.transcript[:] = reconnect.transcript
             self._has_output = self._has_client_output = bool(reconnect.transcript or reconnect.offset)

@@ -23,7 +23,7 @@ from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.streams.accounting import AccountedStream
 from spotmesh.router.streams.assignment import StreamLink as StreamLink
 from spotmesh.router.streams.attempt import Attempt
-from spotmesh.router.streams.responder import Responder
+from spotmesh.router.streams.responder import Responder, format_replica_headers
 from spotmesh.router.telemetry.counters import Counters
 
 CLAIM_TIMEOUT_S = 0.4
@@ -68,7 +68,6 @@ class Stream(AccountedStream):
         "_attempt",
         "_claim_timer",
         "_connection",
-        "_finish",
         "_has_client_output",
         "_has_output",
         "_held_output",
@@ -105,7 +104,6 @@ class Stream(AccountedStream):
         self._has_client_output = False
         """The client has the head, or output from an earlier exchange, so the answer cannot start again."""
         self._held_output = b""
-        self._finish: Finish | None = None
         self._attempt: Attempt | None = None
         self._claim_timer: asyncio.TimerHandle | None = None
         connection.on_hang_up = self._handle_hang_up
@@ -128,6 +126,10 @@ class Stream(AccountedStream):
     def is_evictable(self) -> bool:
         """Without output for the client, an eviction would be a late refusal."""
         return self.request.is_flex and self._has_output
+
+    def attach(self, link: StreamLink, stream_id: int) -> None:
+        super().attach(link, stream_id)
+        self._responder.replica_headers = format_replica_headers(self.region, self.revision)
 
     def claim(self, key: RequestKey) -> None:
         self._is_claim_pending = True
@@ -195,7 +197,6 @@ class Stream(AccountedStream):
         if finish.last_output:
             self.write_output(finish.last_output)
         self._move_to(State.COMMITTING)
-        self._finish = finish
         self._count_tokens(finish)
         if self._attempt is None:
             self._handle_commit_verdict(Verdict.GRANTED)
@@ -301,14 +302,14 @@ class Stream(AccountedStream):
         if verdict is not Verdict.GRANTED:
             self.fail(errors.VERDICT_ERRORS[verdict])
             return
-        assert self._finish is not None
+        assert self.finish is not None
         if self.request.is_streaming and not self.has_head:
             self._send_head()
         self._end("completed")
         if self.request.is_streaming:
-            marker_size = self._responder.end_stream(self._finish.end)
+            marker_size = self._responder.end_stream(self.finish.end)
         else:
-            marker_size = self._responder.send_reply(200, self._finish.end)
+            marker_size = self._responder.send_reply(200, self.finish.end)
         if self._attempt is not None:
             self._attempt.track_marker(marker_size)
 

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.telemetry.counters import Counters
 
@@ -16,8 +17,8 @@ class ApiKeys(msgspec.Struct, tag=True):
     keys: frozenset[bytes]
     flex_keys: frozenset[bytes] = frozenset()
     removed_keys: frozenset[bytes] = frozenset()
-    group_ids: dict[bytes, int] = {}
-    """Of the keys that are in a cache group."""
+    keys_with_options: dict[bytes, ApiKey] = {}
+    """Those with an option other than `flex`. A worker derives the ApiKey of the others."""
 
 
 class Isolation(msgspec.Struct, tag=True):

@@ -29,6 +29,8 @@ _TOTALS = {
     "handoffs": "Connections that a busy worker passed to a sibling.",
     "flex_admitted": "Flex requests admitted.",
     "flex_refused": "Flex requests refused.",
+    "usage_records": "Usage records written to disk.",
+    "lost_usage_records": "Usage records that a full buffer dropped, or that a killed worker never made.",
     "suppressed_log_lines": "Request log lines that the rate limit suppressed.",
 }
 _WORKER_GAUGES = {

@@ -10,6 +10,7 @@ from spotmesh.agent.engine import Generation, OutputSource, TokenCounts
 from spotmesh.agent.http_engine.messages.reply import ReplyTranslator
 from spotmesh.agent.http_engine.messages.request import replace_with_chat, translate_request
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, EventParser, format_typed_events
+from spotmesh.protocol.usage import TokenUsage
 
 
 class MessagesGeneration:
@@ -48,17 +49,19 @@ class MessagesGeneration:
         output, self._events, self._entries = (self._events, self._entries), b"", b""
         return output
 
-    def finish(self, end: bytes, counts: TokenCounts, last_events: bytes = b"") -> None:
+    def finish(
+        self, end: bytes, counts: TokenCounts, last_events: bytes = b"", usage: TokenUsage | None = None
+    ) -> None:
         if not self.request.is_streaming:
             reply = self._translator.translate_whole_reply(decode_fields(end))
-            self._generation.finish(msgspec.json.encode(reply), counts)
+            self._generation.finish(msgspec.json.encode(reply), counts, usage=usage)
             return
         # The output may be taken only after this call, but precedes these events.
         self._translate_output()
         self._set_opening_usage(counts.prompt_tokens, None)
         last_events = format_typed_events(self._translate_events(last_events))
         marker = self._translate_events(end) + self._translator.format_end()
-        self._generation.finish(format_typed_events(marker), counts, last_events)
+        self._generation.finish(format_typed_events(marker), counts, last_events, usage)
 
     def _translate_output(self) -> None:
         if source := self._source:

@@ -59,6 +59,7 @@ from spotmesh.protocol.resumability import (
     get_stop_strings,
     has_output_schema,
 )
+from spotmesh.protocol.usage import read_reported_usage
 
 REJECTION_TIMEOUT_S = 0.5
 
@@ -124,7 +125,8 @@ class ResponseExchange:
             correct_cached_tokens(reply.get("usage"), generation.request)
         await self._confirm_ending()
         counts = correct_counts(response.counts, generation.request)
-        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts)
+        usage = read_reported_usage(reply.get("usage"))
+        generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts, usage=usage)
 
     async def _relay_stream(
         self, shapes: Set[Shape], withheld: Collection[str], on_head: ReplyHook | None

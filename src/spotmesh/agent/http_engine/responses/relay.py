@@ -26,6 +26,7 @@ from spotmesh.agent.http_engine.responses.events import (
     ResponseEvents,
 )
 from spotmesh.agent.http_engine.sse import ServerEvent, format_typed_events
+from spotmesh.protocol.usage import read_reported_usage
 
 Shape = tuple[Kind, ...]
 """The kinds of a prefix's blocks."""
@@ -127,12 +128,14 @@ class ResponseRelay:
         with convert_malformed_reply():
             self._add_pending_events()
             self._response.correct_last_events(self._held_events)
-            correct_cached_tokens(self._held_events[-1]["response"].get("usage"), self._generation.request)
+            usage = self._held_events[-1]["response"].get("usage")
+            correct_cached_tokens(usage, self._generation.request)
         events, count = self._held_events, self._text_event_count
         self._generation.finish(
             format_typed_events(events[count:]),
             correct_counts(self._response.counts, self._generation.request),
             format_typed_events(events[:count]),
+            read_reported_usage(usage),
         )
 
     def _queue_event(self, event: JsonObject, role: Text | Role) -> None:
