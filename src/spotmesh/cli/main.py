@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from spotmesh.cli import (
+    apply,
     check,
     cluster,
     demo,
@@ -30,7 +31,7 @@ MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
     "Set up": (setup,),
     "Run one process": (roles, host, proxy),
-    "Operate": (operate, ledger, reshard, store, keys, usage),
+    "Operate": (operate, apply, ledger, reshard, store, keys, usage),
 }
 
 

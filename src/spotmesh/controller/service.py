@@ -7,25 +7,30 @@ import random
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.admin.api import create_routes
 from spotmesh.controller.admin.client import fetch_controller_statuses
 from spotmesh.controller.admin.cloud_time import create_cloud_time_route
+from spotmesh.controller.admin.configuration import create_configuration_routes
 from spotmesh.controller.admin.metrics import collect_metrics
 from spotmesh.controller.admin.status_merger import StatusMerger
 from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
 from spotmesh.controller.leader.leadership import Candidate
 from spotmesh.controller.observation.links import ReportLink
 from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.reconfiguration import Reconfigurer, close_providers, create_providers
 from spotmesh.controller.status.builder import build_status
 from spotmesh.controller.status.history import StatusHistory
-from spotmesh.providers.base import load_provider_module
+from spotmesh.protocol.status import ServiceStatus
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import accept_links
 from spotmesh.runtime.memory import collect_cycles
 from spotmesh.runtime.polling import poll_in_batches
+from spotmesh.store.applied_config import ConfigFollower
 from spotmesh.store.factory import open_store
 
 
@@ -44,18 +49,23 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
     async with contextlib.AsyncExitStack() as stack:
         store = open_store(config.control_store, config.security)
         stack.push_async_callback(store.close)
-        providers = {}
-        for region_name, region in config.regions.items():
-            providers[region_name] = load_provider_module(region.provider).create_cloud_provider(
-                config, region_name
-            )
-            stack.push_async_callback(providers[region_name].close)
+        providers = await create_providers(config)
+        stack.push_async_callback(close_providers, providers)
         observer = Observer(config, store, providers, create_clock(), admin_token, credentials.cluster_token)
         peer_names = [peer_name for peer_name in config.controllers if peer_name != name]
         fetch_peer_statuses = functools.partial(fetch_controller_statuses, config, peer_names)
         candidate = Candidate(name, observer, store, random.SystemRandom(), fetch_peer_statuses)
 
-        merger = StatusMerger(observer, lambda: build_status(observer, name, candidate.summary))
+        reconfigurer = Reconfigurer(observer, providers, candidate.run)
+        follower = ConfigFollower(config, store, reconfigurer.adopt_config)
+        observer.is_config_current = lambda: follower.is_current
+
+        def build_own_status() -> ServiceStatus:
+            status = build_status(observer, name, candidate.summary)
+            warnings = [f"controller {name} {follower.error}"] if follower.error else []
+            return replace(status, warnings=status.warnings + warnings)
+
+        merger = StatusMerger(observer, build_own_status)
 
         def get_unready_reason() -> str | None:
             if not observer.mirror.is_current:
@@ -77,6 +87,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 ),
                 routes=[
                     *create_routes(observer, store, merger, history),
+                    *create_configuration_routes(follower, reconfigurer.check_config),
                     create_cloud_time_route(providers.values()),
                     *get_dashboard_routes(),
                 ],
@@ -84,7 +95,8 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
         )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(observer.run())
-            tasks.create_task(candidate.run())
+            tasks.create_task(reconfigurer.run_candidate())
+            tasks.create_task(follower.run())
             tasks.create_task(collect_cycles())
             tasks.create_task(poll_in_batches(lambda: len(observer.registry.agents)))
             tasks.create_task(history.sample_periodically(observer, merger.fetch_status))

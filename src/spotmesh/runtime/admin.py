@@ -6,6 +6,7 @@ import errno
 import hmac
 import logging
 from collections.abc import AsyncIterator, Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -23,13 +24,14 @@ from prometheus_client import (
 )
 
 from spotmesh.config.base import split_address
-from spotmesh.config.security import CertificateConfig, SecurityConfig
+from spotmesh.config.security import CertificateConfig, MutualTlsConfig, SecurityConfig
 from spotmesh.runtime.credentials import (
     STORE_ACCESS_NAME,
     create_tls_context,
     derive_metrics_token,
     read_secrets,
 )
+from spotmesh.runtime.reload import register_reloader
 from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.sockets import explain_listen_error
 
@@ -109,12 +111,20 @@ def read_chain_expiry_time(certificate_file: str) -> float:
     return min(leaf.not_valid_after_utc, issuer_expiry).timestamp()
 
 
-def _register_certificate_expiry(registry: CollectorRegistry, certificate_files: Iterable[str]) -> None:
-    """Read the files once, as the TLS contexts do, so that a renewal counts only after the restart."""
+def _set_expiry_times(gauge: Gauge, certificate: CertificateConfig) -> None:
+    """Files that the TLS contexts reject leave the gauge as it is, like those contexts."""
+    create_tls_context(certificate, is_server=True, reloads=False)
+    authority_files = [certificate.ca_file] if isinstance(certificate, MutualTlsConfig) else []
+    for file in (certificate.certificate_file, *authority_files):
+        gauge.labels(file).set(min(read_expiry_times(file)))
+
+
+def _register_certificate_expiry(registry: CollectorRegistry, certificates: list[CertificateConfig]) -> None:
     name = "spotmesh_certificate_expiry_timestamp_seconds"
     gauge = Gauge(name, "When a certificate that this process loaded expires.", ["file"], registry=registry)
-    for file in certificate_files:
-        gauge.labels(file).set(min(read_expiry_times(file)))
+    for certificate in certificates:
+        _set_expiry_times(gauge, certificate)
+        register_reloader(gauge, partial(_set_expiry_times, certificate=certificate))
 
 
 @contextlib.asynccontextmanager
@@ -170,14 +180,12 @@ async def serve_admin(
     )
     application.add_routes(routes)
     context = None
-    certificate_files = [client_port_tls.certificate_file] if client_port_tls else []
     if security.tls:
         # Browsers and probes have no client certificate, so the token authenticates the client.
         certificate = CertificateConfig(security.tls.certificate_file, security.tls.key_file)
         context = create_tls_context(certificate, is_server=True)
-        certificate_files += [security.tls.certificate_file, security.tls.ca_file]
-    if certificate_files:
-        _register_certificate_expiry(registry, certificate_files)
+    if certificates := list(filter(None, (client_port_tls, security.tls))):
+        _register_certificate_expiry(registry, certificates)
     runner = web.AppRunner(application, access_log=None, logger=_server_logger, shutdown_timeout=1)
     await runner.setup()
     try:

@@ -4,10 +4,12 @@ import hmac
 import re
 import ssl
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.security import CertificateConfig, MutualTlsConfig, SecurityConfig
+from spotmesh.runtime.reload import register_reloader
 
 INTERNAL_SERVER_NAME = "spotmesh.internal"
 """Every internal certificate carries this name, because replicas' addresses are not known in advance."""
@@ -72,19 +74,32 @@ def derive_metrics_token(admin_token: str) -> str:
     return hmac.digest(admin_token.encode(), b"metrics token", "sha256").hex()
 
 
-def create_tls_context(config: CertificateConfig, *, is_server: bool) -> ssl.SSLContext:
-    """Return a context that verifies the peer if config is a MutualTlsConfig."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+def _load_files(context: ssl.SSLContext, config: CertificateConfig) -> None:
     try:
         context.load_cert_chain(config.certificate_file, config.key_file)
         if isinstance(config, MutualTlsConfig):
             context.load_verify_locations(config.ca_file)
-            context.verify_mode = ssl.CERT_REQUIRED
-            context.minimum_version = ssl.TLSVersion.TLSv1_3
-            # Some systems prefer P-384, whose handshake takes five times as long.
-            context.set_ecdh_curve("prime256v1")
     except OSError as error:
         raise ConfigError(f"cannot load {config}: {error}") from None
+
+
+def _reload_files(context: ssl.SSLContext, config: CertificateConfig) -> None:
+    """A failed load leaves a context without a usable key, so another context tries the files first."""
+    _load_files(ssl.SSLContext(context.protocol), config)
+    _load_files(context, config)
+
+
+def create_tls_context(config: CertificateConfig, *, is_server: bool, reloads: bool = True) -> ssl.SSLContext:
+    """Return a context that verifies the peer if config is a MutualTlsConfig. SIGHUP reloads its files."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    _load_files(context, config)
+    if isinstance(config, MutualTlsConfig):
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # Some systems prefer P-384, whose handshake takes five times as long.
+        context.set_ecdh_curve("prime256v1")
+    if reloads:
+        register_reloader(context, partial(_reload_files, config=config))
     return context
 
 

@@ -14,6 +14,7 @@ import uvloop
 
 from spotmesh.runtime.log_output import replace_standard_error
 from spotmesh.runtime.memory import release_free_pages
+from spotmesh.runtime.reload import reload_certificates
 
 LoopFactory = Callable[[], asyncio.AbstractEventLoop]
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
@@ -39,7 +40,10 @@ class JsonFormatter(logging.Formatter):
 def run_process(
     serve: Callable[[], Coroutine[Any, Any, None]], loop_factory: LoopFactory = uvloop.new_event_loop
 ) -> None:
-    """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks."""
+    """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks.
+
+    SIGHUP reloads the certificates.
+    """
     replace_standard_error()
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter())
@@ -63,6 +67,7 @@ def run_process(
 
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_certificates)
         with contextlib.suppress(asyncio.CancelledError):
             await task
         releaser.cancel()

@@ -18,6 +18,7 @@ from aetcd import rpc
 
 from spotmesh.config.security import MutualTlsConfig
 from spotmesh.runtime.memory import limit_malloc_arenas
+from spotmesh.runtime.reload import register_reloader
 from spotmesh.store.base import (
     Change,
     Compare,
@@ -31,7 +32,13 @@ from spotmesh.store.base import (
     get_delete_end,
     validate_transaction,
 )
-from spotmesh.store.etcd_endpoint import Endpoint, Route, find_route, load_channel_credentials
+from spotmesh.store.etcd_endpoint import (
+    Endpoint,
+    Route,
+    find_route,
+    load_channel_credentials,
+    reload_channel_credentials,
+)
 from spotmesh.store.member.messages import TERMS_PER_GENERATION
 
 CALL_TIMEOUT_S = 4.0
@@ -98,6 +105,8 @@ class EtcdStore:
         """The last route's term, unless a call has been slow since."""
         self._route_search: asyncio.Task[Route | None] | None = None
         self._is_closed = False
+        self._retired_endpoints: list[Endpoint] = []
+        register_reloader(self, functools.partial(EtcdStore._reload_certificate, tls=tls))
 
     async def read_range(self, start_key: str, end_key: str, limit: int = 0) -> RangeResult:
         request = rpc.RangeRequest(key=_encode_start_key(start_key), range_end=end_key.encode())
@@ -192,7 +201,16 @@ class EtcdStore:
             for task in self._warm_up_tasks:
                 task.cancel()
             await asyncio.wait([self._route_search, *self._warm_up_tasks])
-            await asyncio.gather(*(endpoint.channel.close() for endpoint in self._endpoints))
+            endpoints = [*self._retired_endpoints, *vars(self).get("_endpoints", ())]
+            await asyncio.gather(*(endpoint.channel.close() for endpoint in endpoints))
+
+    def _reload_certificate(self, tls: MutualTlsConfig) -> None:
+        """A channel's certificate is fixed. Open calls and watches stay on the old ones, until close()."""
+        self._credentials = reload_channel_credentials(tls)
+        for task in self._warm_up_tasks:
+            task.cancel()
+        self._retired_endpoints += vars(self).pop("_endpoints", ())
+        self._route = None
 
     @functools.cached_property
     def _endpoints(self) -> list[Endpoint]:

@@ -11,7 +11,7 @@ from aetcd import rpc
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.security import MutualTlsConfig
-from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context
 
 STATUS_TIMEOUT_S = 1.5
 """Covers the TCP, TLS and HTTP/2 handshakes at a round trip of 230 ms."""
@@ -46,6 +46,12 @@ def load_channel_credentials(tls: MutualTlsConfig) -> grpc.ChannelCredentials:
         return grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in paths))
     except OSError as error:
         raise ConfigError(f"{error.filename}: {error.strerror}") from None
+
+
+def reload_channel_credentials(tls: MutualTlsConfig) -> grpc.ChannelCredentials:
+    """Raise ConfigError for a key that does not match, which gRPC would find only at each later handshake."""
+    create_tls_context(tls, is_server=False, reloads=False)
+    return load_channel_credentials(tls)
 
 
 class Endpoint:

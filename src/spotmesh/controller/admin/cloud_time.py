@@ -12,9 +12,10 @@ from spotmesh.providers.base import ApiClock, CloudProvider, ProviderError
 
 
 def create_cloud_time_route(providers: Iterable[CloudProvider]) -> web.RouteDef:
-    clocks = [provider for provider in providers if isinstance(provider, ApiClock)]
+    """providers is a view, whose entries change with the configuration."""
 
     async def serve_cloud_time(_: web.Request) -> web.Response:
+        clocks = [provider for provider in providers if isinstance(provider, ApiClock)]
         if not clocks:
             raise web.HTTPNotFound(text="no provider reports its cloud's time\n")
         get_time, offsets_s = asyncio.get_running_loop().time, []

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.controller.demand.cached_share import CachedShareEstimator
@@ -175,6 +176,10 @@ class DemandEstimator:
     def is_comparison_complete(self) -> bool:
         """Until then, has_unreported_requests may be sampling noise."""
         return len(self._unreported_counts) == COMPARISON_LENGTH
+
+    def set_config(self, config: FleetConfig) -> None:
+        """Recorded reports may name a region that config lacks."""
+        self._config = replace(config, regions=self._config.regions | config.regions)
 
     def record_report(self, report: DemandReport, now: float) -> None:
         if report.interval_s <= 0 or report.region not in self._config.regions:

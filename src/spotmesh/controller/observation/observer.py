@@ -65,18 +65,33 @@ class Observer:
         self.unreachable_zones = UnreachableZones(config.routers)
         self.unreachable_replicas = UnreachableReplicas(config.routers)
         self.overflow = OverflowMonitor(config)
-        self.price_feeds = {region: PriceFeed(config, region, get_time) for region in providers}
-        self._price_sources = {
-            name: item for name, item in providers.items() if isinstance(item, PriceSource)
-        }
-        self.markets = {
-            region: Market(region, provider, get_time, self.changed.set)
-            for region, provider in providers.items()
-        }
+        self.markets: dict[str, Market] = {}
+        self._set_providers(providers)
+        self._market_replacements: asyncio.Queue[Mapping[str, CloudProvider]] = asyncio.Queue()
+        self.is_config_current: Callable[[], bool] = lambda: True
         self.region_losses = RegionLosses(self.registry, self.routers, self.markets)
         self.authenticator = ReportAuthenticator(
             self.slot_ids, self.mirror, self.record_times, self.registry, self.markets, get_time
         )
+
+    def _set_providers(self, providers: Mapping[str, CloudProvider]) -> None:
+        self.price_feeds = {region: PriceFeed(self.config, region, self.get_time) for region in providers}
+        self._price_sources = {
+            name: item for name, item in providers.items() if isinstance(item, PriceSource)
+        }
+        self.markets.clear()
+        for region, provider in providers.items():
+            self.markets[region] = Market(region, provider, self.get_time, self.changed.set)
+
+    async def replace_config(
+        self, config: ServiceConfig, providers: Mapping[str, CloudProvider] | None
+    ) -> None:
+        """Call while run() runs and no term does. providers is None if the markets stay the same."""
+        self.config = config
+        self.estimator.set_config(config)
+        if providers is not None:
+            self._market_replacements.put_nowait(providers)
+            await self._market_replacements.join()
 
     @property
     def revision(self) -> str:
@@ -94,9 +109,13 @@ class Observer:
 
     def has_inventory(self) -> bool:
         """Whether existing machines have had time to appear, so that a lost store causes no second fleet."""
-        return self.has_agent_reports() and (
-            all(market.listing is not None or not market.is_reachable for market in self.markets.values())
-            or self.get_time() - self.started_at >= FIRST_LISTING_TIMEOUT_S
+        return (
+            self.has_agent_reports()
+            and self.is_config_current()
+            and (
+                all(market.listing is not None or not market.is_reachable for market in self.markets.values())
+                or self.get_time() - self.started_at >= FIRST_LISTING_TIMEOUT_S
+            )
         )
 
     def is_foreign_machine(self, machine: Machine) -> bool:
@@ -242,14 +261,23 @@ class Observer:
             if self.region_losses.regions:
                 self.changed.set()
 
+    async def _follow_markets(self) -> None:
+        while True:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(market.run()) for market in self.markets.values()]
+                for region, source in self._price_sources.items():
+                    tasks.append(group.create_task(self.price_feeds[region].run(source)))
+                providers = await self._market_replacements.get()
+                for task in tasks:
+                    task.cancel()
+            self._set_providers(providers)
+            self._market_replacements.task_done()
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.mirror.run())
             tasks.create_task(self._track_region_losses())
-            for market in self.markets.values():
-                tasks.create_task(market.run())
-            for region, source in self._price_sources.items():
-                tasks.create_task(self.price_feeds[region].run(source))
+            tasks.create_task(self._follow_markets())
             while True:
                 await asyncio.sleep(UPDATE_INTERVAL_S)
                 self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()

@@ -168,6 +168,10 @@ class CellPlanner:
         self._entries: dict[str, ReplicaEntry] = {}
         self._demand: GeographyDemand = {}
 
+    def set_config(self, config: ServiceConfig, router_name: str) -> None:
+        """The next call of add_plan() uses it."""
+        self._cell = Cell(config, router_name)
+
     def add_plan(self, update: DirectoryUpdate) -> DirectoryUpdate:
         """Return update with the plan that follows from it and all earlier ones, if that plan is new."""
         for slot_id in update.removed_slot_ids:

@@ -103,19 +103,11 @@ class LinkSubset:
         dispatcher: Dispatcher,
     ) -> None:
         """worker is the router's name and the worker's index."""
-        router_name, worker_index = worker
-        geography = config.regions[config.routers[router_name].region].geography
-        self._config = config
+        worker_index = worker[1]
         self._worker = worker
-        self._nearest_workers = {name: _list_nearest_workers(config, name) for name in config.regions}
-        self._round_trips_s = {
-            name: config.get_round_trip_s(geography, other.geography)
-            for name, other in config.regions.items()
-        }
         self._credentials = credentials
         self._dispatcher = dispatcher
         self._stall_timeout_s = config.limits.stall_timeout_s
-        self._floor = config.min_ready_replicas
         self._verifies_floor = worker_index == 0
         """One worker of each router tells, without a controller, whether the floor holds.
 
@@ -136,6 +128,20 @@ class LinkSubset:
         self._ranking: list[_Candidate] = []
         self._tasks: set[asyncio.Task[None]] = set()
         dispatcher.reconnector.dial_replica = self.dial_replica
+        self.set_config(config)
+
+    def set_config(self, config: ServiceConfig) -> None:
+        geography = config.regions[config.routers[self._worker[0]].region].geography
+        self._config, self._floor = config, config.min_ready_replicas
+        self._nearest_workers = {name: _list_nearest_workers(config, name) for name in config.regions}
+        self._round_trips_s = {
+            name: config.get_round_trip_s(geography, other.geography)
+            for name, other in config.regions.items()
+        }
+        for candidate in self._candidates.values():
+            # The store may deliver a new region's first replica before the region.
+            candidate.round_trip_s = self._round_trips_s.get(candidate.entry.region, candidate.round_trip_s)
+        self._ranked_for_reuse = None
 
     def dial_replica(self, entry: ReplicaEntry) -> float:
         """Link to the replica that a cursor names, and return the time until which that is worth a wait."""

@@ -17,6 +17,7 @@ from aiohttp import web
 from prometheus_client import Metric
 
 from spotmesh.config.base import ConfigError, split_address
+from spotmesh.config.live import extract_live_settings
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.replicas import REPLICAS_PATH
 from spotmesh.protocol.status import RouterStatus
@@ -28,7 +29,12 @@ from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMon
 from spotmesh.router.process.siblings import claim_address
 from spotmesh.router.process.worker_pool import WorkerPool
 from spotmesh.router.telemetry.counters import Counters
-from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerReport
+from spotmesh.router.telemetry.messages import (
+    LiveSettings,
+    ReloadCertificates,
+    SupervisorMessage,
+    WorkerReport,
+)
 from spotmesh.router.telemetry.metrics import collect_router_metrics
 from spotmesh.router.telemetry.request_log import RequestLog
 from spotmesh.router.telemetry.summary import DRAINING_REASON, RouterSummary
@@ -37,7 +43,9 @@ from spotmesh.runtime.admin import read_chain_expiry_time, read_expiry_times, se
 from spotmesh.runtime.credentials import create_tls_context, load_credentials
 from spotmesh.runtime.link import Link, TrackedLink, maintain_link
 from spotmesh.runtime.process import LoopFactory
+from spotmesh.runtime.reload import register_reloader
 from spotmesh.runtime.sockets import explain_listen_error
+from spotmesh.store.applied_config import CONFIGURATION_PATH, ConfigFollower
 from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
@@ -46,7 +54,7 @@ DEPENDENCY_INTERVAL_S = 0.2
 DRAIN_ANNOUNCEMENT_S = 1.0
 """Two of HAProxy's agent-checks. Closing a listener resets the connections that are not accepted yet, so the
 workers listen for this long after weight_port has begun to answer "drain"."""
-EXPIRED_REASON = "a certificate of the client port has expired; replace it and restart the router"
+EXPIRED_REASON = "a certificate of the client port has expired; replace it and send the router SIGHUP"
 EXPIRED_ANCESTOR_WARNING = "the client port's chain has an expired certificate, which some clients may need"
 
 logger = logging.getLogger(__name__)
@@ -88,6 +96,9 @@ class Supervisor:
         self._store = open_store(config.control_store, config.security)
         self._planner = CellPlanner(config, name)
         self._directory = Directory(self._store, self._publish_update)
+        self._follower = ConfigFollower(config, self._store, self._adopt_config)
+        self._changes: dict[type, SupervisorMessage] = {}
+        """Since this process's start. A worker that is starting gets them when its link opens."""
         self._monitor = IsolationMonitor(config, name, time.monotonic, self._pool.broadcast)
         self._controller_links: set[Link[None]] = set()
         self._controllers_heard_at: dict[str, float] = {}
@@ -113,6 +124,7 @@ class Supervisor:
         async with asyncio.TaskGroup() as tasks:
             background = [tasks.create_task(self._directory.follow_store())]
             background.append(tasks.create_task(self._follow_peers()))
+            background.append(tasks.create_task(self._follower.run()))
             background.append(tasks.create_task(self._report_demand()))
             background.append(tasks.create_task(self._monitor.run()))
             background.append(tasks.create_task(self._track_dependencies()))
@@ -136,6 +148,24 @@ class Supervisor:
                 for task in background:
                     task.cancel()
         await self._store.close()
+
+    async def _adopt_config(self, config: ServiceConfig) -> None:
+        self._config = config
+        self._broadcast_change(LiveSettings(extract_live_settings(config)))
+        self._planner.set_config(config, self._name)
+        if self._directory.is_loaded:
+            self._publish_update(DirectoryUpdate([], []))
+
+    def _reload_certificates(self) -> None:
+        self._broadcast_change(ReloadCertificates())
+        self._read_expiry_times()
+
+    def _broadcast_change(self, message: SupervisorMessage) -> None:
+        self._changes[type(message)] = message
+        self._pool.broadcast(message)
+
+    async def _get_config_report(self, _: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(self._follower.build_report()))
 
     async def _follow_peers(self) -> None:
         """This router's own address is included, because a predecessor may share it."""
@@ -168,6 +198,7 @@ class Supervisor:
                     routes=[
                         web.get("/status", self._get_status),
                         web.get(REPLICAS_PATH, self._list_replicas),
+                        web.get(CONFIGURATION_PATH, self._get_config_report),
                         web.get(UPTIMES_PATH, self._get_uptimes),
                     ],
                     reuse_port=True,
@@ -218,12 +249,16 @@ class Supervisor:
             writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))
         writer.close()
 
-    def _check_listener(self, stack: contextlib.ExitStack) -> None:
-        """Fail here, with the cause, instead of in every worker."""
+    def _read_expiry_times(self) -> None:
         if self._router.tls:
             create_tls_context(self._router.tls, is_server=True)
             self._certificate_expires_at = read_chain_expiry_time(self._router.tls.certificate_file)
             self._first_expiry_at = min(read_expiry_times(self._router.tls.certificate_file))
+
+    def _check_listener(self, stack: contextlib.ExitStack) -> None:
+        """Fail here, with the cause, instead of in every worker."""
+        self._read_expiry_times()
+        register_reloader(self, Supervisor._reload_certificates)
         service_id = hmac.digest(self._credentials.cluster_token, self._config.name.encode(), "sha256")[
             :4
         ].hex()
@@ -248,6 +283,7 @@ class Supervisor:
         """A worker listens only after the directory has arrived, and so has all keys by then."""
         yield from self._key_grants.build_snapshot()
         yield self._monitor.isolation
+        yield from self._changes.values()
         if self._directory.is_loaded:
             yield msgspec.structs.replace(self._directory.build_snapshot(), cell=self._planner.plan)
 
@@ -308,7 +344,8 @@ class Supervisor:
 
     def _list_warnings(self) -> list[str]:
         has_expired_ancestor = self._first_expiry_at < time.time() <= self._certificate_expires_at
-        return [*self._list_file_errors(), *[EXPIRED_ANCESTOR_WARNING] * has_expired_ancestor]
+        warnings = [*self._list_file_errors(), *filter(None, [self._follower.error])]
+        return warnings + [EXPIRED_ANCESTOR_WARNING] * has_expired_ancestor
 
     def _get_unready_reason(self) -> str | None:
         return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()

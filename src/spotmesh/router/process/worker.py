@@ -11,6 +11,7 @@ from functools import partial
 
 import msgspec
 
+from spotmesh.config.live import merge_live_settings
 from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.protocol.control import HUNG_SPEED
@@ -28,11 +29,19 @@ from spotmesh.router.replicas import health
 from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S, PollPacer
 from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.streams.usage_recorder import UsageRecorder
-from spotmesh.router.telemetry.messages import ApiKeys, Isolation, SupervisorMessage, WorkerReport
+from spotmesh.router.telemetry.messages import (
+    ApiKeys,
+    Isolation,
+    LiveSettings,
+    ReloadCertificates,
+    SupervisorMessage,
+    WorkerReport,
+)
 from spotmesh.router.telemetry.usage_buffer import create_buffer
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
+from spotmesh.runtime.reload import reload_certificates
 from spotmesh.runtime.watchdog import start_watchdog
 
 REVOCATION_TIMEOUT_S = 3.0
@@ -52,8 +61,9 @@ class _SupervisorLink(Link[SupervisorMessage]):
     decoder = msgspec.msgpack.Decoder(SupervisorMessage)
     max_silent_intervals = sys.maxsize
 
-    def __init__(self, api: Api, subset: LinkSubset) -> None:
+    def __init__(self, config: ServiceConfig, api: Api, subset: LinkSubset) -> None:
         super().__init__()
+        self._config = config
         self._api = api
         self._subset = subset
         self.has_directory = False
@@ -64,6 +74,12 @@ class _SupervisorLink(Link[SupervisorMessage]):
             self._api.set_keys(message)
         elif isinstance(message, Isolation):
             self.isolation = message
+        elif isinstance(message, LiveSettings):
+            config = merge_live_settings(self._config, message.settings)
+            self._api.limits = config.limits
+            self._subset.set_config(config)
+        elif isinstance(message, ReloadCertificates):
+            reload_certificates()
         else:
             self.has_directory = True
             self._subset.apply_update(message)
@@ -90,7 +106,7 @@ class Worker:
         self._admission.capacity.smooth_interval_s = router.max_flush_interval_s - poll_delay_s
         self._api = Api(config, self.dispatcher, CursorCodec(admin_token))
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
-        self._supervisor = _SupervisorLink(self._api, self._subset)
+        self._supervisor = _SupervisorLink(config, self._api, self._subset)
         self._maintain_overflow_links = partial(
             maintain_overflow_links, config, name, self._credentials, self.dispatcher
         )

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from spotmesh.config.live import Document
 from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.telemetry.counters import Counters
@@ -24,6 +25,15 @@ class ApiKeys(msgspec.Struct, tag=True):
 class Isolation(msgspec.Struct, tag=True):
     dependencies: frozenset[Dependency] = frozenset()
     """Those that every worker lacks through a fault of this router, rather than of the whole service."""
+
+
+class LiveSettings(msgspec.Struct, tag=True):
+    settings: Document
+    """See config/live.py."""
+
+
+class ReloadCertificates(msgspec.Struct, tag=True):
+    """A signal would end a worker that is still starting."""
 
 
 class WorkerReport(msgspec.Struct):
@@ -53,4 +63,4 @@ class WorkerReport(msgspec.Struct):
     overflow_stream_limit: int = 0
 
 
-SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation
+SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation | LiveSettings | ReloadCertificates

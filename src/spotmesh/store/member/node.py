@@ -16,8 +16,15 @@ from msgspec.structs import replace
 from spotmesh.config.base import split_address
 from spotmesh.config.security import MutualTlsConfig
 from spotmesh.config.store import EtcdConfig
+from spotmesh.runtime.reload import register_reloader
 from spotmesh.store.base import StoreUnavailableError
-from spotmesh.store.etcd_endpoint import GATE_ALARM_ID, Endpoint, has_gate_alarm, load_channel_credentials
+from spotmesh.store.etcd_endpoint import (
+    GATE_ALARM_ID,
+    Endpoint,
+    has_gate_alarm,
+    load_channel_credentials,
+    reload_channel_credentials,
+)
 from spotmesh.store.member.disk import DataDirectory
 from spotmesh.store.member.messages import (
     TERMS_PER_GENERATION,
@@ -68,6 +75,7 @@ class Node:
         self._etcd_series = read_etcd_series(self._command[0])
         self._peer_urls = {key: get_url(member.peer_address) for key, member in config.members.items()}
         self._credentials = load_channel_credentials(tls)
+        register_reloader(self, lambda node: setattr(node, "_credentials", reload_channel_credentials(tls)))
         self._process: EtcdProcess | None = None
         self._member_id = 0
         self._recovery_ids: tuple[int, ...] = ()
