@@ -16,6 +16,7 @@ from spotmesh.cli import (
     ledger,
     market,
     operate,
+    profile,
     proxy,
     reshard,
     roles,
@@ -29,7 +30,7 @@ from spotmesh.config.base import ConfigError
 
 MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
-    "Set up": (setup,),
+    "Set up": (setup, profile),
     "Run one process": (roles, host, proxy),
     "Operate": (operate, apply, ledger, reshard, store, keys, usage),
 }

@@ -109,7 +109,7 @@ async def test_reconnect_at_another_router_is_billed_once(tmp_path, options, los
 async def test_typed_endpoints_record_usage_and_pass_the_trace_to_the_engine(tmp_path, options, endpoint):
     async with serve_recording(RECORDING_FILE) as url:
         engine, sent_headers = HttpEngine(EngineConfig(url=url), "coder", "1"), []
-        client = engine._client
+        client = engine.client
         send_request = client.session._request
 
         def record_request(method, url, **fields):

@@ -96,6 +96,10 @@ class HttpEngine:
         self._monitor = WorkMonitor(self._client, config.health_path)
 
     @property
+    def client(self) -> ServerClient:
+        return self._client
+
+    @property
     def can_resume(self) -> bool:
         return self.traits.continues_messages or self.traits.continues_token_ids
 

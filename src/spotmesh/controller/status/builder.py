@@ -15,6 +15,7 @@ from spotmesh.controller.status.cost import (
     list_supplies,
 )
 from spotmesh.controller.status.diagnosis import list_reasons, list_traffic_warnings
+from spotmesh.controller.status.rated_figures import list_figure_warnings
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.protocol.status import Health, RegionStatus, ServiceStatus
 from spotmesh.providers.base import Machine
@@ -90,6 +91,7 @@ def build_status(
         *list_traffic_warnings(status),
         *_list_warnings(observer, status),
         *list_price_warnings(observer),
+        *list_figure_warnings(observer),
         *list_overflow_warnings(observer),
         *summary.warnings,
     ]
