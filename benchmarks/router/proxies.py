@@ -210,11 +210,11 @@ class Deployment:
             "admin_address": f"127.0.0.1:{LEDGER_PORT + 1}",
         }
         ledger_store = {"kind": "sqlite", "database_file": f"{directory}/ledger.db"}
-        usage_records = (
-            {"usage_records": {"output_directory": "usage", "buffer_directory": "."}}
-            if case.has_usage_records
-            else {}
-        )
+        usage_records = {}
+        if case.has_usage_records:
+            # Unlike /dev/shm, this ends with the case's mount namespace.
+            subprocess.run(["mount", "--mkdir", "-t", "tmpfs", "tmpfs", "buffers"], check=True)
+            usage_records = {"usage_records": {"output_directory": "usage", "buffer_directory": "buffers"}}
         return usage_records | {
             "name": "bench",
             "model": "bench",
