@@ -13,6 +13,7 @@ from spotmesh.config.validation import validate_service
 Document = dict[str, Any]
 
 LIVE_KEYS = (
+    "model_aliases",
     "regions",
     "machine_types",
     "round_trip_ms",

@@ -86,6 +86,8 @@ class ServiceConfig(FleetConfig, frozen=True, kw_only=True):
     name: Name
     """Tags every machine of this service."""
     model: str
+    model_aliases: tuple[str, ...] = ()
+    """Other names that clients may send. Agents send `model` to the engine."""
     revision: Name = "1"
     """The model revision of new replicas, until a rollout names another."""
     security: SecurityConfig

@@ -129,6 +129,7 @@ def parse_request(
     api_key: ApiKey = DEFAULT_API_KEY,
     scanner: JsonScanner | None = None,
     withhold: Collection[WithheldOutput] = WITHHELD_OUTPUTS,
+    model_aliases: Collection[str] = (),
 ) -> CompletionRequest:
     """Raise ApiError unless the body is a valid request for model. scanner has scanned a prefix of body."""
     try:
@@ -140,7 +141,7 @@ def parse_request(
         raise ApiError(400, "invalid_body", str(error)) from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ApiError(400, "invalid_body", f"The request body is invalid: {error}") from None
-    if fields.model != model:
+    if fields.model != model and fields.model not in model_aliases:
         message = f"The model {fields.model[:100]!r} does not exist; this service has {model!r}."
         raise ApiError(404, "model_not_found", message, "model")
     max_tokens = None

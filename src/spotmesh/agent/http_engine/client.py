@@ -168,6 +168,9 @@ class ServerClient:
     async def _open_reply(
         self, path: str, fields: JsonObject | None, on_head: ReplyHook | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
+        if fields and "model" in fields:
+            # A client may have used an alias.
+            fields = fields | {"model": self.model}
         if fields and self.unsalted_cache:
             fields = self.unsalted_cache.restrict_reuse(fields)
         method, data = ("GET", None) if fields is None else ("POST", msgspec.json.encode(fields))

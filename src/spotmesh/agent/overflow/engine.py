@@ -51,12 +51,10 @@ class _HostedClient(ServerClient):
     async def _open_reply(
         self, path: str, fields: JsonObject | None, on_head: ReplyHook | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        if fields is not None:
-            fields = fields | {"model": self.model}
-            if not self.accepts_extensions:
-                fields.pop("cache_salt", None)
-                if "stream_options" in fields:
-                    fields["stream_options"] = {"include_usage": True}
+        if fields is not None and not self.accepts_extensions:
+            fields = {name: value for name, value in fields.items() if name != "cache_salt"}
+            if "stream_options" in fields:
+                fields["stream_options"] = {"include_usage": True}
         async with super()._open_reply(path, fields, on_head) as reply:
             yield reply
 

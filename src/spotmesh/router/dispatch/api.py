@@ -53,7 +53,7 @@ class Api:
             b"idempotency-key",
             *(name.lower().encode() for name in self.limits.request_id_headers),
         ]
-        self._model = config.model
+        self._model, self._model_aliases = config.model, config.model_aliases
         self._withhold = config.engine.withhold
         self._started_at = int(time.time())
         self._dispatcher = dispatcher
@@ -61,6 +61,9 @@ class Api:
         self._admission = dispatcher.admission
         self._counters = dispatcher.counters
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
+
+    def set_config(self, config: ServiceConfig) -> None:
+        self.limits, self._model_aliases = config.limits, config.model_aliases
 
     def set_keys(self, message: ApiKeys) -> None:
         self._keys.update({secret: secret in message.flex_keys for secret in message.keys})
@@ -231,6 +234,7 @@ class Api:
             request.api_key,
             request.scanner,
             self._withhold,
+            self._model_aliases,
         )
         if (completion.is_streaming or is_resumable(request)) and request.version != "1.1":
             message = (
@@ -305,12 +309,13 @@ class Api:
         model = {"id": self._model, "object": "model", "created": self._started_at, "owned_by": "spotmesh"}
         if lengths := [link.max_model_len for link in self._dispatcher.links if link.max_model_len]:
             model["max_model_len"] = min(lengths)
+        models = {name.strip("/"): model | {"id": name} for name in (self._model, *self._model_aliases)}
         if path == routes.MODELS_PATH:
-            return msgspec.json.encode({"object": "list", "data": [model]})
-        if unquote(path.removeprefix(routes.MODELS_PATH + b"/")).strip("/") != self._model.strip("/"):
+            return msgspec.json.encode({"object": "list", "data": list(models.values())})
+        if (name := unquote(path.removeprefix(routes.MODELS_PATH + b"/")).strip("/")) not in models:
             message = f"This service has only the model {self._model!r}."
             raise ApiError(404, "model_not_found", message, "model")
-        return msgspec.json.encode(model)
+        return msgspec.json.encode(models[name])
 
 
 def _is_demand(request: HttpRequest, key: RequestKey | None) -> bool:

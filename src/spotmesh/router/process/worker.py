@@ -76,7 +76,7 @@ class _SupervisorLink(Link[SupervisorMessage]):
             self.isolation = message
         elif isinstance(message, LiveSettings):
             config = merge_live_settings(self._config, message.settings)
-            self._api.limits = config.limits
+            self._api.set_config(config)
             self._subset.set_config(config)
         elif isinstance(message, ReloadCertificates):
             reload_certificates()
