@@ -202,8 +202,8 @@ export class ResumableCall {
     const canRestart = this.#ownsId && this.#wasCut && !this.response.hasOutput;
     if (status === 409 && canRestart && !this.#isRecheck && !this.#isAttachOnly) {
       // An exchange that was cut has taken the ID. The caller has seen neither that ID nor any output.
+      // The deadline and the longer timeouts stay, or a slow path would lose each new ID too.
       this.response.discardAnswer();
-      this.#recordProgress();
       this.#wasCut = false;
       return (this.needsNewId = true);
     }

@@ -88,3 +88,4 @@ That spread is why the runs now share a CPU. The first recorder gave 1.27 to 1.3
 ## The model
 
 `python -m tests.router.streams.reconnect_model` found no violation in 268,792, 797,218 and 39,054 states at three bounds, nor in 20,000 longer random runs.
+With acknowledgments, the same bounds have 771,240, 1,319,413 and 55,731 states, again without a violation. The model does not include claims, admission or a transport's new ID.

@@ -228,6 +228,23 @@ def test_callers_id_is_committed_without_an_acknowledgment_only_on_a_path_that_w
     assert indexes == ([] if owns_id else [0, 3, 5])
 
 
+@pytest.mark.parametrize("round_trip_s", [3, 8])
+def test_new_id_keeps_the_timeout_with_which_the_slow_path_has_replied(round_trip_s):
+    call, now, is_id_taken = ResumableCall(b"", RouterPool("ab"), random.Random(1), owns_id=True), 0.0, False
+    for _ in range(6):
+        is_id_taken &= not call.needs_new_id
+        exchange = call.begin_exchange(now)
+        now += exchange.delay_s + min(round_trip_s, exchange.head_timeout_s)
+        if exchange.head_timeout_s > round_trip_s and is_id_taken:
+            call.response.set_reply(create_reply(409, False))
+        elif exchange.head_timeout_s > round_trip_s:
+            call.feed_data(CURSOR + END, now)
+        is_id_taken = True
+        if not call.end_exchange(now):
+            break
+    assert call.response.is_complete
+
+
 def test_renewal_replaces_the_cursor_and_keeps_the_offset():
     response = ResumableResponse(b"{}")
     response.begin_exchange()

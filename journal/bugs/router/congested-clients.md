@@ -31,6 +31,8 @@ An independent model tester then delayed and silenced clients' connections in a 
 | paths-2 | After 40 s of silence, the committed answer had expired. | Answers are retained for 75 s instead of 30. Drains still wait 30 s. |
 | paths-3 | The client left a slow connection that carried the committed answer, and the replica died before the reconnect. | A transport that created the ID, and has passed on no output, starts again with a new one. Otherwise this is the known double loss. |
 
+My first restart also reset the timeouts, so on a slow path each new ID was lost in turn, without an end. The tester's script found that minutes after it had landed.
+
 The longer retention takes 2.5 times the memory, by calculation 54 to 189 MB at 12,000 tokens/s. The cap of 256 MiB is unchanged.
 
 A caller's ID can still be used up by the requests that are open when a fast path turns slow. An acknowledgment of every answer shorter than the timeout would add a request for each of them, on healthy paths too.

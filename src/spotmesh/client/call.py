@@ -180,8 +180,8 @@ class ResumableCall:
         can_restart = self._owns_id and self._was_cut and not self.response.has_output
         if reply.status == 409 and can_restart and not (self._is_recheck or self._is_attach_only):
             # An exchange that was cut has taken the ID. The caller has seen neither that ID nor any output.
+            # The deadline and the longer timeouts stay, or a slow path would lose each new ID too.
             self.response.discard_answer()
-            self._record_progress()
             self.needs_new_id, self._was_cut = True, False
             return True
         if reply.status == 409 and is_retryable:
