@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -76,6 +77,14 @@ class OpenAttempts:
     def list_votes(self) -> list[bool]:
         """Return for each responsive worker whether it has selected this server."""
         return [item.is_selected for item in self.sessions if item.silent_interval_count < SUSPICION_TICKS]
+
+    def update_router_clocks(self) -> None:
+        offsets_s: dict[str, float] = {}
+        for session in self.sessions:
+            if session.clock_offset_s is not None:
+                router = session.router_name
+                offsets_s[router] = max(session.clock_offset_s, offsets_s.get(router, -math.inf))
+        self._log.wall_clocks.set_router_offsets(list(offsets_s.values()))
 
     def has_writes(self) -> bool:
         """A needless append would make a standby that is taking over give way to this server."""

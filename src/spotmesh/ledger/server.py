@@ -85,7 +85,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
                 "shard_index": shard_index,
                 "shard_count": log.head.shard_count,
                 "configured_shard_count": len(stores),
-                "outdated_routers": service.list_outdated_routers(),
+                "outdated_routers": service.status.list_outdated_routers(),
                 "epoch": log.head.epoch,
                 "position": log.head.position,
                 "watermark_ms": log.head.watermark_ms,

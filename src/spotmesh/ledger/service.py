@@ -8,7 +8,6 @@ their commits instead (forwarding.py), and takes over only if no writer appends 
 import asyncio
 import contextlib
 import itertools
-import math
 import time
 
 import numpy as np
@@ -22,7 +21,7 @@ from spotmesh.ledger.importer import Importer
 from spotmesh.ledger.layout import IMPORTING
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.session import Session
-from spotmesh.ledger.status import StatusReporter
+from spotmesh.ledger.status import StatusReporter, find_append_obstacle
 from spotmesh.ledger.store_health import StoreHealth
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
@@ -32,8 +31,6 @@ from spotmesh.ledger.timing import (
 )
 from spotmesh.ledger.witness import Witness
 from spotmesh.protocol.ledger import (
-    MAX_ID_LEAD_MS,
-    RECOVERY_COMMAND,
     ServerState,
 )
 from spotmesh.store.base import Store, StoreUnavailableError
@@ -85,12 +82,6 @@ class LedgerService:
 
     def create_session(self) -> Session:
         return Session(self.attempts.claim_owners, self._handle_session_change)
-
-    def list_outdated_routers(self) -> list[str]:
-        """Return the linked routers that would not follow a change to the configured shards."""
-        count = self.log.configured_shard_count
-        sessions = [item for item in self.sessions if item.request_count]
-        return sorted({item.router_name for item in sessions if item.configured_shard_count != count})
 
     async def run(self, importer: Importer | None) -> None:
         """Serve until cancelled, once importer has finished."""
@@ -154,7 +145,7 @@ class LedgerService:
     async def _run_store_step(self) -> bool:
         log, was_writer, generation = self.log, self.log.is_writer, self._store.generation
         self.health.start_call()
-        self._update_router_clocks()
+        self.attempts.update_router_clocks()
         # A worker may know a head that this server lacks. Nothing is granted until a read has found it.
         checkpoints = (
             *self._witness.checkpoints,
@@ -192,39 +183,9 @@ class LedgerService:
                 self._answer_commits_without_append()
         return True
 
-    def _update_router_clocks(self) -> None:
-        offsets_s: dict[str, float] = {}
-        for session in self.sessions:
-            if session.clock_offset_s is not None:
-                router = session.router_name
-                offsets_s[router] = max(session.clock_offset_s, offsets_s.get(router, -math.inf))
-        self.log.wall_clocks.set_router_offsets(list(offsets_s.values()))
-
     def _find_append_obstacle(self) -> str | None:
-        """Return why this server must not append, even if the store would accept it."""
-        if self.log.halt_reason:
-            return self.log.halt_reason
-        if self.log.is_awaiting_expiry():
-            return (
-                f"the batches before {self.log.batches.first_position} are missing; this server resumes once "
-                f"ledger.retention_s has passed for them, or after `{RECOVERY_COMMAND} --discard-log`"
-            )
-        if self.log.is_awaiting_clocks():
-            return (
-                f"the server's clock and that of the routers differ by over {MAX_ID_LEAD_MS // 1000} s; "
-                "a recovered shard resumes once they agree"
-            )
-        if self._needs_witness and self._witness.has_failed:
-            return (
-                "the control store is unavailable, and too few processes stayed up, so a rollback could "
-                f"go unnoticed; this server resumes with the control store, or after `{RECOVERY_COMMAND}`"
-            )
-        if self._cloud_clock.has_failed:
-            return (
-                "no controller reports the time by a cloud's API, which a recovered shard needs; start a "
-                f"controller, or check the clocks and run `{RECOVERY_COMMAND} --trust-clocks`"
-            )
-        return None
+        lacks_witness = self._needs_witness and self._witness.has_failed
+        return find_append_obstacle(self.log, lacks_witness, self._cloud_clock.has_failed)
 
     def _has_pending_write(self) -> bool:
         is_waiting = self._cloud_clock.is_pending or self._cold_start.is_awaiting_evidence(self.sessions)
@@ -307,7 +268,7 @@ class LedgerService:
     def _answer_workers(self) -> None:
         """Also send the verdicts on commits, so that a worker gets both kinds in one write."""
         if self._can_answer() and len((batch := self.attempts.select_claims()).records):
-            self._update_router_clocks()
+            self.attempts.update_router_clocks()
             verdicts = self.attempts.judge_batch(batch)
             self._update_state()
             self.attempts.answer_claims(batch, verdicts)

@@ -25,6 +25,33 @@ Until then, the recovery that starts that layout refuses them."""
 logger = logging.getLogger(__name__)
 
 
+def find_append_obstacle(log: RequestLog, lacks_witness: bool, lacks_cloud_time: bool) -> str | None:
+    """Return why this server must not append, even if the store would accept it."""
+    if log.halt_reason:
+        return log.halt_reason
+    if log.is_awaiting_expiry():
+        return (
+            f"the batches before {log.batches.first_position} are missing; this server resumes once "
+            f"ledger.retention_s has passed for them, or after `{RECOVERY_COMMAND} --discard-log`"
+        )
+    if log.is_awaiting_clocks():
+        return (
+            f"the server's clock and that of the routers differ by over {MAX_ID_LEAD_MS // 1000} s; "
+            "a recovered shard resumes once they agree"
+        )
+    if lacks_witness:
+        return (
+            "the control store is unavailable, and too few processes stayed up, so a rollback could "
+            f"go unnoticed; this server resumes with the control store, or after `{RECOVERY_COMMAND}`"
+        )
+    if lacks_cloud_time:
+        return (
+            "no controller reports the time by a cloud's API, which a recovered shard needs; start a "
+            f"controller, or check the clocks and run `{RECOVERY_COMMAND} --trust-clocks`"
+        )
+    return None
+
+
 class StatusReporter:
     def __init__(self, log: RequestLog, health: StoreHealth, sessions: Collection[Session]) -> None:
         self.state = ServerState.LOADING
@@ -68,6 +95,12 @@ class StatusReporter:
             f"half or more of the routers are {lag_ms // 1000} s behind this server, so it keeps "
             "UUIDv7 IDs that much longer; correct the routers' clocks or the server's"
         )
+
+    def list_outdated_routers(self) -> list[str]:
+        """Return the linked routers that would not follow a change to the configured shards."""
+        count = self._log.configured_shard_count
+        sessions = [item for item in self._sessions if item.request_count]
+        return sorted({item.router_name for item in sessions if item.configured_shard_count != count})
 
     def update_state(self, obstacle: str | None, is_trusted: bool, is_forwarding: bool) -> None:
         """Send a Status to every worker if a field has changed. obstacle is what prevents an append."""
