@@ -30,6 +30,18 @@ It is the minimum over a load time, because each change launches or retires abou
 
 The simulations assume that the endpoint is always up and accepts its whole limit at once. The prototype added 40 unserved per million for an endpoint that is down 1% of the time.
 
+## The spending limit
+
+At first `max_hourly_cost` left out the endpoint. A fleet at its limit then sent the demand that it could not afford there, at six times the spot price.
+
+| Option | Result |
+| --- | --- |
+| Subtract the endpoint's bill from the fleet's budget | Each retired replica adds six times its price to the overflow, so the fleet would shrink to its floor. Not built. |
+| Reserve the cost of `max_streams` | Safe, but at a tenth of the peak it withholds half of a spot fleet's bill all the time. Not built. |
+| **Machines first, and the endpoint gets the rest** | The leader stores the affordable share in steps of 5%, and routers apply it to each agent's limit. The headroom relies only on that share. |
+
+Offline, with a demand of 80 replicas and 60 on sale, limits of 500 and 900 per hour are kept. Without the share, the endpoint's limit adds 600 to either fleet.
+
 ## Live
 
 One run each, about 10 replicas, on a busy shared machine. Both were valid and kept every promise.

@@ -9,6 +9,7 @@ import openai
 import pytest
 
 from spotmesh.agent.overflow.service import serve_overflow_agent
+from spotmesh.router.directory import DirectoryUpdate
 from tests.support.cluster import start_cluster
 from tests.support.data_plane import MODEL, get_expected_text, read_text, start_data_plane, wait_until
 from tests.support.etcd import reserve_address
@@ -79,6 +80,18 @@ async def test_requests_beyond_max_streams_are_refused(tmp_path, server):
     async with start_full_fleet(tmp_path, server.url) as (plane, _, _):
         streams = [await plane.open_stream(max_tokens=ENDLESS) for _ in range(3)]
         await wait_until(lambda: plane.supervisor.report.overflow_stream_count == 3)
+        await expect_refusal(plane)
+        await asyncio.gather(*(stream.close() for stream in streams))
+        await wait_until(lambda: not server.open_request_count)
+
+
+async def test_requests_beyond_the_affordable_share_are_refused(tmp_path, server):
+    server.answer, server.token_interval_s = "word " * 5000, 0.02
+    async with start_full_fleet(tmp_path, server.url, max_streams=4) as (plane, _, _):
+        plane.supervisor.send(DirectoryUpdate([], [], overflow_share=0.5))
+        await wait_until(lambda: plane.worker.dispatcher.overflow.affordable_share == 0.5)
+        streams = [await plane.open_stream(max_tokens=ENDLESS) for _ in range(2)]
+        await wait_until(lambda: plane.supervisor.report.overflow_stream_count == 2)
         await expect_refusal(plane)
         await asyncio.gather(*(stream.close() for stream in streams))
         await wait_until(lambda: not server.open_request_count)

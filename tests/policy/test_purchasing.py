@@ -302,3 +302,13 @@ def test_random_mix_of_sizes_prices_and_limits_serves_a_steady_demand_without_ch
     result, _ = run_policy(replace(scenario, machine_types=machine_types))
     assert (result.report.unserved_per_million, result.report.below_floor_s) == (0, 0)
     assert np.maximum(np.diff(result.ready_replicas[3000:]), 0).sum() <= max(0.15 * demand, 8)
+
+
+@pytest.mark.parametrize(("max_hourly_cost", "expected_units"), [(500, 0), (900, 5), (2000, 10)])
+def test_overflow_gets_what_the_machines_leave_of_the_budget(max_hourly_cost, expected_units):
+    """60 spot machines cost 600, and a unit of overflow costs 60."""
+    scenario = build_scenario(80, regions=build_regions(spot_capacity=5, on_demand_capacity=0), rate_noise=0)
+    scenario = replace(scenario, overflow=OverflowSpec(max_streams=10 * 400, price_ratio=2))
+    report = run_policy(change_service(scenario, max_hourly_cost=max_hourly_cost))[0].report
+    assert report.overflow_per_million == pytest.approx(1e6 * expected_units / 80, abs=2000)
+    assert report.relative_cost * 80 * 30 <= 1.001 * max_hourly_cost

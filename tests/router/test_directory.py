@@ -3,9 +3,11 @@
 import asyncio
 from unittest.mock import Mock
 
+from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY
 from spotmesh.router.directory import Directory, ReplicaEntry
-from spotmesh.store.base import StoreUnavailableError
-from tests.support.data_plane import wait_until
+from spotmesh.store.base import Put, StoreUnavailableError
+from spotmesh.store.factory import open_store
+from tests.support.data_plane import create_config, wait_until
 
 
 async def test_directory_without_the_store_is_not_held_by_a_stale_peer(monkeypatch):
@@ -35,3 +37,19 @@ async def test_directory_stops_if_the_store_fails_at_the_same_moment():
     failure.clear()
     await asyncio.wait([task], timeout=5)
     assert not task.cancel()
+
+
+async def test_directory_forwards_the_overflow_share_and_ignores_one_above_1(tmp_path):
+    config, updates = create_config(tmp_path), []
+    store = open_store(config.control_store, config.security)
+    directory = Directory(store, updates.append)
+    task = asyncio.create_task(directory.follow_store())
+    await store.commit([], [Put(OVERFLOW_SHARE_KEY, b"0.25")])
+    await wait_until(lambda: updates and updates[-1].overflow_share == 0.25)
+    updates.clear()
+    await store.commit([], [Put(OVERFLOW_SHARE_KEY, b"2")])
+    await wait_until(lambda: updates)
+    assert directory.build_snapshot().overflow_share == 0.25
+    task.cancel()
+    await asyncio.wait([task])
+    await store.close()

@@ -1,5 +1,6 @@
 """What a policy sees and what it returns. The live controller and the offline simulator share these."""
 
+import math
 from collections.abc import Mapping, Sequence, Set
 from typing import Literal, Protocol
 
@@ -110,6 +111,8 @@ class Plan(msgspec.Struct, frozen=True):
     """The capacity, in the unit of needed_replicas, that max_hourly_cost withholds from the target."""
     mean_units: float = 1.0
     """The capacity of the fleet's mean machine, in the unit of needed_replicas."""
+    spare_budget: float = math.inf
+    """What max_hourly_cost leaves for the overflow endpoint, in on-demand replicas of the default type."""
 
     @property
     def needed_machines(self) -> float:

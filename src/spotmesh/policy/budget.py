@@ -1,9 +1,37 @@
 """Keeps the fleet within max_hourly_cost. The floor is exempt, with its reserve for the loss of a cloud."""
 
+import math
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
+from spotmesh.config.service import FleetConfig
+from spotmesh.policy.base import Overflow, Replica
+from spotmesh.policy.billing import compute_on_demand_cost
 from spotmesh.policy.draft import FleetDraft
 from spotmesh.policy.floor import Requirement, can_remove_replica
+from spotmesh.policy.topology import Topology
+
+OVERFLOW_STEP_COUNT = 20
+"""The overflow's limit changes in this many steps, because each change is stored and resizes the headroom."""
+
+
+def compute_spare_budget(config: FleetConfig, topology: Topology, replicas: Iterable[Replica]) -> float:
+    """Return Plan.spare_budget. Machines come first, because they serve a lasting demand for less."""
+    if config.max_hourly_cost is None:
+        return math.inf
+    prices = dict(zip(topology.offerings, topology.prices, strict=True))
+    cost = config.reserved_hourly_cost + sum(prices[replica.offering] for replica in replicas)
+    unit_price = compute_on_demand_cost(replace(config, min_ready_replicas=0), 1, prices.__getitem__)
+    return max(config.max_hourly_cost - cost, 0.0) / unit_price if unit_price else math.inf
+
+
+def get_affordable_share(config: FleetConfig, overflow: Overflow, spare_budget: float) -> float:
+    """Return the share of overflow.stream_count that `spare_budget` pays for."""
+    cost = overflow.price_ratio * overflow.stream_count / config.replica.rated_streams
+    if cost <= spare_budget:
+        return 1.0
+    return math.floor(OVERFLOW_STEP_COUNT * spare_budget / cost) / OVERFLOW_STEP_COUNT
 
 
 def is_budget_binding(draft: FleetDraft, pools: Iterable[int]) -> bool:

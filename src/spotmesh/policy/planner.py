@@ -12,7 +12,7 @@ import msgspec
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.policy.base import Plan, Retire, Snapshot
-from spotmesh.policy.budget import is_budget_binding, retire_over_budget
+from spotmesh.policy.budget import compute_spare_budget, is_budget_binding, retire_over_budget
 from spotmesh.policy.cloud_reserve import free_slots_for_reserve, get_max_cloud_size
 from spotmesh.policy.counts import Counts
 from spotmesh.policy.draft import FleetDraft, PoolRank
@@ -96,6 +96,7 @@ class Planner(abc.ABC):
         """The units that max_replicas allows."""
         self._demand = 0.0
         """The larger of the forecast and the schedules."""
+        self._spare_budget = math.inf
         self._has_inherited_fleet: bool | None = None
         self._slots = SlotKeeper(config, self._topology, self._floor)
 
@@ -110,6 +111,7 @@ class Planner(abc.ABC):
                 self._refusing_pools.discard(pool)
         self._price_tracker.apply_prices(snapshot.prices)
         self._classify_pools(snapshot)
+        self._spare_budget = compute_spare_budget(self._config, self._topology, snapshot.replicas)
         demand_forecast = self._forecaster.update_forecast(
             snapshot.now, snapshot.demand, snapshot.early_stream_count
         )
@@ -153,6 +155,7 @@ class Planner(abc.ABC):
             scheduled_replicas,
             math.ceil(full_size.target - size.target),
             draft.held.mean_units,
+            self._spare_budget,
         )
 
     def export_state(self) -> bytes:

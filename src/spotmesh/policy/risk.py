@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from spotmesh.config.service import FleetConfig
 from spotmesh.policy.backoff import ChurnBackoff
 from spotmesh.policy.base import Overflow, Snapshot
+from spotmesh.policy.budget import get_affordable_share
 from spotmesh.policy.draft import FleetDraft, PoolRank
 from spotmesh.policy.exposure import Exposure
 from spotmesh.policy.forecast import Forecast
@@ -119,8 +120,11 @@ class RiskPolicy(Planner):
         ):
             self._exposure = Exposure(self._topology, self._hazard)
             self._sized_units = None
-        if snapshot.overflow != self._overflow:
-            self._overflow, self._sized_units = snapshot.overflow, None
+        if overflow := snapshot.overflow:
+            share = get_affordable_share(self._config, overflow, self._spare_budget)
+            overflow = Overflow(share * overflow.stream_count, overflow.price_ratio) if share else None
+        if overflow != self._overflow:
+            self._overflow, self._sized_units = overflow, None
         # Replicas whose notices are still to come are replaced now.
         self._predicted_preemptions = self._hazard.predict_preemptions(snapshot.now, held.by_pool)
         for pool, count in self._predicted_preemptions.items():

@@ -12,6 +12,7 @@ import msgspec
 
 from spotmesh.config.security import SecurityConfig
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, GeographyDemand, decode_geography_demand
+from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY, decode_overflow_share
 from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
 from spotmesh.protocol.replicas import ReplicaEntry as ReplicaEntry
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
@@ -39,6 +40,8 @@ class DirectoryUpdate(msgspec.Struct, tag=True):
     """None leaves the known demand unchanged."""
     cell: CellPlan | None = None
     """The supervisor's CellPlanner adds it for the workers. None leaves the known plan unchanged."""
+    overflow_share: float | None = None
+    """None leaves the known share unchanged."""
 
 
 async def _fetch_entries(admin_address: str, security: SecurityConfig, path: str) -> list[ReplicaEntry]:
@@ -59,6 +62,7 @@ class Directory:
         self.is_current = False
         self.is_loaded = False
         self._demand: GeographyDemand | None = None
+        self._overflow_share: float | None = None
         self._has_read_store = False
         self._copied_at = -math.inf
         self._store = store
@@ -70,13 +74,14 @@ class Directory:
 
     def build_snapshot(self) -> DirectoryUpdate:
         """Return what a new worker needs."""
-        return DirectoryUpdate(list(self.entries.values()), [], self._demand)
+        return DirectoryUpdate(list(self.entries.values()), [], self._demand, None, self._overflow_share)
 
     async def follow_store(self) -> None:
         # No error may reach the TaskGroup: one that coincides with a cancellation would replace it.
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._retry_slots())
-            tasks.create_task(self._retry_demand())
+            tasks.create_task(self._follow_value(GEOGRAPHY_DEMAND_KEY, self._set_demand))
+            tasks.create_task(self._follow_value(OVERFLOW_SHARE_KEY, self._set_overflow_share))
 
     async def follow_peers(self, admin_addresses: Sequence[str], security: SecurityConfig) -> None:
         """Until the store's first answer, copy the entries of all peers, since any one may be stale."""
@@ -113,12 +118,6 @@ class Directory:
                 self.is_current = False
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _retry_demand(self) -> None:
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await self._follow_demand()
-            await asyncio.sleep(RETRY_INTERVAL_S)
-
     async def _follow_slots(self) -> None:
         end_key = get_prefix_end(SLOT_PREFIX)
         result = await self._store.read_range(SLOT_PREFIX, end_key)
@@ -128,23 +127,34 @@ class Directory:
         async for changes in self._store.watch_range(SLOT_PREFIX, end_key, result.revision):
             self._apply_values({change.key: change.value for change in changes})
 
-    async def _follow_demand(self) -> None:
-        end_key = get_prefix_end(GEOGRAPHY_DEMAND_KEY)
-        result = await self._store.read_range(GEOGRAPHY_DEMAND_KEY, end_key)
-        for entry in result.entries:
-            self._apply_demand(entry.value)
-        async for changes in self._store.watch_range(GEOGRAPHY_DEMAND_KEY, end_key, result.revision):
-            self._apply_demand(changes[-1].value)
+    async def _follow_value(self, key: str, set_value: Callable[[bytes], None]) -> None:
+        def apply_value(value: bytes | None) -> None:
+            if value is None:
+                return
+            try:
+                set_value(value)
+            except ValueError as error:
+                logger.error("ignoring %s: %s", key, error)
+            if self.is_loaded:
+                self._on_update(self._create_update())
 
-    def _apply_demand(self, value: bytes | None) -> None:
-        if value is None:
-            return
-        try:
-            self._demand = decode_geography_demand(value)
-        except ValueError as error:
-            logger.error("ignoring %s: %s", GEOGRAPHY_DEMAND_KEY, error)
-        if self.is_loaded:
-            self._on_update(DirectoryUpdate([], [], self._demand))
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                result = await self._store.read_range(key, get_prefix_end(key))
+                for entry in result.entries:
+                    apply_value(entry.value)
+                async for changes in self._store.watch_range(key, get_prefix_end(key), result.revision):
+                    apply_value(changes[-1].value)
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def _set_demand(self, value: bytes) -> None:
+        self._demand = decode_geography_demand(value)
+
+    def _set_overflow_share(self, value: bytes) -> None:
+        self._overflow_share = decode_overflow_share(value)
+
+    def _create_update(self) -> DirectoryUpdate:
+        return DirectoryUpdate([], [], self._demand, None, self._overflow_share)
 
     def _apply_values(self, values: dict[str, bytes | None]) -> None:
         entries: dict[str, ReplicaEntry | None] = {}
@@ -159,7 +169,7 @@ class Directory:
         self._apply_entries(entries)
 
     def _apply_entries(self, entries: dict[str, ReplicaEntry | None]) -> None:
-        update = DirectoryUpdate([], [], self._demand)
+        update = self._create_update()
         for slot_id, entry in entries.items():
             if entry is not None:
                 if self.entries.get(slot_id) != entry:

@@ -3,6 +3,7 @@
 import pytest
 
 from spotmesh.config.overflow import OverflowAgentConfig, OverflowConfig
+from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY, decode_overflow_share
 from spotmesh.protocol.status import SupplyStatus
 from tests.support.control_plane.world import build_config
 
@@ -54,3 +55,12 @@ def test_headroom_returns_within_seconds_of_an_outage_but_not_for_a_reset_link(w
     assert len(world.list_machines()) == machine_count
     world.routers["router"] = {}
     world.run_until(lambda: len(world.list_running_machines()) >= world.full_target - 2, 8)
+
+
+@pytest.mark.parametrize(("max_hourly_cost", "expected_share"), [(None, 1.0), (180, 0.0), (780, 0.5)])
+def test_leader_stores_the_share_of_the_endpoint_that_the_budget_allows(
+    start_world, max_hourly_cost, expected_share
+):
+    """Six machines cost 180, and the endpoint's whole limit costs 1,200."""
+    world = start_world(build_config(6, overflow=OVERFLOW, max_hourly_cost=max_hourly_cost))
+    assert decode_overflow_share(world.store.values[OVERFLOW_SHARE_KEY]) == expected_share

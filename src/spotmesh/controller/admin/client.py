@@ -37,6 +37,8 @@ class _RouterStatus(msgspec.Struct, frozen=True):
     ready_regions: int
     router: RouterStatus | None = None
     """None up to 0.2.0."""
+    capacity_streams: int = 0
+    """0 from a router of 0.3.0, which has one machine type."""
 
 
 class StatusResult(NamedTuple):
@@ -232,6 +234,6 @@ def _convert_router_status(config: ServiceConfig, name: str, body: bytes) -> Ser
         routers={name: status.router} if status.router else {},
         traffic=msgspec.structs.replace(
             status.router.traffic if status.router else TrafficStatus(),
-            capacity_streams=status.ready_replicas * config.replica.rated_streams,
+            capacity_streams=status.capacity_streams or status.ready_replicas * config.replica.rated_streams,
         ),
     )

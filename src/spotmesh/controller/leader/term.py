@@ -21,8 +21,10 @@ from spotmesh.controller.state.decisions import DecisionLog
 from spotmesh.controller.state.keys import POLICY_KEY_PREFIX, SUMMARY_KEY, LeaderSummary, decode_value
 from spotmesh.controller.state.settings import restore_settings
 from spotmesh.controller.state.table import SlotTable
-from spotmesh.policy.base import MarketEvent, Policy
+from spotmesh.policy.base import MarketEvent, Overflow, Plan, Policy
+from spotmesh.policy.budget import get_affordable_share
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY
+from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY, encode_overflow_share
 from spotmesh.protocol.status import DecisionAction
 from spotmesh.store.base import Compare, Store, StoreUnavailableError, read_value
 
@@ -66,6 +68,8 @@ class Term:
         self._counters = counters
         self._merge_peer_settings = merge_peer_settings
         self._outages = OutageHistory()
+        self._overflow_share: float | None = None
+        """As this term last stored it."""
         self._table = SlotTable(store, fence, f"{rng.getrandbits(64):016x}", observer.get_time)
 
     async def run(self, controller_name: str) -> None:
@@ -119,6 +123,7 @@ class Term:
                     settings_text = _describe_settings(observer)
                     decisions.record("operator", settings_text)
                 reconciler.run_pass()
+                self._store_overflow_share(reconciler.plan)
                 self.summary = summary = self._build_summary(
                     summary, reconciler, launcher, boot_failures, decisions
                 )
@@ -128,6 +133,15 @@ class Term:
                 # Passes take at most half of the process's time, so that reports and replies are still read.
                 await asyncio.sleep(max(MIN_PASS_INTERVAL_S, duration_s))
                 await observer.changed.wait()
+
+    def _store_overflow_share(self, plan: Plan | None) -> None:
+        config = self._observer.config
+        if plan is not None and config.overflow is not None:
+            overflow = Overflow(config.overflow.max_streams, config.overflow.price_ratio)
+            share = get_affordable_share(config, overflow, plan.spare_budget)
+            if share != self._overflow_share:
+                self._overflow_share = share
+                self._table.put_value(OVERFLOW_SHARE_KEY, encode_overflow_share(share))
 
     async def _load_state(self) -> LeaderSummary:
         mirror = self._observer.mirror

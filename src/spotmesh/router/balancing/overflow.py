@@ -9,6 +9,8 @@ class OverflowLinks:
     def __init__(self) -> None:
         self.links: list[ReplicaLink] = []
         """Those that take new streams."""
+        self.affordable_share = 1.0
+        """Of each agent's limit, within max_hourly_cost."""
 
     @property
     def stream_limit(self) -> int:
@@ -23,7 +25,7 @@ class OverflowLinks:
             for link in self.links
             if link is not failed_link
             and link.is_ready
-            and link.load.stream_count + request.choice_count <= link.stream_limit
+            and link.load.stream_count + request.choice_count <= self.affordable_share * link.stream_limit
             and link.load.prefill_wait_s < link.load.bounds.short_prefill_wait_s
             and (link.round_trip_s <= FAR_DELAY_S or link.load.has_room_for_all_workers())
         ]

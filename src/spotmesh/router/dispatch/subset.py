@@ -169,6 +169,8 @@ class LinkSubset:
                 candidate.entry, candidate.is_listed = entry, True
             else:
                 self._add_candidate(entry)
+        if update.overflow_share is not None:
+            self._dispatcher.overflow.affordable_share = update.overflow_share
         if update.cell is not None:
             self._plan = update.cell
         self._ranked_for_reuse = None

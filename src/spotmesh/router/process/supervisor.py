@@ -365,6 +365,7 @@ class Supervisor:
                 "health": "degraded" if reasons else "healthy",
                 "reasons": reasons,
                 "ready_replicas": summary.ready_replica_count,
+                "capacity_streams": summary.estimate_capacity_streams(self._directory.entries.values()),
                 "ready_regions": summary.ready_region_count,
                 "worker_pids": self._pool.get_pids(),
                 "open_streams": summary.open_stream_count,

@@ -1,5 +1,6 @@
 """A router's health and demand, derived from its workers' reports. Performs no I/O."""
 
+import statistics
 from collections.abc import Collection
 
 from spotmesh.config.service import ServiceConfig
@@ -9,6 +10,7 @@ from spotmesh.protocol.control import (
     NO_REPLICA_REASON,
     DemandReport,
 )
+from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.protocol.status import TrafficStatus
 from spotmesh.protocol.traffic import (
     MAX_HEALTHY_ERROR_SHARE,
@@ -34,6 +36,11 @@ class RouterSummary:
         self.ready_replica_count = max((report.ready_replica_count for report in reports), default=0)
         self.ready_region_count = max((report.ready_region_count for report in reports), default=0)
         self.ledger_error = next((report.ledger_error for report in reports if report.ledger_error), None)
+
+    def estimate_capacity_streams(self, entries: Collection[ReplicaEntry]) -> int:
+        """Assume that the ready replicas have the directory's mix of machine types."""
+        units = [self._config.get_capacity_units(entry.machine_type) for entry in entries] or [1]
+        return round(self.ready_replica_count * statistics.fmean(units) * self._config.replica.rated_streams)
 
     def get_unready_reason(self) -> str | None:
         """Return None if every worker can serve."""

@@ -32,6 +32,8 @@ class SimulatedFleet:
         self.ready_count = 0
         self.machine_count = 0
         """Open slots, draining ones included."""
+        self.spare_budgets: list[tuple[float, float]] = []
+        """(time, Plan.spare_budget) for each pass."""
         self.has_news = False
         """True if something happened after which the controller would plan at once."""
         self._drain_s = drain_s
@@ -66,6 +68,7 @@ class SimulatedFleet:
         }
 
     def apply_plan(self, plan: Plan, now: float) -> None:
+        self.spare_budgets.append((now, plan.spare_budget))
         for retirement in plan.retirements:
             replica = self.replicas.pop(retirement.slot_id)
             self.counters["retirements"] += 1

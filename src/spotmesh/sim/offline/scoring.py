@@ -7,6 +7,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from spotmesh.policy.base import Overflow
+from spotmesh.policy.budget import get_affordable_share
 from spotmesh.protocol.bounds import derive_replica_bounds
 from spotmesh.protocol.slots import get_capacity_source
 from spotmesh.sim.offline.fleet import SimulatedFleet
@@ -62,6 +64,19 @@ def _sum_per_second(intervals: list[Interval], second_count: int) -> NDArray[np.
     return np.round(np.cumsum(starts - ends, dtype=np.float64)[:-1], 6)
 
 
+def _list_overflow_shares(
+    scenario: Scenario, fleet: SimulatedFleet, second_count: int
+) -> NDArray[np.float64]:
+    """Return the share of the overflow's limit that max_hourly_cost allows in each second."""
+    if scenario.overflow is None:
+        return np.zeros(second_count)
+    config = derive_fleet_config(scenario)
+    overflow = Overflow(scenario.overflow.max_streams, scenario.overflow.price_ratio)
+    times, budgets = zip(*fleet.spare_budgets, strict=True)
+    shares = np.array([get_affordable_share(config, overflow, budget) for budget in budgets])
+    return np.take(shares, np.searchsorted(times, np.arange(second_count), side="right") - 1)
+
+
 def score_run(scenario: Scenario, load: OfferedLoad, fleet: SimulatedFleet) -> Result:
     config, needed, start_s = derive_fleet_config(scenario), load.needed_replicas, scenario.score_from_s
     scored = slice(int(start_s), None)
@@ -86,7 +101,9 @@ def score_run(scenario: Scenario, load: OfferedLoad, fleet: SimulatedFleet) -> R
 
     floor = scenario.service.min_ready_replicas
     excess = np.maximum(load.demand_replicas - ready, 0)
-    overflow = np.minimum(excess, get_overflow_units(scenario))
+    overflow = np.minimum(
+        excess, get_overflow_units(scenario) * _list_overflow_shares(scenario, fleet, len(needed))
+    )
     unserved = np.maximum(excess - overflow, floor - machine_counts)
     bills: defaultdict[tuple[str, str], float] = defaultdict(float)
     for market in fleet.markets.values():
