@@ -87,7 +87,7 @@ def read_reported_usage(usage: dict[str, Any] | None) -> TokenUsage | None:
     """usage is that of a chat, a completion or a response, as the client receives it."""
     if not usage:
         return None
-    prompt, completion = ("input", "output") if "input_tokens" in usage else ("prompt", "completion")
+    prompt, completion = ("prompt", "completion") if "prompt_tokens" in usage else ("input", "output")
     return TokenUsage(
         int(usage.get(f"{prompt}_tokens") or 0),
         int(usage.get(f"{completion}_tokens") or 0),
