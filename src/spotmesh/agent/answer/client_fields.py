@@ -26,6 +26,15 @@ REFUSED_CONTROLS = frozenset(
     | {"lora"}  # llama.cpp
 )
 """These replace the prompt, the weights or code of the engine. The answer would differ without them."""
+TEMPLATE_OPTIONS = "chat_template_kwargs"
+REFUSED_TEMPLATE_ARGUMENTS = frozenset(
+    {"chat_template", "conversation", "conversations", "messages"}
+    | {"add_generation_prompt", "continue_final_message"}
+    | {"tokenize", "padding", "truncation", "max_length", "tokenizer_kwargs", "processor_kwargs"}
+    | {"return_tensors", "return_dict", "return_assistant_tokens_mask"}
+)
+"""Engines unpack TEMPLATE_OPTIONS into Transformers' apply_chat_template(). These names are arguments of that
+function, and not variables of the template. Even a false value overrides the engine's or the agent's own."""
 
 
 def decode_fields(body: bytes) -> JsonObject:
@@ -42,18 +51,37 @@ def decode_client_fields(start: Start) -> JsonObject:
 
 
 def remove_controls(fields: JsonObject) -> JsonObject:
-    """Raise RequestRejectedError if fields sets one of REFUSED_CONTROLS."""
+    """Raise RequestRejectedError if fields sets one of REFUSED_CONTROLS or REFUSED_TEMPLATE_ARGUMENTS."""
     # llama.cpp also reads nested options by flat names, such as `speculative.n_max`.
     fields = {name: value for name, value in fields.items() if name.partition(".")[0] not in IGNORED_CONTROLS}
     for name in sorted(REFUSED_CONTROLS.intersection(fields)):
         if fields.pop(name):
-            message = f"{name} is not supported: it controls the engine, which all clients share."
-            error = {"message": message, "type": "invalid_request_error", "code": "unsupported_parameter"}
-            raise RequestRejectedError(400, {**error, "param": name})
+            raise _create_control_error(name)
+    if fields.get(TEMPLATE_OPTIONS) is not None:
+        fields[TEMPLATE_OPTIONS] = _remove_template_arguments(fields[TEMPLATE_OPTIONS])
     if fields.get("cache_prompt") is not False:
         # A client may opt out of llama.cpp's cache, but not override --no-cache-prompt.
         fields.pop("cache_prompt", None)
     return fields
+
+
+def _create_parameter_error(name: str, problem: str, code: str) -> RequestRejectedError:
+    error = {"message": f"{name} {problem}.", "type": "invalid_request_error", "code": code, "param": name}
+    return RequestRejectedError(400, {**error})
+
+
+def _create_control_error(name: str) -> RequestRejectedError:
+    problem = "is not supported: it controls the engine, which all clients share"
+    return _create_parameter_error(name, problem, "unsupported_parameter")
+
+
+def _remove_template_arguments(options: object) -> JsonObject:
+    if not isinstance(options, dict):
+        raise _create_parameter_error(TEMPLATE_OPTIONS, "must be an object", "invalid_value")
+    for name in sorted(REFUSED_TEMPLATE_ARGUMENTS.intersection(options)):
+        if options[name] is not None:
+            raise _create_control_error(f"{TEMPLATE_OPTIONS}.{name}")
+    return {name: value for name, value in options.items() if name not in REFUSED_TEMPLATE_ARGUMENTS}
 
 
 def _scope_caches(fields: JsonObject, start: Start) -> None:
