@@ -87,3 +87,27 @@ The hosts are now of 4 cores, with two workers or about 13 replicas each, becaus
 
 The question is the same, now that streams stay on their router's host, a geography is one cell, clients wait longer on a slow path, and a stalled
 stream moves only into spare capacity. In virtual time, 600 replicas hold the scenario's ramp and waves.
+
+Commit 61d4d73, seed 3102, on the 115 machines of `examples/hosts/twelve-regions.yaml`, none selected. **It collapsed at 290 s, and I stopped it at 358 s,**
+when the median machine showed 98% of its CPU in use from outside. So it is invalid, and never reached the scored part. It cost 80 core-hours.
+Steal time was 10% on the median host and 46% on the worst. No ID completed twice and no text was wrong. Two transports gave up on a stream.
+
+| Time, s | Turns/s | Bad per million | Refused attempts/s | Uncached prompt tokens/s, of 5.7 million | Worker: CPU, and waiting for it |
+| --- | --- | --- | --- | --- | --- |
+| 20 to 200 | 6,500 to 17,600 | 150 to 650 | Few | | 0.37 to 0.57, and 0.06 to 0.14 |
+| 220 | 19,500 | 1,600 | 2,300 | 4.2 million | 0.57, 0.16 |
+| 270 | 22,600 | 14,000 | 7,500 | 4.2 million | 0.56, 0.21 |
+| 290 | 24,000 | 410,000 | 17,500 | 5.7 million | 0.56, 0.21 |
+| 320 | 24,000 | 730,000 | 33,700 | 4.6 million, of requests that completed | 0.59, 0.24 |
+
+The timeouts of run 1 are gone: 81 in all, against 625,000. That confirms its cause. Three limits were behind it:
+
+1. **Routers ran out of CPU time at 1,250 streams per worker.** A worker took 3.7 ms per request, where 0.3.0 took 1.9 ms at twice the load without conversations.
+   It has a link to every replica of its geography, 100 to 220, and flushes more often. The network's tunnel took a further 0.8 core on each router's machine of four.
+2. **Refusals spread.** From 220 s, every router in the eastern US and in Europe refused 20 to 35% of its attempts, whether it lost 5% or 15% of its CPU time.
+   Those in the western US and Asia, at the same load, refused almost none. An equally loaded neighbor then served each refused request, so the refusals only added work.
+   The retries also crossed hosts, which raised their packets from 14,000 to 37,000 per second. A real network would not charge the workers' cores for that.
+3. **Prefill had no room at the top of the ramp.** The policy had retired 17 ready replicas, leaving 566, and prefill ran at 75 to 83% of their capacity.
+   At 290 s the cached share fell from 0.81 to 0.73, the engines filled up, and they stayed full. About 1,100 moves from silent links came just before. That they were the trigger is not proven.
+
+I had guessed that smaller machines would cost the same. But the tunnel's CPU time follows the packets, and a machine of four cores has no spare core for it.

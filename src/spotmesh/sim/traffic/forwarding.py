@@ -47,7 +47,8 @@ class ArrivalForwarder:
         """Run until cancelled. Requests for router_indexes on other hosts are forwarded."""
 
         async def receive_arrivals(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with contextlib.closing(writer), contextlib.suppress(OSError, ValueError):
+            # Python 3.11 logs an error for a connection handler that ends cancelled.
+            with contextlib.closing(writer), contextlib.suppress(OSError, ValueError, asyncio.CancelledError):
                 if not hmac.compare_digest(await reader.readline(), self._greeting):
                     return
                 async for line in reader:
