@@ -11,7 +11,7 @@ from tests.support.router_pair import start_router_pair
 def slow_down_router(router, monkeypatch, input_age_s=0.0):
     """Return a list that collects the codes of the router's errors."""
     capacity, error_codes = router.dispatcher.admission.capacity, []
-    capacity.update, capacity.load = lambda *_: None, 1.5
+    capacity.update, capacity.is_machine_slow = lambda *_: None, True
     router.worker._api.count_error = lambda error: error_codes.append(error.code)
     monkeypatch.setattr(HttpConnection, "read_input_age_s", lambda _: input_age_s)
     return error_codes
@@ -32,3 +32,11 @@ async def test_requests_complete_after_at_most_one_refusal(
             stream = await client.chat.completions.create(**REQUEST | {"max_tokens": 2}, stream=True)
             assert await read_text(stream) == get_expected_text("hello", 2)
     assert refusals == [["router_overloaded"] * count for count in expected_counts]
+
+
+async def test_slow_router_behind_a_balancer_refuses_nothing(tmp_path, monkeypatch):
+    async with start_router_pair(tmp_path, router={"weight_port": 1}) as pair:
+        refusals = slow_down_router(pair.first, monkeypatch)
+        async with create_async_sdk(pair.urls) as client:
+            await client.chat.completions.create(**REQUEST | {"max_tokens": 2})
+    assert not refusals

@@ -303,3 +303,12 @@ def test_reconnects_that_add_no_stream_do_not_hide_a_surge(worker):
         worker.run(TICK_S, SIZED_RATE / 100)
     worker.run(30, 3 * SATURATING_RATE)
     assert max(worker.gaps_s) < MAX_GAP_S
+
+
+@pytest.mark.parametrize(
+    ("cost_factor", "cpu_share", "expected"), [(4, 0.7, False), (2, 0.3, True), (0.2, 0.3, False)]
+)
+def test_only_withheld_cpu_time_sends_transports_to_other_routers(worker, cost_factor, cpu_share, expected):
+    """Routers that all refused for their load would only pass requests to each other."""
+    worker.run(30, SIZED_RATE, cost_factor=cost_factor, cpu_share=cpu_share)
+    assert worker.model.is_machine_slow == expected

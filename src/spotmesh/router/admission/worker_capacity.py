@@ -47,6 +47,9 @@ class CapacityModel:
         self.load = 0.0
         self.stall_safe_load = 0.0
         """Like load, at STALL_SAFE_INTERVAL_S."""
+        self.is_machine_slow = False
+        """The load is above 1, and over half of the CPU time is withheld. Demand alone, which other routers
+        have too, never sets it."""
         self.max_admission_rate = math.inf
         self.is_surge = False
         """The open streams exceed the baseline by more than a worker with room could take."""
@@ -80,6 +83,7 @@ class CapacityModel:
         actual_costs, (costs, demand_count) = costs, self._takeover.discount_tick(costs, demand_count)
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
         self.stall_safe_load = self._predict_utilization(costs, STALL_SAFE_INTERVAL_S) / MAX_UTILIZATION
+        self.is_machine_slow = self.load > 1 and costs.slowdown > 2
         self._saturated_tick_count = (self._saturated_tick_count + 1) * (self.load * MAX_UTILIZATION > 1)
         is_limiting = is_refusing and self.max_admission_rate < math.inf
         self._update_baseline(demand_count, is_refusing)

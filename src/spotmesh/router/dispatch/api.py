@@ -44,6 +44,8 @@ class Api:
         self.memory = WorkerMemory(config.limits)
         self.connections: set[HttpConnection] = set()
         self.is_draining = False
+        self.is_behind_balancer = False
+        """The balancer compares routers by their weights, so no refusal is needed to move load."""
         self._keyless_connections: dict[HttpConnection, None] = {}
         """Oldest first."""
         self._keys: dict[bytes, bool] = {}
@@ -221,7 +223,7 @@ class Api:
 
     def _should_fail_over(self, connection: HttpConnection, request: HttpRequest) -> bool:
         """This worker could still serve the request, with long gaps, so its refusal must never be late."""
-        is_slow = self._admission.capacity.load > 1
+        is_slow = self._admission.capacity.is_machine_slow and not self.is_behind_balancer
         return is_slow and can_fail_over(request) and connection.read_input_age_s() < TICK_INTERVAL_S
 
     def _parse_request(self, request: HttpRequest) -> CompletionRequest:
