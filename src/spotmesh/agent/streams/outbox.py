@@ -137,7 +137,8 @@ class Outbox:
         self.flush_handle = None
         now = time.monotonic()
         status = None
-        if now - self._status_sent_at >= MIN_STATUS_INTERVAL_S:
+        # A Status is a fifth of a frame's cost at both ends, so only every second flush of 67 ms has one.
+        if now - self._status_sent_at >= MIN_STATUS_INTERVAL_S + self.flush_interval_s / 3:
             status, self._status_sent_at = self._build_status(), now
         sources, messages = self.sources, self._messages
         self.sources, self._messages = {}, []
