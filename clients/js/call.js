@@ -163,6 +163,8 @@ export class ResumableCall {
     if (now >= this.#deadline || !canReconnect) return false;
     if (reply) return this.#shouldRetryReply(reply);
     this.#wasCut = true;
+    // A slow router may yet commit the unanswered exchange, while the next one is streaming.
+    this.needsNewId = this.#ownsId && hasTimedOut && cursor === "";
     // Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
     // Its retry would start with the shortest timeout again, so a slow path first gets the longest.
     return !hasEnded && (cursor !== "" || hasLongerTimeout || this.#triedUrls.length <= this.#routers.size);

@@ -4,6 +4,8 @@ import { ResumableCall, RouterPool } from "./call.js";
 
 const RESUME_HEADER = "spotmesh-resume";
 const ID_HEADER = "idempotency-key";
+/** The SDKs' mark of a retry. Routers do not count such a request as new demand. */
+const RETRY_HEADER = "x-stainless-retry-count";
 const RESUMABLE_PATH = /\/(completions|responses|messages)\/?$/;
 const TRANSFER_HEADERS = [RESUME_HEADER, "transfer-encoding", "content-length", "content-encoding", "connection"];
 const CANCEL_TIMEOUT_MS = 1_000;
@@ -116,11 +118,13 @@ class CallDriver {
 async function fetchResumable(request, init, baseFetch, routers, timeouts) {
   const body = new Uint8Array(await request.arrayBuffer());
   const call = new ResumableCall(body, routers, timeouts, !request.headers.has(ID_HEADER));
+  const firstId = request.headers.get(ID_HEADER) ?? createRequestId();
 
   function sendRequest(requestId, resumeHeader, exchangeBody, signal) {
     const headers = new Headers(request.headers);
     headers.delete("content-length");
     headers.set(ID_HEADER, requestId);
+    if (requestId !== firstId) headers.set(RETRY_HEADER, "1");
     headers.set(RESUME_HEADER, resumeHeader);
     const url = redirectUrl(request.url, call.routerUrl);
     return baseFetch(url, { ...init, method: "POST", headers, body: exchangeBody, signal });
@@ -140,7 +144,7 @@ async function fetchResumable(request, init, baseFetch, routers, timeouts) {
       .catch(() => {});
   });
 
-  const driver = new CallDriver(call, request.headers.get(ID_HEADER) ?? createRequestId(), sendRequest, lifetime.signal);
+  const driver = new CallDriver(call, firstId, sendRequest, lifetime.signal);
   const events = driver.readEvents();
   async function readNextEvents() {
     const result = await events.next().catch((error) => {

@@ -245,6 +245,16 @@ def test_new_id_keeps_the_timeout_with_which_the_slow_path_has_replied(round_tri
     assert call.response.is_complete
 
 
+@pytest.mark.parametrize("owns_id", [True, False])
+@pytest.mark.parametrize("data", [b"", CURSOR])
+def test_exchange_that_timed_out_without_a_cursor_shares_no_id_with_the_next(owns_id, data):
+    call = ResumableCall(b"", RouterPool("ab"), random.Random(1), owns_id=owns_id)
+    call.begin_exchange(0)
+    if data:
+        call.feed_data(data, 0)
+    assert call.end_exchange(SILENCE_TIMEOUT_S) and call.needs_new_id == (owns_id and not data)
+
+
 def test_renewal_replaces_the_cursor_and_keeps_the_offset():
     response = ResumableResponse(b"{}")
     response.begin_exchange()

@@ -30,6 +30,7 @@ An independent model tester then delayed and silenced clients' connections in a 
 | paths-1 | At 8 s, the call ended after one round of routers, with a last timeout of 7 s. | A call goes on until it has used the longest timeout, 14 s. |
 | paths-2 | After 40 s of silence, the committed answer had expired. | Answers are retained for 75 s instead of 30. Drains still wait 30 s. |
 | paths-3 | The client left a slow connection that carried the committed answer, and the replica died before the reconnect. | A transport that created the ID, and has passed on no output, starts again with a new one. Otherwise this is the known double loss. |
+| paths-4 | Seen once: a throttled router committed an exchange that had timed out, while the next one was streaming. The order is inferred. | A transport that created the ID replaces it after each timeout without a cursor, and marks the request as a retry. |
 
 My first restart also reset the timeouts, so on a slow path each new ID was lost in turn, without an end. The tester's script found that minutes after it had landed.
 

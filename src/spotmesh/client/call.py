@@ -147,6 +147,8 @@ class ResumableCall:
         if reply is not None:
             return self._should_retry_reply(reply)
         self._was_cut = True
+        # A slow router may yet commit the unanswered exchange, while the next one is streaming.
+        self.needs_new_id = self._owns_id and has_timed_out and not response.cursor
         # Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
         # Its retry would start with the shortest timeout again, so a slow path first gets the longest.
         return not response.has_ended and (

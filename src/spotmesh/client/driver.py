@@ -26,6 +26,8 @@ if TYPE_CHECKING:
     from httpx2 import Request, Response
 
 ID_HEADER = "Idempotency-Key"
+RETRY_HEADER = "X-Stainless-Retry-Count"
+"""The SDKs' mark of a retry. Routers do not count such a request as new demand."""
 RESUMABLE_PATHS = ("/completions", "/responses", "/messages")
 CANCEL_TIMEOUT_S = 1.0
 ERROR_EVENT_MESSAGE = "the stream ended with an error event"
@@ -119,7 +121,8 @@ class CallDriver:
     def begin_exchange(self) -> tuple[float, Request]:
         """Return the delay before the next request, and that request."""
         if self.call.needs_new_id:
-            self._headers[ID_HEADER], self._response_headers = create_request_id(), {}
+            self._headers |= {ID_HEADER: create_request_id(), RETRY_HEADER: "1"}
+            self._response_headers = {}
         self.error, self._exchange = None, self.call.begin_exchange(time.monotonic())
         exchange: Exchange = self._exchange
         self._sent_request = self._build_request(
