@@ -6,22 +6,23 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from spotmesh.config.service import FleetConfig
-from spotmesh.policy.base import Overflow, Replica
+from spotmesh.policy.base import Overflow
 from spotmesh.policy.billing import compute_on_demand_cost
 from spotmesh.policy.draft import FleetDraft
 from spotmesh.policy.floor import Requirement, can_remove_replica
 from spotmesh.policy.topology import Topology
+from spotmesh.protocol.slots import Offering
 
 OVERFLOW_STEP_COUNT = 20
 """The overflow's limit changes in this many steps, because each change is stored and resizes the headroom."""
 
 
-def compute_spare_budget(config: FleetConfig, topology: Topology, replicas: Iterable[Replica]) -> float:
-    """Return Plan.spare_budget. Machines come first, because they serve a lasting demand for less."""
+def compute_spare_budget(config: FleetConfig, topology: Topology, offerings: Iterable[Offering]) -> float:
+    """Return Plan.spare_budget beside a machine per item of `offerings`. Machines cost less, so go first."""
     if config.max_hourly_cost is None:
         return math.inf
     prices = dict(zip(topology.offerings, topology.prices, strict=True))
-    cost = config.reserved_hourly_cost + sum(prices[replica.offering] for replica in replicas)
+    cost = config.reserved_hourly_cost + sum(prices[offering] for offering in offerings)
     unit_price = compute_on_demand_cost(replace(config, min_ready_replicas=0), 1, prices.__getitem__)
     return max(config.max_hourly_cost - cost, 0.0) / unit_price if unit_price else math.inf
 

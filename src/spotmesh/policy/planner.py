@@ -2,6 +2,7 @@
 
 import abc
 import heapq
+import itertools
 import logging
 import math
 from collections import deque
@@ -11,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from spotmesh.config.service import FleetConfig
-from spotmesh.policy.base import Plan, Retire, Snapshot
+from spotmesh.policy.base import Launch, Plan, Retire, Snapshot
 from spotmesh.policy.budget import compute_spare_budget, is_budget_binding, retire_over_budget
 from spotmesh.policy.cloud_reserve import free_slots_for_reserve, get_max_cloud_size
 from spotmesh.policy.counts import Counts
@@ -111,7 +112,7 @@ class Planner(abc.ABC):
                 self._refusing_pools.discard(pool)
         self._price_tracker.apply_prices(snapshot.prices)
         self._classify_pools(snapshot)
-        self._spare_budget = compute_spare_budget(self._config, self._topology, snapshot.replicas)
+        self._update_spare_budget(snapshot, [])
         demand_forecast = self._forecaster.update_forecast(
             snapshot.now, snapshot.demand, snapshot.early_stream_count
         )
@@ -147,8 +148,9 @@ class Planner(abc.ABC):
             self._slots.free_slot_for_successor(draft, self._requirements)
             self._slots.free_slots_for_regions(draft)
         target_count = max(math.ceil(size.target / draft.held.mean_units), self._floor_size)
+        self._update_spare_budget(snapshot, launches := draft.get_launches())
         return Plan(
-            draft.get_launches(),
+            launches,
             draft.retirements,
             demand_forecast.replicas,
             min(target_count, self._config.max_replicas),
@@ -157,6 +159,24 @@ class Planner(abc.ABC):
             draft.held.mean_units,
             self._spare_budget,
         )
+
+    def _update_spare_budget(self, snapshot: Snapshot, launches: list[Launch]) -> None:
+        """Probes are left out, because most are refused."""
+        pools, refusing_pools = self._topology.pool_by_offering, self._refusing_pools
+        offerings = itertools.chain(
+            (
+                item.offering
+                for item in snapshot.replicas
+                if item.state != "launching" or pools[item.offering] not in refusing_pools
+            ),
+            (
+                item.offering
+                for item in launches
+                if pools[item.offering] not in refusing_pools
+                for _ in range(item.count)
+            ),
+        )
+        self._spare_budget = compute_spare_budget(self._config, self._topology, offerings)
 
     def export_state(self) -> bytes:
         return msgspec.json.encode(self._get_state())
