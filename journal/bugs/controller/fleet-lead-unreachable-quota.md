@@ -1,4 +1,4 @@
-# Unreachable replicas that hold a cloud's quota block their successors (fleet-lead-unreachable-quota, open)
+# Unreachable replicas that hold a cloud's quota block their successors (fleet-lead-unreachable-quota)
 
 **Found by.** An independent model tester, as a lead. It was reproduced in virtual time only.
 
@@ -11,3 +11,5 @@ Beside a working revision, one such machine kept the fleet a replica below its f
 the quota. A wrong guess loses a working machine that cannot be bought again. Raise the quota, or terminate the replicas in the cloud.
 
 **Test.** `test_rollout_replaces_unreachable_replicas_that_hold_the_whole_quota` in `tests/controller/test_unreachable_zones.py` is expected to fail.
+
+**Fixed later** by [the health model](../../decisions/health-model.md), and that test passes. A wrong guess costs one removal, or one minute's budget, because the next waits until a successor has started.

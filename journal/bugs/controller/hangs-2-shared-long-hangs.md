@@ -27,3 +27,5 @@ On real processes, eight hangs of 9 s caused 26 launches and 20 terminations at 
 **Cost.** A full fleet whose engines all keep hanging, and that had no slot for a [successor to prove itself](voters-1-hanging-majority.md), is replaced only by a rollout, even if new machines would work. As in every earlier version, an engine
 that generates for over 15 s between long hangs has recovered. If most engines hang like that, each hang starts successors that are then retired; otherwise see [holds-1](holds-1-recurring-hang.md).
 The last two tests of that file show these limits, and are expected to fail.
+
+**Later.** Both limits were removed by [the health model](../../decisions/health-model.md), and those tests pass.

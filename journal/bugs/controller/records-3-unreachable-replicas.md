@@ -20,3 +20,5 @@ With 32 or more linked replicas and several routers, or a stopped one, such a re
 On real processes with one replica's port blocked, routers stayed at 5 of a floor of 6, and now regain it within 70 s, also at `max_replicas`.
 
 **Cost.** The replicas and their successors are both paid for during the partition. `degraded` follows 10 s after the links close.
+
+**Later.** With [the health model](../../decisions/health-model.md), such a replica of a large fleet gets a successor after 45 s.

@@ -25,3 +25,5 @@ On real processes, with a timeout of 60 s and a load of 10 s, the floor returned
 nothing and a fleet that nothing reaches give the controller the same inputs, until a machine has loaded elsewhere. Meeting the bound in the second case means
 terminating the whole floor within 60 s, which in the first case turns a short fault of a router into an outage of a load time.
 `test_full_fleet_that_no_router_reaches_moves_to_an_untried_region` is expected to fail.
+
+**Later.** With [the health model](../../decisions/health-model.md), a fleet that is larger than its floor moves one replica after 45 s, and that test passes. A fleet at its floor still waits.

@@ -488,14 +488,12 @@ def test_full_fleet_keeps_an_engine_that_recovered_from_two_hangs(start_world):
     assert world.list_machines() == world.list_ready_machines() == machines
 
 
-@pytest.mark.xfail(reason="hangs-2: an engine has recovered after 15 s", strict=True, raises=AssertionError)
 def test_shared_long_hangs_that_are_over_15_s_apart_buy_successors_only_once(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=6))
     world.run_for(45)
     assert len(collect_machines_during_hangs(world, world.list_ready_machines, lambda s: s % 40 < 8)) <= 6
 
 
-@pytest.mark.xfail(reason="hangs-2: successors may share the hangs", strict=True, raises=AssertionError)
 def test_full_fleet_is_replaced_if_only_its_present_engines_keep_hanging(start_world):
     world = start_world(build_config(3, 1, min_ready_replicas=3, max_replicas=3))
     world.run_for(45)

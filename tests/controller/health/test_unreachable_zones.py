@@ -298,7 +298,6 @@ def test_long_partition_of_a_full_fleet_moves_one_replica_to_an_untried_region(
         assert count_usable_machines(world) == 6
 
 
-@pytest.mark.xfail(reason="zones-1: the router itself may be at fault, so a slot is freed late", strict=True)
 def test_full_fleet_that_no_router_reaches_moves_to_an_untried_region(start_world):
     world = start_world(build_config(2, 3, max_replicas=2))
     for machine in world.list_machines():
@@ -323,7 +322,6 @@ def test_two_short_outages_delay_no_rollout_or_cordon(start_world, is_silent, ch
     assert world.holds_floor()
 
 
-@pytest.mark.xfail(reason="records-3: only one router of several may dial the replica", strict=True)
 def test_unreachable_replica_of_a_large_fleet_gets_a_successor_while_a_router_is_stopped(start_world):
     routers = {"stopped": RouterConfig(region="r0", address="", admin_address="")}
     world = start_world(build_config(40, 1, routers=routers))
@@ -390,7 +388,6 @@ def test_absence_of_routers_proves_no_revision_that_blocks_them(start_world):
     assert set(old_machines) <= set(world.list_ready_machines())
 
 
-@pytest.mark.xfail(reason="fleet-lead-unreachable-quota", strict=True, raises=AssertionError)
 def test_rollout_replaces_unreachable_replicas_that_hold_the_whole_quota(start_world):
     world = start_world(build_config(4, 1, min_ready_replicas=4))
     market = world.markets["r0"]

@@ -4,7 +4,8 @@ import asyncio
 import logging
 
 from spotmesh.controller.actuation.call_pacer import CallPacer
-from spotmesh.controller.health.monitor import ISOLATED_SILENCE_TIMEOUT_S, RECONNECT_GRACE_S
+from spotmesh.controller.health.model import SHARED_FAULT_TIMEOUT_S
+from spotmesh.controller.health.silence import ISOLATED_SILENCE_TIMEOUT_S
 from spotmesh.controller.observation.agents import Agent
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.decisions import DecisionLog
@@ -68,7 +69,7 @@ class Terminator:
                 return
         else:
             timeout_s = self._get_silence_timeout(record, agent, now)
-            if agent is not None and now - agent.reported_at < RECONNECT_GRACE_S:
+            if agent is not None and now - agent.reported_at < SHARED_FAULT_TIMEOUT_S:
                 self._observer.markets[record.offering.region].request_listing()
         if min(duration_s, now - working_at) >= timeout_s:
             self.terminate_slot(record, f"its drain made no progress for {timeout_s:.0f} s")
@@ -79,7 +80,7 @@ class Terminator:
         """Return how long a drain waits for a silent agent, which may still be answering routers."""
         observer = self._observer
         if agent is not None and _is_drained(agent):
-            return RECONNECT_GRACE_S
+            return SHARED_FAULT_TIMEOUT_S
         timeout_s = observer.config.silent_replica_timeout_s
         reports = observer.routers.list_latest_reports(now)
         has_streams = any(report.open_stream_count or report.flex_open_stream_count for report in reports)

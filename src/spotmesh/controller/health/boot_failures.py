@@ -43,8 +43,6 @@ class Restrictions:
     launch_limit: int = sys.maxsize
     fails_everywhere: bool = False
     """A new machine would then do no better than one that restarts its engine."""
-    has_stable_offering: bool = True
-    """Whether an offering sells that has had no recent network outage. If none does, flapping zones count."""
 
 
 class BootFailures:

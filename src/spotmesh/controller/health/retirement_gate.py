@@ -1,4 +1,4 @@
-"""The check that every retirement passes, except in a teardown. No I/O.
+"""The check that a removal passes if it relies on other replicas taking over. No I/O.
 
 A policy counts every replica that may be serving, so that a short silence buys no machine. That is too weak a
 reason to give one up. Here a replica counts only if it is verified: its agent reports, it is proven, and the
@@ -7,12 +7,19 @@ routers know it. A rejected retirement is not remembered, and the policy asks ag
 
 import math
 from collections.abc import Iterable, Mapping, Sequence, Set
+from typing import NamedTuple
 
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.observation.routability import Routability
 from spotmesh.controller.state.lifecycle import ACTIVE_STATES
 from spotmesh.policy.base import Plan, Replica, Retire, Snapshot
-from spotmesh.policy.floor import Shortfall, build_floor_requirements, can_remove_replica, get_shortfalls
+from spotmesh.policy.floor import (
+    Requirement,
+    Shortfall,
+    build_floor_requirements,
+    can_remove_replica,
+    get_shortfalls,
+)
 from spotmesh.policy.forecast import MAX_DECLINE_PER_TIMESCALE, MIN_TIMESCALE_S
 from spotmesh.policy.planner import MAX_CANCEL_DELAY_S
 from spotmesh.policy.topology import Topology
@@ -20,6 +27,18 @@ from spotmesh.protocol.slots import SlotRecord
 
 TRAFFIC_RETENTION_S = 30.0
 """The service counts as idle after this long without a request or a stream."""
+
+
+class _Fleet(NamedTuple):
+    expected: dict[str, Replica]
+    """The replicas that the policy counts, and that load or serve."""
+    verified: dict[str, Replica]
+    protected_ids: Set[str]
+    """An inherited fleet, while it has traffic that this process has not measured yet."""
+    needed_units: int
+    requirements: list[Requirement]
+    planned_shortfalls: list[Shortfall]
+    """The policy may accept a shortfall, as after a cordon, but not one that unverified replicas hide."""
 
 
 class RetirementGate:
@@ -49,14 +68,10 @@ class RetirementGate:
         verified_slot_ids: Set[str],
     ) -> list[Retire]:
         """Return those of `retirements` that are safe together. Call it in every planning pass."""
-        now = snapshot.now
-        routability = self._routability
+        now, routability = snapshot.now, self._routability
         routability.update_routers(now)
-        unreachable_ids = {
-            key
-            for key, record in records.items()
-            if self._is_serving(record, now) and routability.is_unreachable(record, now)
-        }
+        serving = {key: record for key, record in records.items() if self._is_serving(record, now)}
+        unreachable_ids = {key for key, record in serving.items() if routability.is_unreachable(record, now)}
         self.warnings = []
         if regions := sorted({records[slot_id].offering.region for slot_id in unreachable_ids}):
             self.warnings.append(
@@ -66,9 +81,34 @@ class RetirementGate:
             self.warnings.append(f"no replica is retired while {routability.error}")
         if not retirements or snapshot.is_paused:
             return []
-        inherited_ids = self._inherited_ids or set()
-        # An inherited fleet was sized for traffic that this process may not have measured yet.
-        is_demand_unknown = snapshot.demand is None and now - self._traffic_at < TRAFFIC_RETENTION_S
+        fleet, selected = self._build_fleet(retirements, plan, snapshot, records, verified_slot_ids), []
+        for slot_id, retirement in {item.slot_id: item for item in retirements}.items():
+            record, is_protected = records[slot_id], slot_id in fleet.protected_ids
+            if record.state == "loading":
+                is_safe = record.notice_deadline is not None or retirement.frees_slot
+                is_safe = is_safe or (not is_protected and self._can_cancel_load(record, fleet))
+            elif slot_id not in serving or not routability.are_routers_current(now):
+                # An agent that does not report cannot be drained, and may be serving.
+                is_safe = False
+            elif slot_id in unreachable_ids:
+                is_safe = not is_protected and (slot_id in fleet.expected or self._is_demand_met(fleet))
+            else:
+                is_safe = self._can_drain(record, retirement, fleet)
+            if is_safe:
+                selected.append(retirement)
+                fleet.expected.pop(slot_id, None)
+                fleet.verified.pop(slot_id, None)
+        return selected
+
+    def _build_fleet(
+        self,
+        retirements: Sequence[Retire],
+        plan: Plan,
+        snapshot: Snapshot,
+        records: Mapping[str, SlotRecord],
+        verified_slot_ids: Set[str],
+    ) -> _Fleet:
+        now, floor = snapshot.now, self._floor[0]
         durable = [item for item in snapshot.replicas if item.notice_deadline is None]
         expected = {
             item.slot_id: item
@@ -79,64 +119,41 @@ class RetirementGate:
         verified = {
             slot_id: item
             for slot_id, item in expected.items()
-            if slot_id in verified_slot_ids and routability.is_routable(records[slot_id], now)
+            if slot_id in verified_slot_ids and self._routability.is_routable(records[slot_id], now)
         }
-        # The policy may accept a shortfall, as after a cordon, but not one that unverified replicas hide.
+        units = min(math.ceil(plan.needed_replicas), math.floor(plan.target_replicas * plan.mean_units))
+        if any(item.needs_replacement for item in durable):
+            # A successor needs a slot, even if the demand could use them all.
+            max_units = self._observer.config.max_replicas * plan.mean_units
+            units = min(units, math.floor(max_units - max(self._units.values())))
+        is_demand_unknown = snapshot.demand is None and now - self._traffic_at < TRAFFIC_RETENTION_S
+        protected_ids = (self._inherited_ids or set()) if is_demand_unknown else set()
+        min_count = max(floor.replica_count, len(protected_ids) or self._get_inherited_minimum(now))
+        goals = [floor._replace(replica_count=plan.target_replicas), *self._floor[1:]]
         retired_ids = {item.slot_id for item in retirements}
         planned_counts = self._count_by_region(
             item for item in durable if item.state == "ready" and item.slot_id not in retired_ids
         )
-        floor = self._floor[0]
-        needed_units = min(
-            math.ceil(plan.needed_replicas), math.floor(plan.target_replicas * plan.mean_units)
-        )
-        if any(item.needs_replacement for item in durable):
-            # A successor needs a slot, even if the demand could use them all.
-            max_units = self._observer.config.max_replicas * plan.mean_units
-            needed_units = min(needed_units, math.floor(max_units - max(self._units.values())))
-        inherited_count = len(inherited_ids) if is_demand_unknown else self._get_inherited_minimum(now)
-        minimum = floor._replace(replica_count=max(floor.replica_count, inherited_count))
-        goals = [floor._replace(replica_count=plan.target_replicas), *self._floor[1:]]
-        allowed_shortfalls = [Shortfall(), *get_shortfalls(goals, planned_counts)]
+        requirements = [floor._replace(replica_count=min_count), *goals]
+        shortfalls = [Shortfall(), *get_shortfalls(goals, planned_counts)]
+        return _Fleet(expected, verified, protected_ids, units, requirements, shortfalls)
 
-        def is_safe(retirement: Retire) -> bool:
-            record = records[retirement.slot_id]
-            region = self._region_indexes[record.offering.region]
-            if record.state == "loading":
-                if record.notice_deadline is not None or retirement.frees_slot:
-                    return True
-                if is_demand_unknown and record.slot_id in inherited_ids:
-                    return False
-                return self._can_cancel_load(record, expected.values(), needed_units)
-            # An agent that does not report cannot be drained, and may be serving.
-            if not self._is_serving(record, now):
-                return False
-            if not routability.are_routers_current(now):
-                return False
-            if record.slot_id in unreachable_ids:
-                return not (is_demand_unknown and record.slot_id in inherited_ids)
-            counts = self._count_by_region(verified.values())
-            counts[region] += record.slot_id not in verified
-            if retirement.frees_slot:
-                return counts[region] > 1 and floor.get_shortfall(counts).region_count > 0
-            if retirement.may_leave_shortage:
-                return can_remove_replica(self._floor, counts, region)
-            if (
-                self._sum_units(item for key, item in verified.items() if key != record.slot_id)
-                < needed_units
-            ):
-                return False
-            # The policy has accepted no shortfall for a replica that it does not count.
-            shortfalls = allowed_shortfalls if record.slot_id in expected else None
-            return can_remove_replica([minimum, *goals], counts, region, shortfalls)
+    def _is_demand_met(self, fleet: _Fleet) -> bool:
+        has_floor = len(fleet.verified) >= self._floor[0].replica_count
+        return has_floor and self._sum_units(fleet.verified.values()) >= fleet.needed_units
 
-        selected = []
-        for retirement in {item.slot_id: item for item in retirements}.values():
-            if is_safe(retirement):
-                selected.append(retirement)
-                expected.pop(retirement.slot_id, None)
-                verified.pop(retirement.slot_id, None)
-        return selected
+    def _can_drain(self, record: SlotRecord, retirement: Retire, fleet: _Fleet) -> bool:
+        others = [item for slot_id, item in fleet.verified.items() if slot_id != record.slot_id]
+        counts, region = self._count_by_region(others), self._region_indexes[record.offering.region]
+        counts[region] += 1
+        if retirement.frees_slot:
+            return counts[region] > 1 and self._floor[0].get_shortfall(counts).region_count > 0
+        if retirement.may_leave_shortage:
+            return can_remove_replica(self._floor, counts, region)
+        # The policy has accepted no shortfall for a replica that it does not count.
+        shortfalls = fleet.planned_shortfalls if record.slot_id in fleet.expected else None
+        is_demand_met = self._sum_units(others) >= fleet.needed_units
+        return is_demand_met and can_remove_replica(fleet.requirements, counts, region, shortfalls)
 
     def track_demand(self, snapshot: Snapshot, records: Mapping[str, SlotRecord]) -> None:
         """Call it in every planning pass, before the launches of that pass."""
@@ -163,18 +180,18 @@ class RetirementGate:
             return 0
         return round(len(self._inherited_ids) * (1 - MAX_DECLINE_PER_TIMESCALE * elapsed_share))
 
-    def _can_cancel_load(self, record: SlotRecord, expected: Iterable[Replica], needed_units: int) -> bool:
+    def _can_cancel_load(self, record: SlotRecord, fleet: _Fleet) -> bool:
         """Return False if the floor or the demand would then wait for a replica that started later."""
         delays = [
             (item, item.created_at - record.created_at if item.state == "loading" else 0.0)
-            for item in expected
+            for item in fleet.expected.values()
             if item.slot_id != record.slot_id
         ]
         region = self._region_indexes[record.offering.region]
         counts = self._count_by_region(item for item, delay_s in delays if delay_s <= 0)
         counts[region] += 1
         timely_units = self._sum_units(item for item, delay_s in delays if delay_s <= MAX_CANCEL_DELAY_S)
-        return timely_units >= needed_units and can_remove_replica(self._floor[:1], counts, region)
+        return timely_units >= fleet.needed_units and can_remove_replica(self._floor[:1], counts, region)
 
     def _is_serving(self, record: SlotRecord, now: float) -> bool:
         agent = self._observer.registry.get_agent(record)

@@ -15,6 +15,7 @@ from spotmesh.controller.actuation.terminator import Terminator
 from spotmesh.controller.demand.publisher import GeographyDemandPublisher
 from spotmesh.controller.health.boot_failures import BootFailures
 from spotmesh.controller.leader.reconciler import Reconciler
+from spotmesh.controller.leader.slot_limit import SlotLimit
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.observation.outages import OutageHistory
 from spotmesh.controller.state.decisions import DecisionLog
@@ -106,8 +107,8 @@ class Term:
                 launcher,
                 terminator,
                 sweeper,
+                SlotLimit(observer, table, sweeper, is_store_unverified=summary.is_store_unverified),
             )
-            reconciler.is_store_unverified = summary.is_store_unverified
             for record in table.records.values():
                 if record.state == "launching" and record.offering.region in observer.markets:
                     launcher.replay_inherited(record)
@@ -185,10 +186,10 @@ class Term:
             scheduled_replicas=plan.scheduled_replicas if plan else previous.scheduled_replicas,
             target_replicas=plan.target_replicas if plan else previous.target_replicas,
             is_initial_fleet_ready=is_initial_fleet_ready,
-            is_store_unverified=reconciler.is_store_unverified,
+            is_store_unverified=reconciler.slot_limit.is_store_unverified,
             decisions=tuple(decisions.decisions),
             refusal_times=tuple(launcher.refusals.times.items()),
-            unavailable_offerings=tuple(sorted(reconciler.offerings_in_backoff)),
+            unavailable_offerings=tuple(sorted(reconciler.snapshots.offerings_in_backoff)),
             failure_streaks=boot_failures.export_streaks(),
             fallback_revision=boot_failures.fallback_revision,
             warnings=tuple(reconciler.list_warnings()),

@@ -11,6 +11,8 @@ from spotmesh.protocol.slots import SlotRecord
 
 REPORT_TIMEOUT_S = 3.0
 """Three missed reports. It leaves 2 of the 5 s within which status must show a missed floor."""
+LOSS_TIMEOUT_S = 5.0
+"""A replica that has been silent, hung or restarting its engine for this long gets a successor."""
 ESTABLISHED_UPTIME_S = 10.0
 """A younger agent may still be in a handshake with a controller that is busy with a wave."""
 SPEED_SMOOTHING_S = 4.0
@@ -34,6 +36,8 @@ class Agent:
     """The time of the last report that showed no hang, or else of the first report."""
     hung_at: float = -math.inf
     """The time of the last report that showed a hang."""
+    long_hang_at: float = -math.inf
+    """The same, for a hang that had lasted LOSS_TIMEOUT_S."""
     connection: AgentConnection | None = None
     directive: SlotDirective | None = None
     """The last one sent on this connection."""
@@ -138,6 +142,8 @@ class AgentRegistry:
             agent.working_at, agent.smoothed_speed, agent.hung_share = now, 1.0, 0.0
         elif agent.is_hung:
             agent.hung_at = now
+            if now - agent.working_at >= LOSS_TIMEOUT_S:
+                agent.long_hang_at = now
         else:
             agent.working_at = now
             agent.smoothed_speed += weight * (report.speed - agent.smoothed_speed)

@@ -13,10 +13,9 @@ from spotmesh.controller.observation.authentication import ReportAuthenticator
 from spotmesh.controller.observation.markets import MAX_LISTING_AGE_S, MAX_LISTING_DELAY_S, Listing, Market
 from spotmesh.controller.observation.overflow import OverflowMonitor
 from spotmesh.controller.observation.prices import PriceFeed
+from spotmesh.controller.observation.reachability import LINK_TIMEOUT_S, Reachability
 from spotmesh.controller.observation.region_losses import RegionLosses
 from spotmesh.controller.observation.routers import RouterRegistry
-from spotmesh.controller.observation.unreachable_replicas import UnreachableReplicas
-from spotmesh.controller.observation.unreachable_zones import LINK_TIMEOUT_S, UnreachableZones
 from spotmesh.controller.state.mirror import StoreMirror
 from spotmesh.controller.state.record_times import RecordTimes
 from spotmesh.controller.state.settings_backup import SettingsSigner
@@ -62,8 +61,7 @@ class Observer:
         self.slot_ids = SlotIds(cluster_token, admin_token)
         self.estimator = DemandEstimator(config, config.routers)
         self.routers = RouterRegistry(config)
-        self.unreachable_zones = UnreachableZones(config.routers)
-        self.unreachable_replicas = UnreachableReplicas(config.routers)
+        self.reachability = Reachability(config.routers)
         self.overflow = OverflowMonitor(config)
         self.markets: dict[str, Market] = {}
         self._set_providers(providers)
@@ -163,12 +161,12 @@ class Observer:
 
     def is_unreachable(self, replica: MachineIdentity | SlotRecord) -> bool:
         """Whether no router reaches a ready replica, although agents in its zone report."""
-        is_zone_unreachable = self.unreachable_zones.is_unreachable(replica.offering)
-        return is_zone_unreachable or replica.slot_id in self.unreachable_replicas.durations_s
+        return self.reachability.is_unreachable(replica)
 
-    def is_unusable(self, record: SlotRecord) -> bool:
-        """Whether a ready replica is unreachable, or in a zone that flaps."""
-        return self.is_unreachable(record) or self.unreachable_zones.is_unusable(record.offering)
+    def is_outdated(self, record: SlotRecord) -> bool:
+        """Whether a rollout or a cordon is to replace it."""
+        cordoned_regions = self.mirror.settings.cordoned_regions
+        return record.revision != self.revision or record.offering.region in cordoned_regions
 
     def may_block_routers(self, record: SlotRecord) -> bool:
         """Whether this process has never seen a replica with a link, and its revision may have none."""
@@ -176,7 +174,7 @@ class Observer:
         if agent is None or agent.linked_at > -math.inf:
             return False
         is_starting = self.get_time() - self.started_at < LINK_TIMEOUT_S
-        return is_starting or record.revision in self.unreachable_replicas.unlinked_revisions
+        return is_starting or record.revision in self.reachability.unlinked_revisions
 
     def count_reporting_agents(self) -> int:
         now = self.get_time()
@@ -227,9 +225,7 @@ class Observer:
 
     def _update_reachability(self) -> None:
         now = self.get_time()
-        agent_reports, router_reports = self._list_ready_reports(), self.routers.list_latest_reports(now)
-        self.unreachable_zones.update_zones(agent_reports, router_reports, now)
-        self.unreachable_replicas.update_replicas(agent_reports, router_reports, now)
+        self.reachability.update_links(self._list_ready_reports(), self.routers.list_latest_reports(now), now)
 
     def _record_slot_change(self, record: SlotRecord) -> None:
         self.record_times.add_record(record, is_watched=self.mirror.is_current)

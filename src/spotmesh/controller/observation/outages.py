@@ -1,5 +1,6 @@
-"""Remembers the recent network outages of replicas or zones, so that one that flaps is not counted."""
+"""Remembers the recent outages of replicas or zones, so that one that flaps is not counted."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -50,3 +51,8 @@ class OutageHistory:
 
     def get_total_duration(self, name: str) -> float:
         return sum(self._outages[name].durations_s.values()) if name in self._outages else 0.0
+
+    def get_last_outage(self, name: str) -> tuple[float, float]:
+        """Return when it started, and when it was last observed."""
+        outages = self._outages.get(name, _Outages(-math.inf))
+        return max(outages.durations_s, default=-math.inf), outages.observed_at

@@ -5,7 +5,7 @@ import math
 from spotmesh.controller.demand.estimator import COMPARISON_LENGTH, RECOVERY_S
 from spotmesh.controller.observation.agents import Agent
 from spotmesh.controller.observation.observer import UPDATE_INTERVAL_S, Observer
-from spotmesh.controller.observation.unreachable_zones import LINK_TIMEOUT_S
+from spotmesh.controller.observation.reachability import LINK_TIMEOUT_S
 from spotmesh.protocol.slots import SlotRecord
 
 LINK_DELAY_S = 1.5

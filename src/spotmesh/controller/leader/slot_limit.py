@@ -1,0 +1,69 @@
+"""How many more machines max_replicas allows, including the launches that a lost store hides. No I/O."""
+
+from collections.abc import Set
+
+from spotmesh.controller.actuation.sweep import Sweeper
+from spotmesh.controller.health.boot_failures import has_never_loaded
+from spotmesh.controller.observation.markets import LISTING_INTERVAL_S, MAX_LISTING_DELAY_S
+from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.state.table import SlotTable
+from spotmesh.policy.base import Plan, Replica
+from spotmesh.protocol.slots import Offering
+
+
+class SlotLimit:
+    def __init__(
+        self, observer: Observer, table: SlotTable, sweeper: Sweeper, *, is_store_unverified: bool
+    ) -> None:
+        self.is_store_unverified = is_store_unverified
+        """The store was found empty, and no listing can have shown its last launches yet."""
+        self._observer = observer
+        self._config = observer.config
+        self._table = table
+        self._sweeper = sweeper
+        self._lost_slot_ids = observer.record_times.observations.keys() - table.records.keys()
+        """Slots that the store had, and lost before this term."""
+
+    def count_free_slots(self, now: float) -> int:
+        """A silent machine in an unconfigured region takes no slot, because nothing could free that slot."""
+        used_count = 0
+        for record in self._table.records.values():
+            if record.offering.region in self._config.regions:
+                used_count += 1
+            elif agent := self._observer.registry.get_agent(record):
+                used_count += agent.is_reporting(now)
+        return max(self._config.max_replicas - used_count, 0)
+
+    def has_unknown_launches(self, plan: Plan | None, now: float) -> bool:
+        """Whether the store may have lost launches from before this process that max_replicas cannot absorb.
+
+        They are at most what the fleet lacks of its target, and a listing soon shows them. A new service's
+        store cannot be told from one that has lost every record, so a new service waits too.
+        """
+        visible_at = self._observer.started_at + MAX_LISTING_DELAY_S
+        if now >= visible_at + LISTING_INTERVAL_S or all(
+            market.has_complete_listing and market.listing and market.listing.requested_at >= visible_at
+            for market in self._observer.markets.values()
+        ):
+            self.is_store_unverified = False
+            return False
+        if not (self.is_store_unverified or self._sweeper.has_found_lost_record):
+            return False
+        if plan is None:
+            return True
+        return 2 * (plan.target_replicas - len(self._table.records)) > self.count_free_slots(now)
+
+    def list_lost_launches(self, offerings: Set[Offering]) -> list[Replica]:
+        """Return the launches that the store lost, and that no listing can have shown yet."""
+        observations = self._observer.record_times.observations
+        self._lost_slot_ids = {
+            key for key in self._lost_slot_ids if key in observations and key not in self._table.records
+        }
+        replicas = []
+        for slot_id in sorted(self._lost_slot_ids):
+            record, observed_at, _ = observations[slot_id]
+            if record.offering in offerings and has_never_loaded(record):
+                listing = self._observer.markets[record.offering.region].listing
+                if listing is None or listing.requested_at <= observed_at + MAX_LISTING_DELAY_S:
+                    replicas.append(Replica(slot_id, record.offering, "launching", observed_at))
+        return replicas
