@@ -108,6 +108,12 @@ class MemoryLimitedEngine(Protocol):
 
 
 @runtime_checkable
+class CountingEngine(Protocol):
+    async def count_tokens(self, body: bytes) -> int:
+        """body is that of /v1/messages/count_tokens. Raise EngineError or RequestRejectedError."""
+
+
+@runtime_checkable
 class MonitoredEngine(Protocol):
     """An Engine that can tell more about itself than its streams show."""
 

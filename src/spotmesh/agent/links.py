@@ -6,8 +6,18 @@ import msgspec
 
 from spotmesh.agent.replica import Replica
 from spotmesh.agent.session import WorkerSession
+from spotmesh.agent.token_counter import Reply
 from spotmesh.protocol.control import AgentReport, SlotDirective
-from spotmesh.protocol.frames import Abandon, Attach, Cancel, Detach, RequestRevocation, RouterMessage, Start
+from spotmesh.protocol.frames import (
+    Abandon,
+    Attach,
+    Cancel,
+    CountTokens,
+    Detach,
+    RequestRevocation,
+    RouterMessage,
+    Start,
+)
 from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Warm
 from spotmesh.runtime.link import Link, TrackedLink
@@ -38,10 +48,17 @@ class WorkerLink(Link[RouterMessage]):
             self._replica.answers.answer_revocation_request(message, self._session.outbox)
         elif isinstance(message, CheckpointBackup):
             self._replica.keep_checkpoint_backup(message)
+        elif isinstance(message, CountTokens):
+            if counter := self._replica.token_counter:
+                counter.start_count(message, self._send_count_reply)
         elif isinstance(message, Warm):
             self._session.warm_cache(message)
         else:
             self._session.outbox.flush_interval_s = message.interval_s
+
+    def _send_count_reply(self, reply: Reply) -> None:
+        if self.is_open:
+            self._session.outbox.add_message(reply, is_urgent=True)
 
     def handle_close(self) -> None:
         self._session.close()

@@ -9,10 +9,11 @@ from typing import TYPE_CHECKING, Literal, cast
 
 from spotmesh.agent.admission.capacity import Capacity
 from spotmesh.agent.answer.errors import end_with_error
-from spotmesh.agent.engine import Engine, MemoryLimitedEngine, MonitoredEngine
+from spotmesh.agent.engine import CountingEngine, Engine, MemoryLimitedEngine, MonitoredEngine
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.agent.streams.retention import AnswerStore
+from spotmesh.agent.token_counter import TokenCounter
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.control import AgentState, MachineIdentity
 from spotmesh.protocol.frames import Start
@@ -33,6 +34,7 @@ class Replica:
         self.identity = identity
         self.slot_credential = slot_credential
         self.engine = engine
+        self.token_counter = TokenCounter(engine) if isinstance(engine, CountingEngine) else None
         self.monitored_engine = engine if isinstance(engine, MonitoredEngine) else None
         self.capacity = Capacity(config)
         self.bounds = self.capacity.bounds

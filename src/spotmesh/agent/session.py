@@ -198,4 +198,5 @@ class WorkerSession:
             rated_streams=replica.bounds.rated_streams,
             tokens_per_s=replica.tokens_per_s,
             retains_answers=True,
+            counts_tokens=replica.token_counter is not None,
         )

@@ -33,6 +33,7 @@ reconnected elsewhere, or has cancelled. Only a stream with a handle gets these 
 """
 STATUS_INTERVAL_S = 0.2
 """An idle agent repeats its Status after this time, so silence on a link is a failure."""
+COUNT_TIMEOUT_S = 10.0
 RECONNECT_GRACE_S = 3.0
 """An answer waits this long for a client whose connection has ended."""
 RETENTION_S = 75.0
@@ -191,6 +192,13 @@ class PromptDetails(Message, tag=15):
     details: bytes
 
 
+class CountTokens(Message, tag=16):
+    """Needs Status.counts_tokens. The reply is a Response, with status 200 on success, or a Cut."""
+
+    stream_id: int
+    body: bytes
+
+
 RouterMessage = (
     Start
     | Cancel
@@ -201,6 +209,7 @@ RouterMessage = (
     | Abandon
     | RequestRevocation
     | CheckpointBackup
+    | CountTokens
 )
 StreamMessage = (
     MarkNonResumable

@@ -155,6 +155,8 @@ class Status(msgspec.Struct, array_like=True, gc=False):
     """Only in a link's first Status. Agents of 0.3.0 omit it, and do not decode CheckpointBackup."""
     slot_credential: str = ""
     """Only in a link's first Status."""
+    counts_tokens: bool = False
+    """The agent decodes CountTokens."""
 
 
 class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):

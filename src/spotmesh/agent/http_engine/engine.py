@@ -31,6 +31,7 @@ from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.kv_monitor import KvMonitor
 from spotmesh.agent.http_engine.messages.generation import MessagesGeneration
 from spotmesh.agent.http_engine.messages.request import replace_with_chat, translate_request
+from spotmesh.agent.http_engine.messages.token_count import fetch_token_count
 from spotmesh.agent.http_engine.probe import (
     fetch_max_model_len,
     generate_plain_answer,
@@ -116,6 +117,9 @@ class HttpEngine:
 
     async def detect_work(self, is_full: bool) -> bool:
         return await self._monitor.detect_work(is_full)
+
+    async def count_tokens(self, body: bytes) -> int:
+        return await fetch_token_count(self._client, body)
 
     def estimate_max_prompt_tokens(self, request: Start) -> int:
         return estimate_max_prompt_tokens(request)

@@ -20,6 +20,7 @@ from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.auth.api_keys import describe_key
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.dispatch.resume_api import ResumeApi, can_fail_over, has_cursor, is_resumable
+from spotmesh.router.dispatch.token_counts import TokenCount
 from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.memory_budget import WorkerMemory
@@ -157,7 +158,9 @@ class Api:
                 self._reject_request(connection, request, error)
             elif request.method == b"POST":
                 key = make_request_key(request.secret, client_id) if client_id else None
-                if not has_cursor(request):
+                if request.path == routes.COUNT_PATH:
+                    self._count_tokens(connection, request)
+                elif not has_cursor(request):
                     self._admit_request(connection, request, key, serial_number)
                 else:
                     # Thousands arrive together when a router dies, and new requests have the nearer deadline.
@@ -221,6 +224,31 @@ class Api:
             errors.log_internal_error(error)
             connection.handle_internal_error()
 
+    def _count_tokens(self, connection: HttpConnection, request: HttpRequest) -> None:
+        if self._admission.is_overloaded():
+            self._send_count(connection, request, None, errors.ROUTER_OVERLOADED)
+            return
+        completion = self._parse_request(request)
+        on_result = partial(self._send_count, connection, request, completion)
+        TokenCount(connection, completion.body, on_result).start(self._dispatcher.balancer.links)
+
+    def _send_count(
+        self,
+        connection: HttpConnection,
+        request: HttpRequest,
+        completion: CompletionRequest | None,
+        result: bytes | ApiError | None,
+    ) -> None:
+        """A refusal stays out of the counters from which controllers estimate the demand."""
+        error = result if isinstance(result, ApiError) else None
+        if recorder := self._dispatcher.usage_recorder:
+            outcome = _classify_error(error) if error else "completed" if result else "cancelled"
+            recorder.record_request(request, outcome, error, completion, request.api_key.is_flex)
+        if isinstance(result, ApiError):
+            connection.respond_error(result, _format_id_header(request))
+        elif result is not None:
+            connection.respond(200, result, _format_id_header(request))
+
     def _should_fail_over(self, connection: HttpConnection, request: HttpRequest) -> bool:
         """This worker could still serve the request, with long gaps, so its refusal must never be late."""
         is_slow = self._admission.capacity.is_machine_slow and not self.is_behind_balancer
@@ -259,9 +287,7 @@ class Api:
         is_flex: bool = False,
     ) -> None:
         if request.path not in routes.PROBE_PATHS:
-            outcome: Literal["invalid", "refused"] = "invalid"
-            if error.status in (429, 503):
-                outcome = "refused"
+            if (outcome := _classify_error(error)) == "refused":
                 self._counters.totals["flex_refused" if is_flex else "refused"] += 1
             self._counters.log_request(
                 outcome,
@@ -273,7 +299,7 @@ class Api:
                 is_flex=is_flex,
             )
             if (recorder := self._dispatcher.usage_recorder) and request.secret and request.endpoint:
-                recorder.record_rejection(request, outcome, error, completion, is_flex)
+                recorder.record_request(request, outcome, error, completion, is_flex)
         if b"anthropic-version" in request.headers and not request.endpoint:
             request.endpoint = "messages"
         headers = _format_id_header(request)
@@ -324,6 +350,10 @@ def _is_demand(request: HttpRequest, key: RequestKey | None) -> bool:
     """OpenAI's and Anthropic's SDKs number their retries, which have no ID or a transport's new one."""
     is_sdk_retry = request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
     return not (is_sdk_retry and (key is None or is_resumable(request)))
+
+
+def _classify_error(error: ApiError) -> Literal["invalid", "refused"]:
+    return "refused" if error.status in (429, 503) else "invalid"
 
 
 def _create_key_error() -> ApiError:

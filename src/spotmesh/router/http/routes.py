@@ -9,11 +9,13 @@ MINTED_ID_PREFIX = b"spotmesh-"
 MAX_REQUEST_ID_LENGTH = 255
 MODELS_PATH = b"/v1/models"
 PROBE_PATHS = (b"/healthz", b"/readyz")
+COUNT_PATH = b"/v1/messages/count_tokens"
 ENDPOINTS = {
     b"/v1/chat/completions": "chat",
     b"/v1/completions": "completions",
     b"/v1/responses": "responses",
     b"/v1/messages": "messages",
+    COUNT_PATH: "messages",
 }
 
 _match_id = re.compile(rb"[\x20-\x7e]{1,%d}" % MAX_REQUEST_ID_LENGTH).fullmatch

@@ -6,6 +6,8 @@ objects that it touches. In the usual case it touches only the client's socket.
 
 import itertools
 import time
+from collections.abc import Callable
+from functools import partial
 from typing import Protocol, cast
 
 import msgspec
@@ -15,6 +17,7 @@ from spotmesh.protocol.frames import (
     AgentFrame,
     Attached,
     Cancel,
+    CountTokens,
     Cut,
     Detach,
     Finish,
@@ -80,7 +83,7 @@ class ReplicaLink(Link[AgentFrame]):
         self.streams: dict[int, Stream] = {}
         self.revision = ""
         self.max_model_len: int | None = None
-        self.retains_answers = False
+        self.retains_answers = self.counts_tokens = False
         self.checkpoint_backups: list[CheckpointBackup] | None = None
         """What the agent held when this link opened. None if it keeps no backups."""
         self.last_received_id = 0
@@ -93,6 +96,7 @@ class ReplicaLink(Link[AgentFrame]):
         self._owner = owner
         self._is_authenticated = False
         self._stream_ids = itertools.count(1)
+        self._count_callbacks: dict[int, Callable[[Response | Cut], None]] = {}
         self._senders: dict[int, Send] = {}
         self._queued_outputs: dict[int, bytes] = {}
         self._fragments: dict[int, bytearray] = {}
@@ -142,6 +146,13 @@ class ReplicaLink(Link[AgentFrame]):
         stream_id = next(self._stream_ids)
         self.streams[stream_id] = stream
         self.send(stream.attach_retained(self, stream_id))
+
+    def count_tokens(self, body: bytes, on_reply: Callable[[Response | Cut], None]) -> Callable[[], object]:
+        """Return a function that discards the reply."""
+        stream_id = next(self._stream_ids)
+        self._count_callbacks[stream_id] = on_reply
+        self.send(CountTokens(stream_id, body))
+        return partial(self._count_callbacks.pop, stream_id, None)
 
     def cancel_stream(self, stream: Stream, *, may_reconnect: bool = False) -> None:
         self._detach_stream(stream)
@@ -194,6 +205,8 @@ class ReplicaLink(Link[AgentFrame]):
                     self._apply_stream_message(stream, stream_message)
             elif isinstance(stream_message, RevocationConsent):
                 self._owner.handle_consent(stream_message.handle)
+            elif on_reply := self._count_callbacks.pop(stream_message.stream_id, None):
+                on_reply(cast(Response | Cut, stream_message))
 
     def send_chunks(self) -> None:
         outputs, self._queued_outputs, self._is_queued = self._queued_outputs, {}, False
@@ -213,6 +226,9 @@ class ReplicaLink(Link[AgentFrame]):
     def handle_close(self) -> None:
         self.is_ready = False
         self._owner.handle_link_closed(self)
+        while self._count_callbacks:
+            stream_id, on_reply = self._count_callbacks.popitem()
+            on_reply(Cut(stream_id, "unavailable"))
 
     def _accept_outputs(self, frame: AgentFrame) -> None:
         self.health.idle_s = 0.0
@@ -290,6 +306,7 @@ class ReplicaLink(Link[AgentFrame]):
             return
         self.revision, self.max_model_len = status.revision, status.max_model_len
         self.last_received_id, self.retains_answers = status.last_stream_id, status.retains_answers
+        self.counts_tokens = status.counts_tokens
         if status.checkpoint_backups is not None:
             self.checkpoint_backups = status.checkpoint_backups
         self.load.apply_status(status)

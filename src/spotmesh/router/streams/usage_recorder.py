@@ -40,7 +40,7 @@ class UsageRecorder:
     def __init__(self, buffer: ring.UsageBuffer) -> None:
         self._buffer = buffer
         self._counters = buffer.counters
-        self._rejection_numbers = itertools.count()
+        self._request_numbers = itertools.count()
 
     def count_start(self) -> None:
         self._counters[ring.STARTED_COUNT] += 1
@@ -78,26 +78,26 @@ class UsageRecorder:
         self._append_record(record, self._buffer.capacity)
         self._counters[ring.ENDED_COUNT] += 1
 
-    def record_rejection(
+    def record_request(
         self,
         request: HttpRequest,
         outcome: UsageOutcome,
-        error: ApiError,
+        error: ApiError | None,
         completion: CompletionRequest | None,
         is_flex: bool,
     ) -> None:
-        """Rejections may fill only half of the buffer, so that a flood of them displaces no tokens."""
+        """For one without a stream. These may fill only half of the buffer, so they displace no tokens."""
         worker_id = self._buffer.worker_id
         record = UsageRecord(
-            f"{worker_id}.{next(self._rejection_numbers)}",
+            f"{worker_id}.{next(self._request_numbers)}",
             int(time.time() * 1000) / 1000,
             worker_id,
             request.request_id.decode(),
             format_key_id(request.api_key.id),
             request.api_key.name,
-            request.endpoint,
+            "count_tokens" if request.path == routes.COUNT_PATH else request.endpoint,
             outcome,
-            error.code,
+            error.code if error else None,
             routes.get_traceparent(request.headers) or None,
             completion.user[:MAX_TENANT_LENGTH] if completion else "",
             is_flex,

@@ -67,7 +67,8 @@ class UsageCollector:
         """Raise ConfigError if the workers could not allocate their buffers."""
         stopped = threading.Event()
         thread = threading.Thread(target=self._collect_until, args=[stopped], name="usage", daemon=True)
-        stale_size = sum(path.stat().st_size for path in self._directory.iterdir())
+        # The first collection frees the buffers of a run that was killed.
+        stale_size = len(list(self._directory.iterdir())) * self._config.buffer_bytes
         if shutil.disk_usage(self._directory).free + stale_size < worker_count * self._config.buffer_bytes:
             raise ConfigError(
                 f"usage_records: {self._config.buffer_directory} has no room for {worker_count} buffers of "
