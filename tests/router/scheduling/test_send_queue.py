@@ -59,9 +59,12 @@ async def test_only_a_late_frame_that_can_still_keep_its_streams_smooth_skips_th
     queue, log = SendQueue(TOKEN_INTERVAL_S), []
     queue.flush_interval_s = 2 * TOKEN_INTERVAL_S
     queue.add_sender(RecordingSender(log, "sender", -gap_s, clock))
+    assert not log, "its link may have further frames to merge"
+    queue.add_sender(RecordingSender(log, "next", -gap_s, clock))
     assert log == ["sender"] * is_sent_at_once
-    await wait_until(lambda: log == ["sender", "other work"])
-    assert queue.take_times().cpu_s == pytest.approx(0.05)
+    await wait_until(lambda: len(log) == 4)
+    assert [name for name in log if name != "other work"] == ["sender", "next"]
+    assert queue.take_times().cpu_s == pytest.approx(0.1)
 
 
 async def test_frames_count_as_a_cost_of_the_flush_interval_without_the_stalls_between_them(clock):

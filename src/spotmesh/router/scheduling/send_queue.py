@@ -47,6 +47,7 @@ class SendQueue:
         self.is_scheduled = False
         self._token_interval_s = token_interval_s
         self._heap: list[tuple[float, int, float, Sender]] = []
+        self._late_sender: Sender | None = None
         self._serial_numbers = itertools.count()
         self._times = SendTimes()
         self._yielded_at: tuple[float, float] | None = None
@@ -69,16 +70,20 @@ class SendQueue:
         return self._frame_at
 
     def add_sender(self, sender: Sender) -> None:
-        """Add a sender at most once until its send_chunks() runs, which may be during this call.
+        """Add a sender at most once until its send_chunks() runs.
 
-        After a stall, reading the frames of all other links first would add 10 ms or more to its gap.
+        After a stall, reading the frames of all links first would add 10 ms or more to the oldest gap. So a
+        late sender is served when the next one is added, by which time all of its own frames have merged.
         """
         now = self.record_frame()
+        if (late_sender := self._late_sender) is not None:
+            self._late_sender = None
+            self._serve_sender(late_sender, now, now, time.thread_time())
         interval_s = max(self.flush_interval_s, self._token_interval_s)
         if interval_s + MIN_STALL_S < now - sender.sent_at < MAX_TOKEN_GAP_S:
-            self._serve_sender(sender, now, now, time.thread_time())
-            return
-        heapq.heappush(self._heap, (sender.sent_at, next(self._serial_numbers), now, sender))
+            self._late_sender = sender
+        else:
+            self._push_sender(sender, now)
         if not self.is_scheduled:
             self.is_scheduled = True
             self._loop.call_soon(self._send_batch)
@@ -97,6 +102,9 @@ class SendQueue:
         self._frame_durations_s.clear()
         return times
 
+    def _push_sender(self, sender: Sender, now: float) -> None:
+        heapq.heappush(self._heap, (sender.sent_at, next(self._serial_numbers), now, sender))
+
     def _serve_sender(self, sender: Sender, added_at: float, now: float, started_cpu_s: float) -> float:
         """Return the CPU clock after its sends."""
         interval_s = min(now - sender.sent_at, self.flush_interval_s + now - added_at)
@@ -110,6 +118,9 @@ class SendQueue:
     def _send_batch(self) -> None:
         heap, times = self._heap, self._times
         now, cpu_s = time.monotonic(), time.thread_time()
+        if self._late_sender is not None:
+            self._push_sender(self._late_sender, now)
+            self._late_sender = None
         busy_since, busy_since_cpu_s = self._yielded_at or (now, cpu_s)
         # Sends get the shorter slice: they merge while they wait, whereas requests only become late.
         deadline = cpu_s + TIME_SLICE_S / 2
