@@ -29,7 +29,6 @@ from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import accept_links
 from spotmesh.runtime.memory import collect_cycles
-from spotmesh.runtime.polling import poll_in_batches
 from spotmesh.store.applied_config import ConfigFollower
 from spotmesh.store.factory import open_store
 
@@ -98,6 +97,5 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
             tasks.create_task(reconfigurer.run_candidate())
             tasks.create_task(follower.run())
             tasks.create_task(collect_cycles())
-            tasks.create_task(poll_in_batches(lambda: len(observer.registry.agents)))
             tasks.create_task(history.sample_periodically(observer, merger.fetch_status))
             tasks.create_task(history.store_periodically(store, lambda: candidate.summary is not None))

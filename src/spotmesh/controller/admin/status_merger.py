@@ -33,8 +33,14 @@ class StatusMerger:
             or self._observer.get_time() - view.time > MAX_VIEW_AGE_S
             or view.settings != mirror.settings
         ):
-            view = self._own_view = self._build_own_view()
-        return view
+            self._own_view = self._build_own_view()
+            return self._own_view
+        # The leader compares these with its own. Old counts of a shrinking fleet would make it step down.
+        return msgspec.structs.replace(
+            view,
+            reporting_agents=self._observer.count_reporting_agents(),
+            established_agents=self._observer.count_established_agents(),
+        )
 
     async def fetch_status(self) -> ServiceStatus:
         """Concurrent callers share one round of queries, so open dashboards do not multiply them."""
