@@ -56,7 +56,7 @@ class ReplicaBounds(msgspec.Struct, frozen=True):
 
     @property
     def warm_prefill_wait_s(self) -> float:
-        """Warming and early handovers fill a queue up to this."""
+        """Warming, and moves from a stalled replica, fill a queue up to this."""
         return 2 * self.short_prefill_wait_s
 
 

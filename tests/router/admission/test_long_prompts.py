@@ -125,3 +125,17 @@ def test_idle_fleet_takes_a_medium_flex_prompt_beside_many_workers(tmp_path, rep
         attempt = plane.send_request(workers[0], 450, service_tier="flex")
         plane.loop.run_for(2)
     assert attempt.outcome == "complete"
+
+
+@pytest.mark.parametrize("token_count", [400, 4000])
+@pytest.mark.parametrize("replica_count", [1, 5, 40])
+def test_idle_fleet_takes_the_long_flex_prompts_of_a_far_worker(tmp_path, replica_count, token_count):
+    with simulate_data_plane(
+        tmp_path, replica_count, longest_round_trip_s=0.23, prefill_tokens_per_s=1000
+    ) as plane:
+        worker = plane.add_worker([0.23])
+        plane.add_worker()
+        attempts = plane.send_requests(
+            5, 5, lambda: plane.send_request(worker, token_count, service_tier="flex")
+        )
+    assert count_outcomes(attempts) == {"complete": 5}

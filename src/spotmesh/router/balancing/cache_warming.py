@@ -73,7 +73,11 @@ class CacheWarmer:
         max_count = math.ceil(len(link.streams) * interval_s / max(interval_s, remaining_s))
         streams = [stream for stream in link.streams.values() if self._would_outlast(stream, link, now)]
         for stream in streams[:max_count]:
-            successor = self._find_free_successor(stream.request, self._bounds.warm_prefill_wait_s)
+            # The older it is than the rest of the notice, the surer its handover, and the longer a queue it
+            # may join. Until then, spare time is better used for warming.
+            age_ratio = (now - stream.admitted_at) / max(interval_s, remaining_s)
+            max_wait_s = min(age_ratio * BATCH_S / 2, 3 * self._bounds.short_prefill_wait_s)
+            successor = self._find_free_successor(stream.request, max_wait_s)
             if successor and successor.revision == link.revision:
                 yield stream
 

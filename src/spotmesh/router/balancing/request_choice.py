@@ -60,7 +60,8 @@ class RequestChooser:
             and (impairment := self._rules.get_impairment(link, placement, is_holder=False))
             is not Impairment.UNUSABLE
         }
-        if 2 * len(ranks) < len(sample):
+        idle_count = sum([link.load.has_idle_queue() for link in sample]) if ranks else 0
+        if 2 * max(len(ranks), idle_count) < len(sample):
             ranks = {link: rank for link, rank in ranks.items() if not _is_contended(link, placement)}
         return min(ranks, key=ranks.__getitem__, default=None)
 
