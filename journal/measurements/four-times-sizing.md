@@ -30,3 +30,8 @@ Memory is under 3 GB per host. Hosts of 8 cores would need the same cores in all
 
 These counts assume that workers [dial their cells only on evidence of conversations](../decisions/cell-windows.md). Before that change, the first 18 s
 would have had 99,000 links, and three times the packets.
+
+## The question for the full run
+
+Each component holds its load alone. Do 2,400 replicas, 256 workers and four shards hold together, with no controller, agent or ledger above 0.6 of a core?
+They need about 200 cores, so one machine cannot say. After the peak scenario's first 600 s, a wave takes 20% of every region, to time the relaunch.
