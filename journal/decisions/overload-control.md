@@ -1,5 +1,7 @@
 # Overload control from its objective
 
+[stall-tolerance.md](stall-tolerance.md) has the later rule for the flush interval and the weight.
+
 ## Problem
 
 At full scale, 66,593 of 66,600 bad requests came from one slow router machine, while the fleet had room. Its workers refused load that

@@ -9,7 +9,8 @@ requests at the rate that takes the spare CPU time, so the rate falls as streams
 
 A load above 1 has two causes, which call for opposite reactions. In a surge, refusing the excess keeps the
 open streams smooth. Under its baseline demand the machine is slow, and every request can still meet its
-deadlines at a longer interval. journal/decisions/overload-control.md has the alternatives.
+deadlines at a longer interval. journal/decisions/overload-control.md has the alternatives, and
+journal/decisions/stall-tolerance.md the choice of the interval.
 """
 
 import math
@@ -80,7 +81,8 @@ class CapacityModel:
 
     def update(self, costs: Costs, demand_count: float, backlog_s: float, is_refusing: bool) -> None:
         """demand_count is the open streams, without those that the worker took over from siblings."""
-        actual_costs, (costs, demand_count) = costs, self._takeover.discount_tick(costs, demand_count)
+        actual_costs = costs
+        costs, demand_count = self._takeover.discount_tick(actual_costs, demand_count)
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
         self.stall_safe_load = self._predict_utilization(costs, STALL_SAFE_INTERVAL_S) / MAX_UTILIZATION
         self.is_machine_slow = self.load > 1 and costs.slowdown > 2
