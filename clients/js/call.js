@@ -74,6 +74,7 @@ export class ResumableCall {
   #silenceCount = 0;
   /** The exchanges since the last progress that timed out without a response. */
   #headTimeoutCount = 0;
+  #roundStartIndex = 0;
   #hasProgress = false;
   #wasCut = false;
   /** The router that last reached the answer's replica, until it replies or fails a recheck. */
@@ -147,8 +148,11 @@ export class ResumableCall {
     if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
     const hasTimedOut = this.#readAt === Infinity && !reply && now - this.#startedAt > this.#timeouts.silenceTimeoutMs / 2;
     if (hasTimedOut || isSilent) this.#routers.isPathFast = false;
-    const hasLongerTimeout = hasTimedOut && this.#headTimeoutCount < MAX_SILENCE_DOUBLINGS;
-    if (hasLongerTimeout) this.#headTimeoutCount++;
+    if (hasTimedOut && this.#headTimeoutCount < MAX_SILENCE_DOUBLINGS) {
+      // The caller's retry would start with the shortest timeout, so the longer one gets a round here.
+      this.#headTimeoutCount++;
+      this.#roundStartIndex = this.#triedUrls.length;
+    }
     if (this.#hasProgress && !hasEnded) this.#recordProgress();
     this.#updateSource(isSilent);
     const isRefused = cursor !== "" && CURSOR_REFUSAL_STATUSES.includes(reply?.status);
@@ -166,8 +170,7 @@ export class ResumableCall {
     // A slow router may yet commit the unanswered exchange, while the next one is streaming.
     this.needsNewId = this.#ownsId && hasTimedOut && cursor === "";
     // Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
-    // Its retry would start with the shortest timeout again, so a slow path first gets the longest.
-    return !hasEnded && (cursor !== "" || hasLongerTimeout || this.#triedUrls.length <= this.#routers.size);
+    return !hasEnded && (cursor !== "" || this.#triedUrls.length - this.#roundStartIndex <= this.#routers.size);
   }
 
   #recordProgress() {

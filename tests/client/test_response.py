@@ -255,6 +255,15 @@ def test_exchange_that_timed_out_without_a_cursor_shares_no_id_with_the_next(own
     assert call.end_exchange(SILENCE_TIMEOUT_S) and call.needs_new_id == (owns_id and not data)
 
 
+def test_dead_router_does_not_end_the_call_before_a_slow_one_gets_the_longest_timeout():
+    call, now, timeouts_s = ResumableCall(b"", RouterPool("ab"), random.Random(1)), 0.0, []
+    while not timeouts_s or call.end_exchange(now):
+        exchange = call.begin_exchange(now)
+        timeouts_s.append(exchange.head_timeout_s * (exchange.router_url == "a"))
+        now += exchange.delay_s + timeouts_s[-1]
+    assert max(timeouts_s) == 8 * SILENCE_TIMEOUT_S
+
+
 def test_renewal_replaces_the_cursor_and_keeps_the_offset():
     response = ResumableResponse(b"{}")
     response.begin_exchange()

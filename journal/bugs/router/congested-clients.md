@@ -31,6 +31,7 @@ An independent model tester then delayed and silenced clients' connections in a 
 | paths-2 | After 40 s of silence, the committed answer had expired. | Answers are retained for 75 s instead of 30. Drains still wait 30 s. |
 | paths-3 | The client left a slow connection that carried the committed answer, and the replica died before the reconnect. | A transport that created the ID, and has passed on no output, starts again with a new one. Otherwise this is the known double loss. |
 | paths-4 | Seen once: a throttled router committed an exchange that had timed out, while the next one was streaming. The order is inferred. | A transport that created the ID replaces it after each timeout without a cursor, and marks the request as a retry. |
+| paths-5 | At a round trip of 8 s, a dead router's refused connection ended the call before the live one got its longest timeout. | Each longer timeout gets a whole round of routers. |
 
 My first restart also reset the timeouts, so on a slow path each new ID was lost in turn, without an end. The tester's script found that minutes after it had landed.
 

@@ -62,6 +62,7 @@ class ResumableCall:
         """The exchanges that began to respond, and then fell silent."""
         self._head_timeout_count = 0
         """The exchanges since the last progress that timed out without a response."""
+        self._round_start_index = 0
         self._has_progress = self._was_cut = False
         self._source_url: str | None = None
         """The router that last reached the answer's replica, until it replies or fails a recheck."""
@@ -130,8 +131,10 @@ class ResumableCall:
         has_timed_out = is_unanswered and now - self._started_at > self._silence_timeout_s / 2
         if has_timed_out or is_silent:
             self._routers.is_path_fast = False
-        has_longer_timeout = has_timed_out and self._head_timeout_count < MAX_SILENCE_DOUBLINGS
-        self._head_timeout_count += has_longer_timeout
+        if has_timed_out and self._head_timeout_count < MAX_SILENCE_DOUBLINGS:
+            # The caller's retry would start with the shortest timeout, so the longer one gets a round here.
+            self._head_timeout_count += 1
+            self._round_start_index = len(self._tried_urls)
         if self._has_progress and not response.has_ended:
             self._record_progress()
         self._update_source(is_silent)
@@ -150,9 +153,8 @@ class ResumableCall:
         # A slow router may yet commit the unanswered exchange, while the next one is streaming.
         self.needs_new_id = self._owns_id and has_timed_out and not response.cursor
         # Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
-        # Its retry would start with the shortest timeout again, so a slow path first gets the longest.
         return not response.has_ended and (
-            bool(response.cursor) or has_longer_timeout or len(self._tried_urls) <= len(self._routers)
+            bool(response.cursor) or len(self._tried_urls) - self._round_start_index <= len(self._routers)
         )
 
     def _record_progress(self) -> None:
