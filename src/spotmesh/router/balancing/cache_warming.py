@@ -73,13 +73,19 @@ class CacheWarmer:
         max_count = math.ceil(len(link.streams) * interval_s / max(interval_s, remaining_s))
         streams = [stream for stream in link.streams.values() if self._would_outlast(stream, link, now)]
         for stream in streams[:max_count]:
-            # The older it is than the rest of the notice, the surer its handover, and the longer a queue it
-            # may join. Until then, spare time is better used for warming.
-            age_ratio = (now - stream.admitted_at) / max(interval_s, remaining_s)
-            max_wait_s = min(age_ratio * BATCH_S / 2, 3 * self._bounds.short_prefill_wait_s)
-            successor = self._find_free_successor(stream.request, max_wait_s)
+            successor = self._find_free_successor(stream.request, self._get_max_wait_s(stream, link, now))
             if successor and successor.revision == link.revision:
                 yield stream
+
+    def _get_max_wait_s(self, stream: Stream, link: ReplicaLink, now: float) -> float:
+        """The surer a handover is, the longer a queue it may join. Until then, warming has the spare time.
+
+        It becomes sure as the notice ends, or as the stream shows that max_tokens is about its length.
+        """
+        age_s, short_s = now - stream.admitted_at, self._bounds.short_prefill_wait_s
+        limit_share = age_s * link.load.bounds.tokens_per_s / (stream.request.max_tokens or self._max_tokens)
+        notice_wait_s = BATCH_S / 2 * age_s / max(BATCH_S, link.load.remaining_s)
+        return min(3 * short_s, max(notice_wait_s, 6 * short_s * limit_share))
 
     def _would_outlast(self, stream: Stream, link: ReplicaLink, now: float) -> bool:
         """Return whether the stream should leave, since it will probably still run when the notice ends."""
