@@ -28,6 +28,7 @@ The fleets are too small on purpose. On 620 replicas without conversations, ever
 - **The limit by lag gains nothing by itself.** Streams above the rated figure add no throughput. It is kept because priorities need it: with fixed limits, a flood of light clients would hold every replica at 1.25.
 - **Priorities halve the bad requests of an overload**, since they concentrate the refusals, and refuse the retries that are late anyway. The old pressures did the same. They score better in the first 20 s, because they hold 6% more streams open, where the lag has by then lowered the limit.
   In a lasting overload of 20%, good streams used 99 to 105% of the rated ones from 5 s after the loss on, and no answer was late.
+  Live, `reduced-overload.yaml` had 19% bad (20 to 21% before), 69% for the busiest tenant, and no refusal over 30 ms. That run is not valid, since it was cut off during its last streams.
 
 ## Credit is not needed
 
@@ -38,8 +39,8 @@ A far replica gets a prompt of over 0.3 s only while half of the sample has room
 | --- | --- | --- |
 | Virtual time, 12 replicas, credit | 17, 20, 17 | 0, 2, 0 |
 | The same, without | 11, 12, 11 | 0, 0, 0 |
-| Virtual time, 6 replicas, credit | 22, 23, 22 | 0, 1, 0 |
-| The same, without | 22, 22, 22 | 0, 0, 0 |
+| Virtual time, 6 replicas, credit | 22, 22, 21 | 0, 1, 0 |
+| The same, without | 21, 24, 22 | 0, 2, 1 |
 | Live, credit ([an earlier revision](admission.md)) | 22, 24, 26 | 0, 0, 0 |
 | Live, without (valid, no steal time) | 10, 10, 12 | 0, 0, 0 |
 
@@ -58,10 +59,26 @@ A far replica gets a prompt of over 0.3 s only while half of the sample has room
 | 50%, for short resumes only | 2,047 and 305. |
 | A floor of two streams below rated for heavy clients, instead of ten | 5,007 against 4,994 in the overload. |
 | Moving a turn instead of refusing it on a full fleet | At most 1% more served, on 16 seeds. |
+| Refusing a turn whose replica has no room, unless another's queue is under 0.3 s | 455 against 418 after the loss of 7%. With KV memory short, 5,243 against 1,982. |
 | Leaving any notice that `max_tokens` could outlast | Not measured. Warming already moves those conversations while queues are idle. |
 
 Warming an old stream's successor before the handover was not built. In these scenarios an old stream's output is longer than its prompt, so warming the prompt saves little, and the prefill time is the limit.
-Handing over the oldest streams first, instead of random ones, took known lengths on 660 replicas from 54 to 20 per million. It took hidden lengths on 680 from about 92 to 115.
+
+## Early handovers
+
+Streams were handed over at random, into any queue under 0.6 s. The oldest now go first. These are bad requests per million in the wave of 20%.
+
+| The successor's queue must be under | Hidden lengths, 690 replicas, 7% of the fleet, two seeds | Known lengths, 660 replicas, a tenth |
+| --- | --- | --- |
+| Before | 275, 251 | 51 |
+| 0.6 s | 254, 290 | 21 |
+| 0.6 s, youngest first | 286, 304 | |
+| 0.3 s | 250, 249 | |
+| 0.05 to 0.06 s x age / rest of the notice, up to 0.9 s | 210, 223 | 82 |
+| **That, or 1.8 s x the share of `max_tokens` that is used** | Not rerun: the term is 0.05 s for an answer of 30 s | 25 |
+
+With hidden lengths, an eager handover often moves a stream that would have ended, and takes the time of warming. With known lengths every handover is needed.
+The result of 5 per million with known lengths, before the deadline queue, was not regained.
 
 ## The known issues
 

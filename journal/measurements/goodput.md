@@ -39,3 +39,26 @@ It preceded three small changes: no shedding of a sole tenant, credit only with 
 
 With 350,000 tokens of KV memory, the streams need about 800 replicas. At a scale of 0.05, 920 had no bad request in 40 s. On 800, refusals reached 7% after 30 s and were still rising, as turns left full replicas and missed.
 On 650, 22% were refused. No refusal was late, no request waited past the target, and no stream was cut.
+
+## With limits by priority
+
+These ran on [the later design](../decisions/priority-limits.md), until 20 s after the last death, and without the extrapolated tail.
+
+| Event | Scale | Replicas at full scale | Bad per million |
+| --- | --- | --- | --- |
+| 20% with 30 s of notice | 1 | 730 | 20, one seed |
+| | 0.1 | 710 | 62, 24, 36 |
+| | 0.1 | 690 | 167, 107, 117 |
+| 8% over 90 s, without notice | 1 | 650 | Stopped after 55 s of the wave for lack of CPU time, with 82 bad requests (4 per million), and 17 in the last 5 s |
+| | 0.1 | 590 | 21, 23, 20 |
+| 2% in 2 s, without notice (the earlier design) | 1 | 600 | 15 |
+| 7% in 2 s, without notice | 0.06 | 600 | 418, against 549 before |
+| KV memory of 350,000 tokens, 40 s | 0.05 | 850 | 0. On 800, 4% were refused. |
+
+The full-scale runs preceded the changes to the rate estimate and to early handovers.
+
+`--cold` plays a scenario's ramp, and the event `scenario` its reclaims. For the agents' scenario at a twentieth, the ramp had no bad request on 560 or 600 replicas, and prefill was at most about 72% busy from 30 s on.
+The whole run had 83 per million on 600 replicas, and 382 on 560. Over half came from the loss without notice, which at that scale is 3.3% of the fleet instead of 2%. It has no tool calls and no faults of routers.
+
+A live run at full scale collapsed at the top of that ramp, once its routers ran out of CPU time. That did not reproduce with prefill 94% busy, stalling workers, pausing replicas and a surge: the bad share was 30% for 5 s, and then 3 to 8%.
+Refusals by routers, reconnections and agents that wait for a CPU are not modeled.
