@@ -275,8 +275,8 @@ def test_clairvoyant_bound_buys_the_cheapest_capacity_at_each_price():
     assert compute_clairvoyant_cost(replace(scenario, regions=regions)) == pytest.approx((6 + 3) / 2 / 30)
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_random_mix_of_sizes_prices_and_limits_serves_a_steady_demand_without_churn(seed):
+def simulate_random_mix(seed):
+    """Return the steady demand, the result and the policy."""
     generator = random.Random(seed)
     capacities = {name: generator.choice([0.125, 0.3, 0.5, 2, 8]) for name in ("x", "y")}
     regions = {}
@@ -299,7 +299,17 @@ def test_random_mix_of_sizes_prices_and_limits_serves_a_steady_demand_without_ch
     }
     scenario = build_scenario(demand, regions=regions, duration_s=6000, rate_noise=0, **limits)
     machine_types = {name: MachineTypeSpec(capacity=capacity) for name, capacity in capacities.items()}
-    result, _ = run_policy(replace(scenario, machine_types=machine_types))
+    return demand, *run_policy(replace(scenario, machine_types=machine_types))
+
+
+def test_move_whose_successors_sell_out_halfway_does_not_repeat_every_load_time():
+    _, _, policy = simulate_random_mix(325)
+    assert sum(len(plan.retirements) for snapshot, plan in policy.passes if snapshot.now > 4000) <= 2
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_mix_of_sizes_prices_and_limits_serves_a_steady_demand_without_churn(seed):
+    demand, result, _ = simulate_random_mix(seed)
     assert (result.report.unserved_per_million, result.report.below_floor_s) == (0, 0)
     assert np.maximum(np.diff(result.ready_replicas[3000:]), 0).sum() <= max(0.15 * demand, 8)
 

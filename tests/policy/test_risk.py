@@ -278,3 +278,25 @@ def test_surplus_of_successful_probes_is_cancelled_only_after_its_minimum_bill()
         for now in range(1000, 1070, 10)
     }
     assert [now for now, plan in plans.items() if plan.retirements] == [1060]
+
+
+def test_surplus_load_goes_before_a_ready_replica_with_a_warm_cache():
+    scenario = build_scenario(60, load_time_s=360)
+    offerings = Topology(derive_fleet_config(scenario)).offerings[:12]
+    replicas = [Replica(str(index), offerings[index % 12], "ready", 0) for index in range(65)]
+    replicas += [Replica(f"new-{index}", offerings[index], "loading", 900) for index in range(5)]
+    policy = create_scenario_policy(scenario, PolicyConfig(extra_replicas=4))
+    plan = policy.plan(Snapshot(1000, replicas, Demand(60 * 400, 0, {}, 0.8), [], set(), 0))
+    assert {item.slot_id for item in plan.retirements} == {f"new-{index}" for index in range(5)}
+
+
+@pytest.mark.parametrize(("cold_share", "expected_count"), [(0.0, 10), (0.05, 0)])
+def test_cold_caches_keep_the_replicas_that_exist_and_launch_none(cold_share, expected_count):
+    """Prefill needs 55 replicas with warm caches, and 80 until then."""
+    scenario = build_scenario(60, load_time_s=360)
+    offerings = Topology(derive_fleet_config(scenario)).offerings[:12]
+    replicas = [Replica(str(index), offerings[index % 12], "ready", 0) for index in range(75)]
+    policy = create_scenario_policy(scenario, PolicyConfig(extra_replicas=4))
+    demand = Demand(60 * 400, 367e6, {}, cached_token_share=0.9, cold_token_share=cold_share)
+    plan = policy.plan(Snapshot(1000, replicas, demand, [], set(), 100))
+    assert (len(plan.retirements), plan.launches) == (expected_count, [])

@@ -49,9 +49,9 @@ class Forecast(NamedTuple):
     """Standard deviation of the demand around `replicas`."""
     loss_factor: float = 1.0
     """The capacity that the loss of one replica costs: above 1 where its cache is lost with it."""
-    unbounded_growth: float = 0.0
-    """What a steep trend adds to `replicas` without the bounds on its extrapolation. It launches nothing,
-    because the trend may end at any time. It defers retirements, which take a load time to undo."""
+    transient_replicas: float = 0.0
+    """What a steep trend or cold caches add to `replicas`. It launches nothing, because it may end before a
+    machine has loaded. It defers retirements, which take a load time to undo."""
 
 
 class ForecastState(msgspec.Struct):
@@ -104,7 +104,7 @@ class DemandForecaster:
         self._relative_error = 0.0
         """The highest of the recent samples."""
         self._has_own_sample = False
-        self._unbounded_growth = 0.0
+        self._projected_replicas = self._cold_replicas = 0.0
 
     @property
     def has_measurement(self) -> bool:
@@ -120,7 +120,10 @@ class DemandForecaster:
             self._add_demand(now, demand)
         elif early_replicas > state.replicas + state.deviation:
             return Forecast(early_replicas, self._get_prior_deviation(early_replicas), state.loss_factor)
-        return Forecast(state.replicas, state.deviation, state.loss_factor, self._unbounded_growth)
+        transient_replicas = (
+            max(self._projected_replicas, self._cold_replicas, state.replicas) - state.replicas
+        )
+        return Forecast(state.replicas, state.deviation, state.loss_factor, transient_replicas)
 
     def _add_demand(self, now: float, demand: Demand) -> None:
         state, workload = self.state, self._workload_model.convert_demand(now, demand, self.state.workload)
@@ -132,8 +135,8 @@ class DemandForecaster:
         self._relative_error = max(self._relative_error, demand.relative_error)
         self._add_sample(now, workload.replicas, demand.stream_count / demand.stream_duration_s)
         # Cold work ends before a new replica has loaded, so it launches none. It keeps those that exist.
-        if workload.cold_replicas > workload.replicas:
-            state.replicas = max(state.replicas, min(workload.cold_replicas, previous_replicas))
+        self._cold_replicas = workload.cold_replicas if workload.cold_replicas > workload.replicas else 0.0
+        state.replicas = max(state.replicas, min(self._cold_replicas, previous_replicas))
 
     def _rescale_history(self, workload: ReplicaDemand) -> None:
         """Restate past demand at today's cached share, which drifts for minutes after a reclaim."""
@@ -179,9 +182,8 @@ class DemandForecaster:
             if not state.bucket_times:
                 return
         del state.bucket_rates[: -len(state.bucket_times)]
-        estimate, projection = self._estimate_demand(now)
+        estimate, self._projected_replicas = self._estimate_demand(now)
         self._apply_estimate(now, estimate)
-        self._unbounded_growth = max(projection - state.replicas, 0.0)
         self._relative_error *= ERROR_DECAY_PER_BUCKET
 
     def _estimate_demand(self, now: float) -> tuple[float, float]:

@@ -36,6 +36,10 @@ MAX_CANCEL_AGE_SHARE = 0.4
 """An on-demand replica that has loaded for longer is not given up for a spot replica that starts later."""
 MIN_MOVE_SAVING = 0.2
 """A replica moves when it costs this much more than one elsewhere. A move pays for one load time."""
+MOVE_DURATION_LOAD_TIMES = 1.25
+MOVE_BACK_DELAY_LOAD_TIMES = 20
+"""A pool whose successors of a move were retired as surplus gets no others for this long. Otherwise a move
+whose successors sell out halfway repeats for ever: the first ones replace nothing, and are retired."""
 MAX_MOVE_SHARE = 0.03
 MAX_MOVES_PER_PASS = 20
 AVOIDED_POOL_FACTOR = 1e30
@@ -63,9 +67,14 @@ class RiskPolicy(Planner):
         self._price_factors = [1.0] * len(topology.regions)
         self._peak_sizes: deque[tuple[float, float]] = deque()
         self._tolerated_size = 0
+        self._has_warm_caches = False
         self._canary_pools: set[int] = set()
+        self._move_destinations: set[int] = set()
+        """The pools in which the last moves launched several successors for one larger machine."""
+        self._move_undone_at: dict[int, float] = {}
+        """When scale-in last retired a replica of such a pool."""
         self._overflow: Overflow | None = None
-        self._preempted_at = self._launched_at = -math.inf
+        self._preempted_at = self._launched_at = self._moved_at = -math.inf
         self._surplus_since: dict[CapacityType, float] = {}
 
     def _get_state(self) -> PolicyState:
@@ -132,6 +141,7 @@ class RiskPolicy(Planner):
             draft.ready.add_replicas(pool, -min(count, draft.ready.by_pool[pool]))
         self._update_headroom(draft, forecast)
         if snapshot.demand is not None:
+            self._has_warm_caches = snapshot.demand.cached_token_share > 0
             self._locality.observe_shares(snapshot.now, snapshot.demand.geography_shares)
         self._price_factors = self._locality.get_price_factors(held.units_by_region)
         local_units = min(forecast.replicas + self._sizer.fallback_headroom, self._max_size)
@@ -180,7 +190,7 @@ class RiskPolicy(Planner):
         reason = f"fallback: spot supplies only {held.base_units:g} of the {minimum} replicas required"
         draft.launch_capacity(minimum - held.units, self._fallback_pools, rank, reason)
         self._update_tolerated_size(
-            draft.now, needed + forecast.unbounded_growth + headroom, forecast.deviation
+            draft.now, needed + forecast.transient_replicas + headroom, forecast.deviation
         )
         if not self._should_cancel_surplus_loads(draft, minimum):
             self._move_replicas(draft, target)
@@ -264,8 +274,14 @@ class RiskPolicy(Planner):
         used_pools = [
             pool for pool, items in enumerate(draft.ready_replicas) if items and topology.is_base[pool]
         ]
-        open_pools = self._base_pools
+        min_time = draft.now - MOVE_BACK_DELAY_LOAD_TIMES * self._config.max_load_time_s
+        open_pools = [
+            pool
+            for pool in self._base_pools
+            if not min_time < self._move_undone_at.get(pool, min_time) <= draft.now
+        ]
         moved_pools: list[int] = []
+        destinations = set()
         launched_units, moved_units = max(held.base_units - self._tolerated_size, 0.0), 0.0
         while moved_units < max_units:
             used_pools = [pool for pool in used_pools if held.by_pool[pool] > (pool in self._canary_pools)]
@@ -283,16 +299,21 @@ class RiskPolicy(Planner):
                 break
             if missing_units > 0:
                 reason = f"costs less for its risk than {describe_pool(topology.offerings[worst])}"
-                launched_units += draft.launch_replica(best, reason) * topology.units[best]
+                if draft.launch_replica(best, reason):
+                    launched_units += topology.units[best]
+                self._moved_at = draft.now
+                if topology.units[best] < topology.units[worst]:
+                    destinations.add(best)
             if launched_units >= moved_units + topology.units[worst]:
                 held.add_replicas(worst, -1)
                 moved_pools.append(worst)
                 moved_units += topology.units[worst]
         for pool in moved_pools:
             held.add_replicas(pool, 1)
+        self._move_destinations = destinations or self._move_destinations
 
     def _should_cancel_surplus_loads(self, draft: FleetDraft, minimum: float) -> bool:
-        """No move starts meanwhile. At other times, loads above the target are the successors of moves."""
+        """Whether even the successors of moves are cancelled. No move starts meanwhile."""
         return draft.ready.base_units < minimum or self._storm.get_remaining_share(draft.now) > 0
 
     def _has_recent_launch(self, now: float) -> bool:
@@ -310,9 +331,14 @@ class RiskPolicy(Planner):
         else:
             self._surplus_since.pop("on-demand", None)
         reason = f"above the target of {size.target:g} replicas"
-        if self._should_cancel_surplus_loads(draft, size.minimum) and not self._has_recent_launch(draft.now):
+        # A ready replica with a warm cache is worth more than any load but the successor of a move.
+        is_moving = 0 <= draft.now - self._moved_at < MOVE_DURATION_LOAD_TIMES * self._config.max_load_time_s
+        prefers_ready = self._has_warm_caches and not is_moving
+        may_cancel = prefers_ready or self._should_cancel_surplus_loads(draft, size.minimum)
+        if may_cancel and not self._has_recent_launch(draft.now):
             self._cancel_newest(draft, held.base_units - self._tolerated_size, topology.spot_pools, reason)
-        surplus = min(held.base_units - self._tolerated_size, ready.base_units - size.target)
+        min_ready_units = self._tolerated_size if prefers_ready else size.target
+        surplus = min(held.base_units - self._tolerated_size, ready.base_units - min_ready_units)
         if self._should_keep_surplus("spot", surplus, draft.now):
             return
         pools = [
@@ -320,10 +346,12 @@ class RiskPolicy(Planner):
             for pool, is_base in enumerate(topology.is_base)
             if is_base and pool not in self._predicted_preemptions
         ]
+        counts = {pool: ready.by_pool[pool] for pool in self._move_destinations}
         # A move would only buy back a much cheaper replica.
         self._retire_worst(
             draft, surplus, pools, lambda pool: self._get_cost(draft, pool, 0), reason, 1 + MIN_MOVE_SAVING
         )
+        self._move_undone_at |= {pool: draft.now for pool in counts if ready.by_pool[pool] < counts[pool]}
 
     def _release_fallback(self, draft: FleetDraft, size: FleetSize) -> None:
         held, ready = draft.held, draft.ready
