@@ -53,7 +53,7 @@ Each lost answer ended with an explicit error.
 | paths-2 | The path is silent for 40 s in either direction. Replicas retained answers for 30 s. | 24 of 24 got `invalid_cursor`. | Fixed in 61d4d73f, also for 55 s. |
 | paths-3 | The client leaves a slow connection on which the committed answer is in flight. The replica then dies, and the router stays up. | 3 of 12 got `request_unconfirmed` after 60 s. | Fixed in 30552aa7 for a transport's own ID without output. The rest is documented. |
 | paths-4 | The round trip is 3 s, and the first router is throttled. A transport's second exchange streams, and its unseen first one takes the ID. | 2 of 12 got `request_completed` after output. | Changed in 8e616f3a. **Inconclusive**: it occurred in one run, and four more runs before the change did not show it. |
-| paths-5 | The round trip is 8 s from the start, and one of two routers dies. | 12 of 12 got a retryable connection error after 6 s, before any output. | Open at 651b7e6b. |
+| paths-5 | The round trip is 8 s from the start, and one of two routers dies. | 12 of 12 got a retryable connection error after 6 s, before any output. | Fixed in 05e8f161. |
 | controls-1 | `chat_template` is inside `chat_template_kwargs`. | It reached the engine on four APIs. By SGLang's source, it replaces the template there. | Fixed in 22081ceb. All four get 400. |
 
 ## Random faults
@@ -96,6 +96,7 @@ Paths were added between runs. From the row marked *, transports set the ID them
 | None | ec158581 | 204 | 0 | |
 | A router is throttled | ec158581 | 204 | 0 | |
 | A router and half of the replicas | 651b7e6b | 204 | 16 | paths-5. Four more on the other path of 8 s had the same errors, presumably from a proxy that started late. |
+| The same | c24353d7 | 204 | 0 | |
 
 ## Added shards
 
