@@ -132,6 +132,10 @@ class BootFailures:
             is_failing = has_shortage and sum(failure_counts.values()) >= MIN_REPEATED_FAILURES
         else:
             is_failing = self._is_failing(revision)
+        if is_failing and self.fallback_revision is None:
+            # In a fleet that has only just loaded, no revision is proven yet.
+            ready_revisions = (item.revision for item in records.values() if item.state == "ready")
+            self.fallback_revision = next((item for item in ready_revisions if item != revision), None)
         return (self.fallback_revision or revision) if is_failing else revision
 
     def choose_probe_offering(

@@ -5,7 +5,11 @@ from collections import Counter
 from spotmesh.controller.actuation.launcher import Launcher
 from spotmesh.controller.health.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.health.model import Assessment
-from spotmesh.controller.leader.floor_counts import count_durable_replicas, get_region_deficit
+from spotmesh.controller.leader.floor_counts import (
+    count_durable_replicas,
+    get_floor_deficit,
+    get_region_deficit,
+)
 from spotmesh.controller.leader.slot_limit import SlotLimit
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.table import SlotTable
@@ -46,13 +50,21 @@ class LaunchDispatcher:
     ) -> None:
         """`working_regions` are those whose APIs answer, and whose agents have not all fallen silent."""
         self._launch_fallback_revision(snapshot, working_regions)
-        self._apply_launches(plan.launches, snapshot, restrictions)
+        self._apply_launches(plan, snapshot, restrictions)
         self._probe_failing_revision(snapshot)
 
-    def _apply_launches(self, launches: list[Launch], snapshot: Snapshot, restrictions: Restrictions) -> None:
-        remaining_count = min(snapshot.launch_limit, self._slot_limit.count_free_slots(snapshot.now))
+    def _apply_launches(self, plan: Plan, snapshot: Snapshot, restrictions: Restrictions) -> None:
+        free_count = self._slot_limit.count_free_slots(snapshot.now)
+        if self.launch_revision != self._observer.revision:
+            # Without a slot for its probes, a rollout stays suspended. Only the headroom gives one up.
+            counts = count_durable_replicas(snapshot.replicas)
+            has_shortage = (
+                counts.total() < plan.needed_machines or get_floor_deficit(self._config, counts) > 0
+            )
+            free_count -= not has_shortage
+        remaining_count = min(snapshot.launch_limit, free_count)
         closed_offerings = set(snapshot.unavailable_offerings)
-        for launch in launches:
+        for launch in plan.launches:
             offering, count = launch.offering, min(launch.count, remaining_count)
             if count <= 0 or offering in closed_offerings:
                 continue

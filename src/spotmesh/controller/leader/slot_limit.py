@@ -41,15 +41,24 @@ class SlotLimit:
         store cannot be told from one that has lost every record, so a new service waits too.
         """
         visible_at = self._observer.started_at + MAX_LISTING_DELAY_S
-        if now >= visible_at + LISTING_INTERVAL_S or all(
-            market.has_complete_listing and market.listing and market.listing.requested_at >= visible_at
-            for market in self._observer.markets.values()
-        ):
+        markets = self._observer.markets.values()
+        pending_markets = [
+            market
+            for market in markets
+            if not (
+                market.has_complete_listing and market.listing and market.listing.requested_at >= visible_at
+            )
+        ]
+        if now >= visible_at + LISTING_INTERVAL_S or not pending_markets:
             self.is_store_unverified = False
             return False
         if not (self.is_store_unverified or self._sweeper.has_found_lost_record):
             return False
-        if plan is None:
+        # The markets' listings arrive one by one, and the last ones are a moment away.
+        is_arriving = len(pending_markets) < len(markets) and all(
+            item.is_reachable for item in pending_markets
+        )
+        if plan is None or (is_arriving and self._sweeper.has_found_lost_record):
             return True
         return 2 * (plan.target_replicas - len(self._table.records)) > self.count_free_slots(now)
 
