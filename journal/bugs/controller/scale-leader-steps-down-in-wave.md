@@ -18,3 +18,23 @@ all of the leader's would let young agents hide a real deficit. Ready replicas a
 during an upgrade the leader yields to it only for markets, routers, or half of the agents.
 
 **Test.** tests/controller/leader/test_leadership_in_waves.py.
+
+## It came back with real processes
+
+`python -m benchmarks.scale.controller_load --replicas 2000 --shared-cpus`, on cores that were four to seven times oversubscribed. With the fix above, the leader
+stepped down in 6 of the 7 waves that had a settled fleet and no batched polls. It launched 877 to 1,390 machines for 792 notices, and on one occasion 561 were terminated again.
+On reserved cores it had kept its term, with 1,040 launches.
+
+**Cause.** A log of both counts showed the leader gaining 15 to 50 agents per second, and the standby 250. libuv accepts one connection per iteration of the
+loop, and a leader's iterations are long in a wave. A test confirms 100 iterations for 100 queued dials. At that rate, the 256 dials in the accept queue outlast their timeout of 3 s.
+So the leader really did reach fewer agents, for over 20 s. The needless launches ended with the fix, so it probably replaced successors that it had not heard.
+
+**Fix.** A controller accepts further connections in each iteration. Two runs for each size, on the same busy cores:
+
+| Further accepts per iteration | Leader changes | Launches | 90% relaunched, s |
+| --- | --- | --- | --- |
+| None (one run, beside the next row) | 1 | 1,083 | 5.0 |
+| 16 | 0, 0 | 798, 801 | 8.6, 7.5 |
+| **4** | 0, 0 | 812, 812 | 5.6, 4.1 |
+
+The fake agents dial at the moment of their launch, so their handshakes compete with the remaining launches. Real machines boot later. The test is tests/runtime/test_acceptor.py.

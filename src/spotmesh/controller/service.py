@@ -25,6 +25,7 @@ from spotmesh.controller.reconfiguration import Reconfigurer, close_providers, c
 from spotmesh.controller.status.builder import build_status
 from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.status import ServiceStatus
+from spotmesh.runtime.acceptor import accept_in_batches
 from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials, read_secrets
 from spotmesh.runtime.link import accept_links
@@ -72,10 +73,10 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
             return None if observer.has_agent_reports() else "the controller is starting"
 
         history = StatusHistory()
-        server = await accept_links(
-            config.controllers[name].address, credentials, lambda: ReportLink(observer)
-        )
+        create_link = functools.partial(ReportLink, observer)
+        server = await accept_links(config.controllers[name].address, credentials, create_link)
         stack.callback(server.close)
+        stack.enter_context(accept_in_batches(server, credentials, create_link))
         await stack.enter_async_context(
             serve_admin(
                 config.controllers[name].admin_address,
