@@ -21,8 +21,8 @@ during an upgrade the leader yields to it only for markets, routers, or half of 
 
 ## It came back with real processes
 
-`python -m benchmarks.scale.controller_load --replicas 2000 --shared-cpus`, on cores that were four to seven times oversubscribed. With the fix above, the leader
-stepped down in 6 of the 7 waves that had a settled fleet and no batched polls. It launched 877 to 1,390 machines for 792 notices, and on one occasion 561 were terminated again.
+`python -m benchmarks.scale.controller_load --replicas 2000 --shared-cpus`, on 14 shared cores at a load average of 55 to 105. With the fix above, the leader
+stepped down in 5 of the 6 waves that had a settled fleet and no batched polls. It launched 877 to 1,390 machines for 792 notices, and on one occasion 561 were terminated again.
 On reserved cores it had kept its term, with 1,040 launches.
 
 **Cause.** A log of both counts showed the leader gaining 15 to 50 agents per second, and the standby 250. libuv accepts one connection per iteration of the
