@@ -8,6 +8,7 @@ import sys
 
 import pytest
 
+from spotmesh.agent.answer.transcript import Entry, encode_entry
 from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.sim.engine import SleepingEngine
 from spotmesh.sim.records.engine_log import HEADER, RECORD, EngineEvent, compute_request_key
@@ -301,6 +302,17 @@ def test_hidden_length_ends_the_answer_also_after_a_resume(replica, kind, token_
         replica.advance(2)
         assert resumed.message == uncut.message == revealed.message
         assert resumed.ending == uncut.ending == (finish_reason, 1, expected_count)
+
+
+def test_prefix_of_an_engine_without_running_counts_is_counted_again(replica):
+    tokens = list(generate_reference_tokens("abcd", 31))
+    cut = replica.start()
+    replica.advance(2)
+    cut.outputs = [(b"", encode_entry(Entry(1, "".join(tokens[:10]), prompt_tokens=1, lacks_counts=True)))]
+    resumed = replica.start(after=cut)
+    replica.advance(2)
+    assert resumed.message["content"] == "".join(tokens[10:])
+    assert resumed.ending == ("length", 1, 31)
 
 
 def test_requests_wait_in_order_for_kv_memory_and_running_streams_grow_past_it(replica):

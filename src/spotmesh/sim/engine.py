@@ -29,7 +29,7 @@ from spotmesh.sim.engine_request import parse_engine_request
 from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.prefill_queue import PrefillQueue
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.tokens import count_prompt_tokens
+from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens
 
 UNHEALTHY_LOAD = 1.5
 CRASH_LOAD = 2.0
@@ -148,6 +148,8 @@ class SleepingEngine:
             if not self._is_ready:
                 raise EngineUnavailableError("the engine is loading")
             answer = Answer(generation, TRAITS, self._withheld)
+            if answer.prefix.lacks_counts:
+                answer.prefix.token_count = sum(map(len, answer.prefix.texts.values())) // TOKEN_BYTES
             if answer.is_at_limit:
                 self._end_soon(generation, partial(answer.finish, Ending("length", 0)))
                 return

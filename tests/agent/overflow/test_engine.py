@@ -85,3 +85,19 @@ async def test_response_that_the_endpoints_api_aborts_is_continued_by_a_replica(
         check_answer(
             server, "responses", body, await run_attempts(replica_engine, "responses", body, after=cut)
         )
+
+
+@pytest.mark.parametrize("endpoint", PATHS)
+@pytest.mark.parametrize("limit", [6, 100])
+async def test_replica_counts_the_tokens_of_an_endpoint_that_merges_them_without_a_count(
+    tmp_path, endpoint, limit
+):
+    body = build_body(endpoint, limit=limit)
+    async with open_server(is_vllm=True, script=SCRIPT) as (server, replica_engine):
+        server.has_running_counts, server.group_sizes = False, [3]
+        async with attach_hosted_engine(tmp_path, replica_engine._url) as engine:
+            server.cut_counts = [{"responses": 6}.get(endpoint, 2)]
+            cut = await run_attempts(engine, endpoint, body, 1)
+        assert cut.outputs and cut.outcome.result() == "engine_failure"
+        server.has_running_counts, server.group_sizes = True, [1]
+        check_answer(server, endpoint, body, await run_attempts(replica_engine, endpoint, body, after=cut))

@@ -132,6 +132,7 @@ class Answer:
         self._trusted_part = None if client_size is None else decode_trusted_part(transcript, client_size)
         self._first_cached_tokens = self.prefix.cached_tokens
         self._output = AnswerOutput(generation.request, self.request, self.prefix.has_output)
+        self._output.lacks_counts = traits.lacks_running_counts
 
     def _reset(self, prefix: Prefix) -> None:
         self.prefix = prefix

@@ -51,6 +51,7 @@ class AnswerOutput:
         "_taken_entries",
         "cached_tokens",
         "label",
+        "lacks_counts",
         "prompt_tokens",
         "text",
         "token_count",
@@ -62,7 +63,8 @@ class AnswerOutput:
         self.token_count = 0
         self.prompt_tokens = 0
         self.cached_tokens: int | None = None
-        """Both go into the next entry of the transcript."""
+        self.lacks_counts = False
+        """These three go into the next entry of the transcript."""
         self._request = request
         self._needs_role = request.is_chat and not has_role
         self._head = build_identity(start, request.fields)
@@ -86,7 +88,7 @@ class AnswerOutput:
         self._events, self._entries = [], []
         if not self._request.is_streaming:
             self._taken_entries.append(entries)
-        elif not self._needs_role and not self.prompt_tokens:
+        elif not (self._needs_role or self.prompt_tokens or self.lacks_counts):
             template = format_event(self._build_event({self.label: _TEXT_PLACEHOLDER}))
             head, _, tail = template.replace(b"%", b"%%").rpartition(_encode_json(_TEXT_PLACEHOLDER))
             self._event_format, self._entry_format = head + b"%b" + tail, get_entry_format(self.label)
@@ -152,6 +154,7 @@ class AnswerOutput:
         if entry is not None:
             entry.prompt_tokens, self.prompt_tokens = self.prompt_tokens, 0
             entry.cached_tokens, self.cached_tokens = self.cached_tokens, None
+            entry.lacks_counts, self.lacks_counts = self.lacks_counts, False
             self._entries.append(encode_entry(entry))
 
     def _build_event(

@@ -29,6 +29,8 @@ class Entry(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """Reasoning that the client must not see. Agents of 0.2.0 ignore this field, and would return texts."""
     cached_tokens: int | None = None
     """The first engine's count, in the first entry."""
+    lacks_counts: bool = False
+    """In the first entry of an engine whose events do not say how many tokens they hold."""
 
 
 @dataclass
@@ -47,6 +49,8 @@ class Prefix:
     """The label of each run of text, in order."""
     may_hide_tokens: bool = False
     """token_count may include tokens that follow the text."""
+    lacks_counts: bool = False
+    """token_count may count an event of several tokens as one."""
     has_output: bool = False
     is_sealed: bool = False
     has_reasoning_after_content: bool = False
@@ -98,6 +102,7 @@ def decode_transcript(transcript: bytes) -> Prefix:
                 prefix.last_label = label
             prefix.has_output, prefix.may_hide_tokens = True, entry.may_hide_tokens
             prefix.token_count += entry.token_count
+            prefix.lacks_counts |= entry.lacks_counts
             prefix.token_ids += entry.token_ids
             del prefix.token_ids[prefix.token_count :]
             prefix.prompt_tokens = prefix.prompt_tokens or entry.prompt_tokens

@@ -204,7 +204,7 @@ class Exchange:
             raise NotResumableError("the prefix spells a special token")
         if not request.is_chat and isinstance(prompt := get_single_prompt(request.fields), list):
             prefix.token_ids = await tokenize_suffix(self._client, prompt, prefix.content)
-        if self._traits.lacks_running_counts:
+        if self._traits.lacks_running_counts or prefix.lacks_counts:
             prefix.token_count = max(prefix.token_count, await self._fetch_prefix_count())
         elif prefix.may_hide_tokens and (token_count := await self._fetch_prefix_count()) > 0:
             self._answer.correct_token_count(min(prefix.token_count, token_count))
