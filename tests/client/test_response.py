@@ -169,6 +169,15 @@ def test_reconnects_back_off_until_the_timeout(result):
     assert exchanges[0].read_timeout_s == SILENCE_TIMEOUT_S < exchanges[-1].read_timeout_s
 
 
+def test_reconnects_end_after_60_s_by_default():
+    call, now = ResumableCall(b"{}", RouterPool("a"), random.Random(1)), 0.0
+    call.begin_exchange(now)
+    call.feed_data(CURSOR + RECORD, now)
+    while call.end_exchange(now) and now < 100:
+        now += call.begin_exchange(now).delay_s + 0.01
+    assert 60 <= now < 61.1
+
+
 def test_progress_renews_the_reconnect_timeout():
     exchanges, now = run_call(lambda index: CURSOR + RECORD + b": spotmesh-end\n\n" * (index == 2000))
     assert len(exchanges) == 2001 and now > RECONNECT_TIMEOUT_S

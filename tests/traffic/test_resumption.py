@@ -93,7 +93,9 @@ async def test_cut_stream_continues_at_another_router_as_one_response(
         assert attempt.max_gap_s >= 1.5 * is_silent
     for call in calls:
         offset = len(b"".join(create_records(call)[0][:2]))
-        assert call.resume_header.startswith(("new", f"c.{offset}.1."))
+        assert call.resume_header in ("new", "new.failover") or call.resume_header.startswith(
+            f"c.{offset}.1."
+        )
 
 
 async def test_token_that_a_reconnect_repeats_is_wrong_text(directory):

@@ -1,6 +1,7 @@
 """The capacity model in a closed loop with a simulated worker, whose costs are those of a real one."""
 
 import random
+import statistics
 from collections import deque
 
 import pytest
@@ -109,6 +110,19 @@ def test_surge_is_refused_before_it_lengthens_gaps_and_leaves_nothing_behind(wor
     assert (1 - refused_share) * factor > 0.6
     worker.run(2, PEAK_RATE)
     assert worker.run(30, PEAK_RATE) == 0
+
+
+def test_worker_with_30_percent_of_its_cpu_time_refuses_nothing_and_recovers(worker):
+    """A round of sends takes about MAX_GAP_S, so the interval alternates between smooth and long."""
+    worker.run(30, PEAK_RATE)
+    intervals_s = []
+    for _ in range(300):
+        assert worker.run(1, PEAK_RATE, cpu_share=0.3) == 0
+        intervals_s.append(worker.model.flush_interval_s)
+    assert worker.model.load > 1 and statistics.median(intervals_s) > SMOOTH_INTERVAL_S
+    assert max(intervals_s) <= 1
+    worker.run(5, PEAK_RATE)
+    assert worker.model.load < 1 and worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
 @pytest.mark.parametrize("slowness", [{"cpu_share": 0.25}, {"cpu_share": 0.2}, {"cost_factor": 4}])

@@ -220,7 +220,10 @@ def test_long_answer_leaves_an_impaired_replica_only_for_spare_prefill(fleet, lo
     replicas = start_fleet(fleet, {}, {})
     holder = serve_cached_turn(fleet)
     fleet.set_loads({each: load if each is holder else {"wait_s": other_wait_s} for each in replicas})
-    assert (fleet.get_replica(fleet.send_turn("topic", 3, max_tokens=32_000)) is holder) == stays
+    attempt = fleet.send_turn("topic", 3, max_tokens=32_000)
+    fleet.run_for(0.2)  # Once the other queue is idle, the stream may leave a slow replica.
+    assert (fleet.get_replica(attempt) is holder) == stays
+    assert fleet.find_replica(attempt) is not None
 
 
 def test_resume_does_not_wait_behind_a_long_prompt_for_its_cache(fleet):
