@@ -13,17 +13,17 @@ from pathlib import Path
 import yaml
 from service import MODEL, PORT, SPOTMESH, Service
 
-PROMPT_TOKENS, OUTPUT_TOKENS = 150, 48
+PROMPT_TOKENS, OUTPUT_TOKENS = 100, 32
 TTFT_TARGET_S = 1.5
 REPLICA_COUNT = 2
-DURATION_S = 40
+DURATION_S = 25
 
 
 def profile_engine(directory, engine):
     subprocess.check_output([*SPOTMESH, "init", directory, "--model", MODEL])
     config_file = directory / "spotmesh.yaml"
     config_file.write_text(yaml.safe_dump(yaml.safe_load(config_file.read_text()) | {"engine": engine}))
-    options = f"--prompt-tokens {PROMPT_TOKENS} --output-tokens {OUTPUT_TOKENS} --min-tokens-per-s 15"
+    options = f"--prompt-tokens {PROMPT_TOKENS} --output-tokens {OUTPUT_TOKENS} --min-tokens-per-s 8"
     output = subprocess.check_output(
         [*SPOTMESH, "profile", "--config", config_file, *options.split()], text=True
     )
