@@ -10,6 +10,8 @@ The targets were that every stream completes, a p99 pause under 1 s, and a work 
 | Reconnects | Surviving workers | Pause, p50 | p99 | Bad requests | Valid | Steal |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1,634 | 2 | 0.43 s | 0.57 s | 0 of 7,221 | Yes | 0.3% |
+| 1,637 | 2 | 0.41 s | 0.51 s | 0 of 7,221 | Yes | 1.1% |
+| 1,634 | 2 | 0.50 s | 0.64 s | 0 of 7,221 | Yes | 1.1% |
 | 1,640 | 1 | 0.73 s | 1.15 s | 16 refused, after up to 0.9 s | Yes | 0.3% |
 | 2,971 | 2 | 0.91 s | 1.18 s | 0 of 13,191 | No: generators lagged by 50 ms | 0.7% |
 
@@ -65,8 +67,9 @@ The variants ran at the same time on six reserved cores. The figures are the wor
 | --- | --- | --- | --- | --- |
 | At first | 0.291 | 0.261 | 1.12 | 0.231 |
 | Half as many heartbeats, found by comprehensions, and no separate hash of the body | 0.263, 0.275, 0.272 | 0.236, 0.246, 0.245 | 1.11 to 1.12 | 0.213, 0.227, 0.253 |
+| AES-GCM, and fewer checks for renewal | 0.300, 0.299, 0.305 | 0.268, 0.270, 0.273 | 1.11 to 1.12 | 0.250, 0.260, 0.266 |
 
-In a profile of the second row, the envelope's extra writes took 2.9% of the time, the cursor's encryption 1.7%, and the checks for silence and renewal 1.7%.
+**The target of 1.10 is missed,** and the cuts are within the noise. In a profile of the second row, the envelope's extra writes took 2.9% of the time, the cursor's encryption 1.7%, and the checks for silence and renewal 1.7%.
 Sending the head together with the first token would save about one point. It was not built, because a router's death would then leave requests in prefill without a cursor.
 For plain clients the envelope adds only a call through `Responder` at each end of a response. The difference from 0.3.0 includes commit confirmations and all other changes.
 Three more comparisons on shared cores gave 1.12, 1.13 and, in an overloaded run, 1.00.

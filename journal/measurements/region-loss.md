@@ -58,7 +58,7 @@ The next section has the causes.
   In all but one the original won, and every such ID completed. This remains. The other two had lost their claim with their router. A reattached stream now takes the claim over.
 - **Refusals with plain clients** are a real shortage. The lost router's clients time out together after 10 s, and start again. At a fleet scale of 0.3, open streams then rose to 3,378 on replicas rated for 3,220.
   36 requests were refused 10 to 18 s after the loss, and none later.
-- **The first launch after a split** came after 4.0, 4.2, 4.2 and 4.4 s in four more runs, at a load of about 40. The 6.2 s did not recur. The ledger's store needed 1.8 to 3.3 s for its election in these runs,
+- **The first launch after a split** came after 4.0, 4.2, 4.2 and 4.4 s in four more runs, at a load of about 40. The 6.2 s did not recur, and a split of 330 s gave 4.3 s. The ledger's store needed 1.8 to 3.3 s for its election in these runs,
   with 200 ms between the surviving members, so repeated split votes in the control store could explain it. That was not verified.
 
 | Clients | Fleet scale | Cores | Valid | Cost of each lost router | Bad between events | Amplification | Gaps over 250 ms | Violated |
@@ -67,6 +67,11 @@ The next section has the causes.
 | Plain, before these fixes | 0.05 | 6 reserved | Yes | 11.1, 12.1 s | 41 | 1.006 | 2.99% | `smooth_streams` |
 | Plain, the region's loss alone, for 90 s | 0.3 | 12 reserved | Yes | 10.9 s | 36 | 1.010 | 0.47% | None |
 | Resuming | 0.5 | 18 reserved, 86% busy | No: generators lagged by 50 ms | 3.6, 4.7 s | 356 | 1.003 | 8.23% | Both timing promises |
+| Resuming | 0.1 | 12 reserved for this row and the next, 88% busy | No: 46 ms | 3.8, 4.2 s | 0 | 1.003 | 5.99% | `smooth_streams` |
+| Plain | 0.1 | The same | No: 44 ms | 10.6, 11.1 s | 23 | 1.005 | 5.49% | `smooth_streams` |
 
-In the last run, the first launch came 3.0 s after the loss. 351 of the 356 bad requests were late first tokens, which the checker attributes to stalled generators. Two IDs were committed just before both their router and their replica died.
+**No valid run of the whole scenario has followed the fixes.** At a scale of 0.1 the checker attributes nearly all long gaps without a fault to the generators, and the 23 bad requests had late first tokens.
+No first attempt was refused there. With resuming clients, 72 streams failed, each with an ID that another response completed.
+
+At a scale of 0.5, the first launch came 3.0 s after the loss. 351 of the 356 bad requests were late first tokens, which the checker attributes to stalled generators. Two IDs were committed just before both their router and their replica died.
 452 streams failed whose ID another response completed.
