@@ -25,7 +25,7 @@ buy on-demand beside free spot. A model's reduced prototype predicted 0.263 for 
 `experiments/placement/purchasing.py`, one simulated week, 12 regions. Cells are cost relative to on-demand / unserved per million. *Pools* is *ample* with two further types of
 capacity 0.5 and 2, and 24 months of GCE prices compressed into the week. Overflow is 20,000 streams, a tenth of the peak, at twice the on-demand price.
 
-| World | Seeds 0 to 4: mean cost / unserved range | Target | Clairvoyant bound | SpotHedge, seed 0, by extra replicas |
+| World | Seeds 0 to 4: mean cost / unserved range | Target | Clairvoyant bound | SpotHedge, seed 0, by extra replicas ([five seeds](#later-measurements)) |
 | --- | --- | --- | --- | --- |
 | ample | 0.4187 / 67 to 73 | | 0.333 | 70: 0.430/398; 95: 0.458/112 |
 | tight | 0.4118 / 91 to 100 | | 0.335 | 45: 0.402/475; 65: 0.427/103 |
@@ -47,7 +47,7 @@ but the policy's older constants were tuned on the base worlds.
 | pools | **0.263/146, 0.262/152, 0.261/176** | 0.244/24, 0.243/48, 0.242/17 | 0.194 | |
 
 So **without overflow, the default misses 100 per million on all three *pools* weeks.** With `availability_target: 0.99995` they give 0.269/66, 0.268/123 and 0.270/103.
-The cause was not found. It is neither the limit on canaries (161, 194 and 155 without it) nor the learned correlation (158, 211 and 185 with a fixed one). One type also exceeds 100 on these traces, by less.
+The cause was [found later](#later-measurements). It is neither the limit on canaries (161, 194 and 155 without it) nor the learned correlation (158, 211 and 185 with a fixed one). One type also exceeds 100 on these traces, by less.
 
 **Without the new keys,** seed 1 of *ample* and *tight* gave the same figures as 0.3.0 to the last digit (0.4186/70.2 and 0.4115/90.9) after the last change to moves. The later
 [change to the forecast](demand-by-usage.md) made them 0.4187/73.1 and 0.4116/91.8. Over seeds 0 to 4, 0.3.0 has 0.4186/68 and 0.4116/92, against 0.4187/70 and 0.4118/94 now.
@@ -101,6 +101,37 @@ Of 360 such worlds, 8 still retire more than three machines in the last third of
 halfway wastes one small machine per load time. `tests/policy/test_purchasing.py` keeps 12 worlds of this kind.
 
 A wrong guess: the small rise without new keys was first blamed on the fix of [a move loop](../bugs/controller/move-loop-in-storm.md). Allowing those moves again changed no digit.
+
+## Later measurements
+
+**The three bad weeks were chance.** A week has about 20 shortfalls, and the three largest make 73 to 79% of its total. One shortfall alone gave 87 of the 176.
+So a single week has a standard error of about 70, and three weeks cannot show a bias. The wrong guess was that the types' correlation was at fault: most of the large shortfalls took one type in several zones or regions.
+
+| Weeks of *pools*, no overflow | Unserved per million | Mean |
+| --- | --- | --- |
+| Validation seeds 0 to 2 | 146, 152, 176 | 158 |
+| Validation seeds 3 to 10 | 60, 113, 68, 62, 130, 60, 85, 121 | 87 |
+| Tuning split, seeds 0 to 7 | 60, 53, 73, 103, 177, 39, 83, 77 | 83 |
+
+The mean of all 19 is 97, and `availability_target: 0.9999` asks for 100. Eight of them exceed it, as a target for the mean implies. The default was not changed.
+After [the changes to scale-in](scale-in.md), the 11 validation weeks average 0.258/105, against 0.257/107.
+
+**Without the new keys,** five seeds now give 0.4187/68.2 on *ample* and 0.4118/91.4 on *tight*, against 0.4186/68 and 0.4116/92 for 0.3.0. The unserved demand is level with that release, within a spread of about 3 between seeds.
+The cost is still 0.0001 to 0.0002 higher, and its cause was not found. Loosening the forecast's lower bound on its level did not change it in three runs.
+
+**SpotHedge over five seeds,** at the setting nearest to 100 per million:
+
+| World | Extra replicas | SpotHedge | The risk policy |
+| --- | --- | --- | --- |
+| ample | 95 | 0.458/112 to 124 | 0.419/66 to 71 |
+| tight | 65 | 0.427/103 to 159 | 0.412/89 to 95 |
+| ample, overflow | 45 | 0.403/41 to 48 | 0.368/43 to 50 |
+| tight, overflow | 0 | 0.362/157 to 165 | 0.362/32 to 46 |
+| pools | 30 | 0.344/108 to 116 | 0.266/42 to 53 |
+| pools, overflow | 0 | 0.324/0 to 1 | 0.248/7 to 11 |
+
+**Small mixed fleets.** Counting cancelled loads too, 23 of 360 worlds retire more than three machines in their last third. Of the 15 examined, one repeats a cycle in every load time, and that is [fixed](scale-in.md).
+The others shrink as the hazard falls, move once, or follow a target that changes by one replica. Loads in that third cost 0.03% of the capacity on average, and at most 0.7% after the fix.
 
 ## Live
 
