@@ -104,7 +104,7 @@ A wrong guess: the small rise without new keys was first blamed on the fix of [a
 
 ## Later measurements
 
-**The three bad weeks were chance.** A week has about 20 shortfalls, and the three largest make 73 to 79% of its total. One shortfall alone gave 87 of the 176.
+**The three bad weeks were chance.** A week has about 20 shortfalls, and the three largest make 66 to 79% of its total. One shortfall alone gave 87 of the 176.
 So a single week has a standard error of about 70, and three weeks cannot show a bias. The wrong guess was that the types' correlation was at fault: most of the large shortfalls took one type in several zones or regions.
 
 | Weeks of *pools*, no overflow | Unserved per million | Mean |
@@ -114,7 +114,7 @@ So a single week has a standard error of about 70, and three weeks cannot show a
 | Tuning split, seeds 0 to 7 | 60, 53, 73, 103, 177, 39, 83, 77 | 83 |
 
 The mean of all 19 is 97, and `availability_target: 0.9999` asks for 100. Eight of them exceed it, as a target for the mean implies. The default was not changed.
-After [the changes to scale-in](scale-in.md), the 11 validation weeks average 0.258/105, against 0.257/107.
+After [the changes to scale-in](scale-in.md), the 11 validation weeks average 0.258/105, against 0.258/107.
 
 **Without the new keys,** five seeds now give 0.4187/68.2 on *ample* and 0.4118/91.4 on *tight*, against 0.4186/68 and 0.4116/92 for 0.3.0. The unserved demand is level with that release, within a spread of about 3 between seeds.
 The cost is still 0.0001 to 0.0002 higher, and its cause was not found. Loosening the forecast's lower bound on its level did not change it in three runs.
@@ -127,7 +127,7 @@ The cost is still 0.0001 to 0.0002 higher, and its cause was not found. Loosenin
 | tight | 65 | 0.427/103 to 159 | 0.412/89 to 95 |
 | ample, overflow | 45 | 0.403/41 to 48 | 0.368/43 to 50 |
 | tight, overflow | 0 | 0.362/157 to 165 | 0.362/32 to 46 |
-| pools | 30 | 0.344/108 to 116 | 0.266/42 to 53 |
+| pools | 30 | 0.344/108 to 116 | 0.266/41 to 53 |
 | pools, overflow | 0 | 0.324/0 to 1 | 0.248/7 to 11 |
 
 **Small mixed fleets.** Counting cancelled loads too, 23 of 360 worlds retire more than three machines in their last third. Of the 15 examined, one repeats a cycle in every load time, and that is [fixed](scale-in.md).
