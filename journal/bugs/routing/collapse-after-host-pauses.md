@@ -31,5 +31,6 @@ A sudden loss of 7% gave 814 bad requests per million instead of 407. I first bl
 
 ## Emptied caches
 
-After every cache is emptied, 14% of the requests are still bad at 90 s. That is no feedback loop. The share falls steadily from 25 s on, prefill is 95 to 100% busy, and under 3% of the turns move.
+After every cache is emptied, 10% of the requests are still bad at 90 s (15% before). That is no feedback loop. The share falls steadily from 25 s on, prefill is 95 to 100% busy, and under 3% of the turns move.
 The conversations need about five times the fleet's prefill rate until each has been prefilled once.
+Meanwhile the promise of fast refusals does not hold. Of 65,000 refusals, 95 were late (35 before), and 5,000 requests waited past the target behind wrongly predicted hits, as before.
