@@ -54,7 +54,7 @@ All versions ran at the same time, three times each, at a load average of about 
 | 256 | 0.202-0.251 | 0.413-0.703 | 0.061-0.071 | 0.264-0.310 | 0.056-0.062 | 0.262-0.297 |
 
 At 256 links, 0.3.0 twice got too little CPU time to send all its frames, so its lower figures understate it. The cost is now linear: 0.0002 core for an idle link, and 0.0005 for
-one with streams. **The cost per link hardly fell in this round.** A frame costs about 70 µs, of which about 40 are the write through TLS and the kernel, and 20 its Status.
+one with streams. **The cost per link hardly fell with these changes.** A frame costs about 70 µs, of which about 40 are the write through TLS and the kernel, and 20 its Status.
 
 | Tried, in single runs side by side unless stated | Gain at 32 links | at 128 | Why it was not kept |
 | --- | --- | --- | --- |

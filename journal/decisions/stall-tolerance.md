@@ -149,5 +149,5 @@ The figures include the start and the supervisor. So a request costs **1.04 to 1
 ## Runs that proved nothing
 
 - Two runs side by side, with three cores each, starved their generators.
-- In two runs the pinned worker waited for its CPU up to 15 times as long as it ran. Linux's autogroups had given idle-priority jobs of other sessions a full share.
+- In two runs the pinned worker waited for its CPU up to 15 times as long as it ran. Linux's autogroups had given idle-priority jobs in other autogroups a full share.
   The worker refused thousands of requests, all late. **Once requests alone exceed its CPU time, a refusal saves a worker little:** three attempts cost about as much as an answer.

@@ -50,7 +50,7 @@ async def test_request_names_the_market_the_size_and_the_reservation(azure):
     assert "zones" not in regional_vm.body and "priority" not in regional
     assert regional["capacityReservation"] == {"disableCapacityReservationAssignment": True}
     assert reserved["capacityReservation"] == {"capacityReservationGroup": {"id": account.RESERVATION_ID}}
-    assert "c0ffee" in spot_vm.custom_data and "c0ffee" not in str(spot_vm.describe())
+    assert "c0ffee" in spot_vm.custom_data and "c0ffee" not in str(spot_vm.build_resource())
     assert len(spot_vm.name) <= 64 and len(spot["osProfile"]["computerName"]) <= 63
     assert spot["securityProfile"]["uefiSettings"]["secureBootEnabled"] is False
 

@@ -85,7 +85,7 @@ class RequestLog(LogReader):
         return await self.append_batch(build_records([], []), is_fence=True)
 
     async def append_seal(self) -> bool:
-        """Try once to give up the IDs of the added shards. Return whether that succeeded."""
+        """Try once to release the IDs of the added shards. Return whether that succeeded."""
         return await self.append_batch(
             build_records([], []), shard_count=self.configured_shard_count, extra_writes=[Put(SEAL_KEY, b"")]
         )

@@ -48,7 +48,7 @@ async def recover_log(
     Other IDs in lost or discarded batches can complete again.
     max_id_time_ms is the latest UUIDv7 time in lost batches, or in a shard whose IDs move to this one.
     With trusts_clocks, servers resume without a cloud's time.
-    With seals, the log gives up the IDs of added shards, as it had before the rollback.
+    With seals, the log releases the IDs of added shards, as it had before the rollback.
     On StoreFullError with discards_log, repeat the call once the store has compacted.
     """
     while True:

@@ -25,7 +25,7 @@ MAX_ID_LEAD_MS = 60_000
 RECOVERY_COMMAND = "spotmesh recover-ledger"
 RESHARD_COMMAND = "spotmesh reshard-ledger"
 SEAL_PATH = "/seal/{shard_count}"
-"""POST on a server's admin address: give up the IDs that belong to other shards under that count."""
+"""POST on a server's admin address: release the IDs that belong to other shards under that count."""
 CLOUD_TIME_PATH = "/cloud-time"
 """On a controller's admin address: the Unix time by the clouds' APIs, or 404 if none has a clock."""
 CLOUD_TIME_TIMEOUT_S = 2.0

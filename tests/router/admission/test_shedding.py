@@ -75,7 +75,7 @@ def test_heaviest_tenant_of_a_key_is_capped_and_the_others_are_spared(tmp_path, 
     )
     assert refused_shares["heavy"] > 0.7
     assert refused_shares["light"] < 0.05 and refused_shares["other key"] < 0.05
-    assert min_use > 0.97
+    assert min_use > 0.99
 
 
 @pytest.mark.parametrize("create_heavy_users", [create_new_users, create_many_users, create_one_user])
@@ -88,7 +88,7 @@ def test_key_below_its_equal_share_is_served_whatever_another_key_names_its_user
         tmp_path, {"heavy": (5000, create_heavy_users(1)), "light": (light_streams, create_light_users(2))}
     )
     assert refused_shares["light"] < 0.1
-    assert min_use > 0.97
+    assert min_use > 0.99
 
 
 def test_two_keys_that_both_exceed_the_capacity_get_equal_shares(tmp_path):

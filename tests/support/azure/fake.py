@@ -187,9 +187,9 @@ class AzureFake(ResourceGroup):
     def _get_document(self, path, query):
         vms = {vm.id: vm for vm in self.vms.values() if self.is_visible(vm)}
         if path == VMS_PATH:
-            return [vm.describe() for vm in vms.values()]
+            return [vm.build_resource() for vm in vms.values()]
         if path in vms:
-            return vms[path].describe(has_instance_view=query.get("$expand") == "instanceView")
+            return vms[path].build_resource(has_instance_view=query.get("$expand") == "instanceView")
         if path in (DISKS_PATH, INTERFACES_PATH):
             return [self.describe_resource(key) for key in self.resources if key.startswith(path)]
         if path in self.resources:
@@ -205,12 +205,12 @@ class AzureFake(ResourceGroup):
 
     def _put_vm(self, name, body):
         if name in self.vms:
-            return web.json_response(self.vms[name].describe())
+            return web.json_response(self.vms[name].build_resource())
         vm = self.create_vm(name, body)
         self.schedule(self.operation_duration_s, self.complete_operation, vm)
         if vm.error and self.behavior.refuses_in_reply:
             return create_error(409, *vm.error)
-        return web.json_response(vm.describe(), status=201)
+        return web.json_response(vm.build_resource(), status=201)
 
     def delete_vm(self, name):
         vm = self.vms.get(name)

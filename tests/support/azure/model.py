@@ -52,7 +52,7 @@ class Vm:
     def custom_data(self):
         return base64.b64decode(self.body["properties"]["osProfile"]["customData"]).decode()
 
-    def describe(self, has_instance_view=False):
+    def build_resource(self, has_instance_view=False):
         properties = {key: value for key, value in self.body["properties"].items() if key != "osProfile"}
         created_at = datetime.fromtimestamp(self.created_at, UTC).strftime("%Y-%m-%dT%H:%M:%S.%f0+00:00")
         properties |= {"vmId": self.vm_id, "provisioningState": self.state, "timeCreated": created_at}

@@ -66,7 +66,7 @@ class Instance:
     def attributes(self):
         return {item["key"]: item["value"] for item in self.body["metadata"]["items"]}
 
-    def describe(self):
+    def build_resource(self):
         return self.body | {
             "id": self.id,
             "status": self.status,
@@ -164,7 +164,7 @@ class ComputeFake:
 
     def list_instances(self, zone, filter_text):
         instances = [item for item in self.instances.values() if item.zone == zone and self._is_visible(item)]
-        return _filter_by_label([item.describe() for item in instances], filter_text)
+        return _filter_by_label([item.build_resource() for item in instances], filter_text)
 
     def list_disks(self, zone, filter_text):
         now = self._get_time()

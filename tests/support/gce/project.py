@@ -96,7 +96,7 @@ class ProjectFake:
             case "instances", "delete":
                 return compute.delete_instance(zone, parameters["instance"])
             case "instances", "get":
-                return compute.get_instance(zone, parameters["instance"]).describe()
+                return compute.get_instance(zone, parameters["instance"]).build_resource()
             case "instances", "list":
                 return self._create_page(compute.list_instances(zone, parameters.get("filter")), parameters)
             case "zoneOperations", "list":

@@ -14,7 +14,7 @@ from spotmesh.protocol.slots import SlotRecord
 SHARED_FAULT_TIMEOUT_S = 20.0
 """Replaces LOSS_TIMEOUT_S if the cause is probably not the machine's own, so no successor would help."""
 MAX_DOWNTIME_S = 45.0
-"""After this, a disconnected replica gives up its slot. The floor must return in a load time plus 60 s."""
+"""After this, a disconnected replica releases its slot. The floor must return in a load time plus 60 s."""
 DISRUPTION_SHARE = 0.1
 MIN_DISRUPTION_COUNT = 2
 

@@ -21,7 +21,7 @@ class SlotShortage(NamedTuple):
     regions: Set[str] = frozenset()
     target_count: int = 0
     floor_count: int = 0
-    """Disconnected replicas give up this many slots whatever the budget."""
+    """Disconnected replicas release this many slots whatever the budget."""
     can_probe: bool = False
     """All slots are ready, and a successor could go where no network fault is known."""
     is_quota: bool = False

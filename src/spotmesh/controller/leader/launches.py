@@ -110,7 +110,7 @@ class LaunchDispatcher:
                 self._launcher.launch_replicas(Launch(offering, 1, reason), revision)
 
     def _has_shortage(self, assessment: Assessment, plan: Plan | None) -> bool:
-        """Whether the floor, its reserve or the demand lacks more replicas than a rollout itself gives up."""
+        """Whether the floor, its reserve or the demand lacks more replicas than a rollout itself retires."""
         config, max_count = self._config, get_rollout_size(self._config)
         counts = Counter(
             config.regions[item.record.offering.region].cloud
