@@ -118,7 +118,7 @@ async def add_shards(config: "ServiceConfig", timeout_s: float) -> None:
 
 def reshard_ledger(
     config_file: ConfigOption,
-    timeout_s: Annotated[float, typer.Option("--timeout-s", min=0, help="Fail after this many seconds.")] = 3600,
+    timeout_s: Annotated[float, typer.Option("--timeout-s", min=0, help="Timeout in seconds.")] = 3600,
 ) -> None:
     """Move request IDs to the shards that were appended to ledger.shards, while serving."""
     asyncio.run(add_shards(read_config(config_file), timeout_s))
