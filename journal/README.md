@@ -14,10 +14,9 @@ their time; [the manual](../README.md#documentation) describes it today.
 | What happens in a partition? | [Isolated routers](decisions/isolated-routers.md), [a region's loss](decisions/region-loss.md) |
 | Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md), [how many links](decisions/link-budget.md), [cells](decisions/cell-windows.md) |
 | Which machines are bought, and how many? | [The risk policy](decisions/risk-policy.md), [types, prices and reservations](decisions/buying-capacity.md), [overflow](decisions/overflow.md), [the floor](decisions/replica-floor.md), [storms](decisions/storms.md), [scale-in](decisions/scale-in.md), [waves in all regions](decisions/wide-waves.md), [measuring](decisions/demand-by-usage.md) and [forecasting](decisions/demand-forecast.md) demand |
-| When is a replica replaced? | [The health model](decisions/health-model.md) |
 | Why is no machine leaked or launched twice? | [Slot records](decisions/slot-lifecycle.md), [clouds without idempotency tokens](decisions/launch-fencing.md), [late refusals](decisions/asynchronous-refusals.md), [Compute Engine](decisions/gce-provider.md), [Azure](decisions/azure-provider.md) |
 | What keeps customers and replicas apart? | [A prompt cache per key](decisions/cache-isolation.md), [a credential per slot](decisions/slot-credentials.md) |
-| When is a replica replaced? | [Health](decisions/replica-health.md), [retirement](decisions/retirement-gate.md) |
+| When is a replica replaced? | [The health model](decisions/health-model.md), and before it [health](decisions/replica-health.md) and [retirement](decisions/retirement-gate.md) |
 | How is it operated for customers? | [Usage records](decisions/usage-records.md), [live configuration](decisions/live-configuration.md), [rating an engine](decisions/profiler.md) |
 | How is it all tested? | [The cluster harness](decisions/cluster-harness.md), [traffic and the checker](decisions/traffic-and-checker.md), [the cause of a delay](decisions/delay-attribution.md), [CI](decisions/ci-duration.md) |
 
@@ -25,8 +24,9 @@ their time; [the manual](../README.md#documentation) describes it today.
 
 ## Measurements
 
-[measurements/](measurements) has every large run, failed ones too. Start with [full scale](measurements/full-scale.md), and with
-[the peak result that did not repeat](measurements/peak-0.3.0.md).
+[measurements/](measurements) has every large run, failed ones too. Start with [where the time goes](measurements/peak-full-scale.md#where-the-time-goes),
+[conversations at full scale](measurements/agents-full-scale.md) and [four times the fleet](measurements/four-times-sizing.md).
+Earlier are [the first full-scale runs](measurements/full-scale.md), and [the peak result that did not repeat](measurements/peak-0.3.0.md).
 
 ## Bugs
 
