@@ -104,6 +104,11 @@ and none with it. No live run had 7,000.
 The seed gave 0.3 of a core to the lightest router, with 1,500 streams per worker, so that event was easy. The busiest router got the others. At 0.12 it refused
 33,500 requests and none timed out. The stopped worker cost 2,645.
 
+**Its first 370 s with weighted clients** had two routers of one worker in each geography, so that only weights could move load. **It missed the target and was invalid**
+(lag 54 ms, steal time up to 9%): 19,800 bad per million, 13.9% long gaps, and both timing promises broken. With 3,500 streams per worker and one at 0.3 of a core,
+that router kept a quarter of the requests, and about 65 were bad, around the event's end. At 0.2, the pair lacked CPU time: the neighbor reached 0.86 of a core with 4,300 streams, and refused
+44,000 attempts. The scenario asks for several workers per router, and slows only one in that event, so this layout is harsher than it intends.
+
 **A pause of 3 to 4 s** (known-10): 0 of 3,574 later refusals were late. 0.3.0 had 3 of 3,520 before that run, and 4 of 3,440 after it. Other jobs disturbed all three.
 
 **The first 180 s of `peak.yaml` at full scale,** with 128 workers, had no refusal. 380 requests per million were bad, nearly all through the generators. **12.4% of the streams had a long gap,**
@@ -114,6 +119,7 @@ commit could send twice. The gaps' p99 of 0.8 s suggests that bursts of steal ti
 What I would try next, in this order:
 
 1. Require a lasting backlog for the long interval, since one burst now selects it, and streams that begin afterwards pay for it.
+   In virtual time, a worker with 3,100 streams and 0.3 of a core alternates between it and the longest smooth one.
 2. Pass connections to siblings on loop lag alone. Steal time differs between a host's CPUs.
 3. Move open streams of transports off a worker that stalls often. Nothing else can hide a stall of over 170 ms.
 
