@@ -28,8 +28,8 @@ RACK_SIZE = 3
 
 
 @pytest.fixture
-async def cloud(tmp_path):
-    async with run_cloud(None, tmp_path, None, page_size=1) as cloud:
+async def cloud(tmp_path, monkeypatch):
+    async with run_cloud(None, tmp_path, monkeypatch, page_size=1) as cloud:
         yield cloud
 
 

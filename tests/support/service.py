@@ -131,7 +131,10 @@ class Service:
 
     def write_config(self, release):
         path = self.directory / f"{release.name}.yaml"
-        path.write_text(yaml.safe_dump(self.config | release.overrides))
+        # A process that was spawned earlier may be reading the file.
+        temporary_path = path.with_suffix(".tmp")
+        temporary_path.write_text(yaml.safe_dump(self.config | release.overrides))
+        temporary_path.replace(path)
         return str(path)
 
     def spawn_process(self, release, role, name):

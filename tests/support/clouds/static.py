@@ -90,6 +90,8 @@ class StaticCloud:
 
 @contextlib.asynccontextmanager
 async def run_cloud(request, directory, monkeypatch, page_size):
+    # The hosts run in this process, so its stall would make them all unreachable.
+    monkeypatch.setattr("spotmesh.runtime.link.CONNECT_TIMEOUT_S", 60)
     cloud = StaticCloud()
     async with contextlib.AsyncExitStack() as stack:
         ports = stack.enter_context(contextlib.closing(PortReservation()))
