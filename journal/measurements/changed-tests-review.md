@@ -70,3 +70,64 @@ some up to 2.5 s. The host's load was about 50 on 32 cores. Most files ran once 
 Reading found one race: the Kubernetes tests used a role before the API server's cache had to have it. They now wait for it.
 The four new live scenarios and `test_static_hosts.py` passed without added stalls: `router-faults.yaml` twice, the others once.
 The scenarios are scored on latency, so a host that stalls can still fail them or make them invalid.
+
+## Second review
+
+Another model that wrote none of the changes read every altered line of the existing tests, their support code, `sim/check` and `sim/traffic`
+from 826759a to 45bba1e9, and bac8a1f. It ran the old assertions where a number had changed. It did not read the new test files line by line.
+
+### Weaker without a sufficient reason, and restored
+
+The product passed each test as it now stands.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `test_shedding.py` | The least use of 1,000 rated streams fell from over 1,007 to over 970. | Over 990. The 21 cases give 996 to 1,036. Three fail at 1,007, since the limit in a lasting overload fell from 1.06 to about 1.03 on purpose. |
+| `test_capacity.py` | The case with 30% of the CPU time was dropped, on the grounds that its gaps stay under 250 ms. They do not: 88% are longer, up to 0.4 s. The flush interval alternates between 0.17 s and a long one, and the last tick had the short one. | Restored, with the median interval of 300 s instead of the last. |
+| `test_long_answer_leaves_an_impaired_replica_only_for_spare_prefill` | It checked only the first dispatch, so a rejection passed, and so did a refusal where the turn should move. | It checks the replica after 0.2 s, and requires a first token. The old assertion fails in one case, rightly: the stream moves at 0.36 s, once the other queue is idle. |
+| `test_response.py` | It passes 15 s, so nothing checked the default reconnect timeout. | A test of the default, 60 s. |
+| `test_resumption.py` | Any header that begins with `new` passed. | `new` or `new.failover`. |
+
+### Weaker for a sound reason
+
+| Change | Reason, and what is no longer caught |
+| --- | --- |
+| A burst admits up to 50 of 80 requests instead of 42. Four other tests use other stream counts. | The documented limit is now 1.25 times the rated streams, and falls with the lag. All five fail with their old numbers. `test_choice.py` tests that the limit falls. |
+| The property test of credit is deleted with its class | Floods test the agent's bounds, more strictly for near workers. `test_refusal_deadline.py` still requires refusals in time from far workers. |
+| A second reconnect with one cursor continues, and a lost answer is remembered for 120 s | A client may have missed the first continuation. The repeated one passes through admission, but a cursor no longer bounds the work to one continuation. |
+| A frozen router releases its claims at once | The ledger does so after 2 s. These tests do not cover a reconnect within that time. A new test covers it for a running answer. |
+| The simulated clients and `run_call` have a path that is known to be fast | No scenario sends `new.acknowledge`. Only `tests/client` covers it. |
+| The revocation model has no servers that ignore revocations | 0.3.0 knows them, and is the oldest release that may share a cluster. |
+| A forged backup on an agent no longer causes a fence | An agent's checkpoint no longer vouches for a store at all, which is stricter. An accepted forgery would still halt the ledger and fail the test. |
+| `benchmarks/scenarios/worker-kill.yaml` has 1,600 streams instead of 2,900 | That is the load for which a worker is now sized. It is an easier workload, and meets the 1 s pause that the old one [missed](reconnects.md#a-worker-killed-at-its-rated-load) in an invalid run. Both results are recorded. |
+| `check_profile.py` asks for 8 tokens/s instead of 15, with shorter requests | These are the profiler's inputs for a CPU. The check [still fails](../decisions/profiler.md), and says so. |
+
+bac8a1f is sound. Both tests keep their assertions, and now wait for the state that they had assumed.
+The expected failures hangs-2, zones-1, records-3, fleet-lead-unreachable-quota, loads-2, loads-4, prefills-3, -5, -6 and known-1 lost only their marks.
+checks-4 moved to `test_moved_answers.py`. The fake replicas of `test_small_fleet_fairness.py` now report client shares, as agents do, and it fails without them.
+
+### The checker and the clients
+
+- **The judge merges token events before it decodes them.** 24,000 bodies with random byte edits, lost, repeated or cut events got the same judgement with and without that. 17,209 of them were merged.
+- **A lost router counts once,** although each host records the fault. A second fault of that router before the first one ends is no longer scored by itself.
+- **The [independent check](independent-check-slow-paths.md) accepts a continuation after a stripped newline.** That is sound: it accepts only the checksum model's exact continuation of the client's text.
+- **Weighted clients on several hosts** do not flatter the product. Each router's expected share is still that of its weight, and each turn of a conversation draws its router anew.
+  A random choice is less even than a round robin, and each host sees a router's return later. They differ from a load balancer in two ways:
+  - A retry returns to its first router as often as the weights allow, and so always while they are equal.
+  - A forwarded request's time between the two generators counts neither as latency nor as schedule lag. It is the harness's time, but nothing measures it.
+
+  As with static clients, a first attempt's stream does not cross a network between hosts. So these runs say nothing about a router host's packet limit toward its clients.
+
+### Failures by chance
+
+The new and changed tests with sockets or processes ran at idle priority on six workers, at a load of 60 to 100 on 32 cores.
+One set of 737 tests ran six times, another of 278 four times, and `test_all_clouds.py` three times. The scenario tests and the other Kubernetes tests did not run.
+The first failure below is from those runs. The others are from two runs of the whole suite.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| A second service as the overflow endpoint | The product: [an answer exceeded its token limit](../bugs/engines/overflow-uncounted-tokens.md). | Fixed, and the test is unchanged. |
+| The static provider's lost reply | A stall of over 3 s times out the connections to hosts in the test's own process. An injected stall gave the same error and log. | The test's connect timeout is 60 s. |
+| A router exited at its start in `test_static_stability.py` | Probably an empty configuration: each launch truncated and rewrote that file while the routers started. Its log is lost, and it was not reproduced. | The file is replaced atomically. |
+
+`test_reference_cycles.py` passed all six runs. Its `gc.freeze()` excludes only the objects of earlier tests.
