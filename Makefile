@@ -8,7 +8,8 @@ CORE_COUNT := $(shell nproc)
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(min(16, max(2, $(CORE_COUNT) // 2)))")
 SCENARIO_WORKERS ?= $(shell $(PYTHON) -c "print(max(1, $(CORE_COUNT) // 5))")
 # These scenario tests assert no latency, so they share the machine as the unit tests do.
-UNTIMED_SCENARIOS := tests/store tests/controller/test_interleavings.py tests/end_to_end/test_static_hosts.py
+UNTIMED_SCENARIOS := tests/store tests/controller/test_interleavings.py \
+	$(addprefix tests/end_to_end/,test_static_hosts.py test_live_changes.py test_usage_under_faults.py)
 SCENARIO_OPTIONS := -m "scenario and not external" --timeout 900
 
 .PHONY: demo test test-scenarios test-untimed-scenarios test-timed-scenarios test-external lint lock etcd
