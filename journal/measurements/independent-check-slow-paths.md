@@ -146,3 +146,88 @@ All 13 were such answers, and the documents allow that. The checker now accepts 
 `spotmesh run examples/short/stream-faults.yaml --store etcd` ran once, at 1fd8f6a5, on six reserved cores with 1.1% steal time.
 It was valid, and held all seven promises by spotmesh's own checker. Of 2,817 requests, 180 were late, refused or interrupted, all near faults.
 It ends too early to show that records settle within 60 s.
+
+## The second pass
+
+A model that had written none of the product repeated the check after the health model, `spotmesh apply`, usage records, the admission rewrite and the last protocol changes.
+All 29 runs are listed. They ran at fbc4be74, or, where marked †, at 3c258f41, which has the same product code.
+Load averages reached 101, steal time was 0.2% to 11.3%, and the client's event loop stalled for up to 3.4 s.
+
+No text was wrong, and no stream ended silently. No ID completed twice, apart from the stated limit of restores. Eleven answers were lost, each with an error, and each of a documented kind.
+
+Not checked in this pass: SIGHUP, the engine endings, the cursor checks, stalled logs, store TLS, pacing with 99 workers, and partitions of controllers.
+
+### The upgrade
+
+`python -m tests.upgrade` from 0.3.0 passed, with 7,204 IDs. Two attempts got `ledger_unavailable`. That is the project's own checker.
+
+### Random faults and added shards, with new seeds
+
+| Faults on | Seed | Faults | Attempts | IDs | Used up |
+| --- | --- | --- | --- | --- | --- |
+| Routers, replicas, ledgers | 122 | 40 | 2,357 | 904 | 0 |
+| The same † | 222 | 25 | 2,320 | 914 | 0 |
+| All roles | 121 | 31 | 1,503 | 584 | 1 |
+| The same † | 221 | 28 | 1,606 | 617 | 0 |
+| Overflow | 124 | 28 | 1,585 | 524 | 1 |
+| Routers and ledgers, 24 workers † | 123 | 17 | 1,887 | 727 | 0 |
+| 1 to 4 shards, etcd | 102 | 23 | 5,489 | 1,397 | 0 |
+| 1 to 4 shards, SQLite | 103 | 20 | 5,892 | 1,505 | 0 |
+
+Both used-up IDs were the callers' own. For one, the router and replicas were killed at the answer's end. For the other, the client was behind the cutting relay,
+and the overflow agent was killed 0.3 s after the end. Both fit the documented loss after a commit. The cause is inferred from times and logs.
+
+With seed 221, two transports' streams ended with `request_in_progress` after output, while a second client was sending the same ID. A retry completed each once.
+
+### Paths and restores
+
+These scripts have fixed schedules.
+
+| Run | Result |
+| --- | --- |
+| Paths: no fault; a router and replicas; replicas; a paused router; a throttled router | 0 of 204 lost in each of the five |
+| Paths: replicas, after short answers end, with the transports' IDs | 0 of 60 lost |
+| Paths: callers' IDs | **8 of 48 lost**, the documented remainder of paths-1 |
+| Restore of etcd: a stale router; the same with current agents. Restore of SQLite: a stale router | Halted in all three |
+| Restore of etcd: a stale router and the stale active server | Refused earlier UUIDv7 IDs. 57 other IDs completed again, the stated limit. |
+| Restart of etcd | No second completion |
+| Restore of a parent shard | Halted |
+| Restore of a child shard; of both | Refused earlier UUIDv7 IDs. 38 and 78 other IDs completed again, the stated limit. No replay got 429 this time. |
+
+### No leaked or duplicated machine
+
+Three controllers on etcd keep six replicas in three regions, under traffic. Five reclaims each take 60% of a region, one without notice.
+A quarter of launch replies are lost, and listings are 3 s old. The leader is killed or paused for 3 to 15 s after each reclaim, at the first launch if one comes within 5 s.
+One region is cordoned and removed. When `apply` writes to the store, the leader is stopped, and then its successor.
+
+The check reads the markets' audit logs, and samples the slot records four times a second through spotmesh's store client.
+"Unnamed" is the longest time for which no sample had a record with a running machine's ID. It includes gaps between samples.
+
+| Run | Seed | Controller faults | Launches | Lost replies | Unnamed | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| Kills | 201 | 7 | 19 | 4 | 7.4 s | Held |
+| Pauses | 202 | 7 | 29 | 10 | 4.3 s | Held |
+| Both, with `apply` repeated from just after a launch in the region | 203 | 6 | 21 | 6 | 3.5 s | Held, but **the script failed**. See below. |
+| The same, repeated for longer | 203 | 8 | 28 | 8 | 4.6 s | Held |
+| All controllers stopped for 70 s, just after a launch, with no removal | 204 | 3 | 13 | 5 | 1.4 s | Held. The new machine ended itself after 46 s. |
+
+No slot was launched twice. In every run, the records equalled the running machines 60 s after the last fault.
+`apply` never removed the region while it had a machine. In the first two runs, the reclaim had emptied the region by the time of the cordon.
+
+The third run's script required `apply` to succeed by 120 s. The region's machines served until their successors were ready, and the last ended at 169 s, so every refusal was right.
+The script's limit had no basis in the documents. With a limit of 220 s, `apply` succeeded about 1 s after the last machine ended at 155 s. Nobody else has reviewed that change.
+
+With all controllers stopped, all six replicas were reclaimed. Clients got `503 no_replicas` for about 42 s.
+
+With seed 202, one of 420 IDs was used up. It was the caller's own, the client was behind the cutting relay, and a replica in the answer's region
+was reclaimed without notice 0.2 s after the answer's end. That also fits the documented loss after a commit.
+
+### Usage records
+
+Ten runs wrote usage records: the five above, and the random-fault runs except seed 122. The check selects one record per `id` by the documented rule.
+
+- Each of the 5,309 complete answers had a `completed` record with the client's token counts and the right key. No ID was billed twice.
+- `spotmesh usage` gave the same totals of completed requests as the check's own sum.
+- The totals equalled the clients' in seven runs. Each of the other three had one more `completed` record: the used-up ID.
+  So **an answer that is lost after its commit can be billed as completed**, as the documents allow.
+- The token counts of unfinished answers were not checked.
