@@ -43,3 +43,8 @@ the clusters from each other, but other programs still use their cores. The stag
 | `make test-untimed-scenarios` | 12, now 16 | 283 | Load average about 45 |
 
 That run of `make test` had two failures, both races in tests (bac8a1f). Three runs of the 91 new or changed test files that use sockets or processes then passed on 32 workers.
+
+## Whole runs
+
+At 826759a, a clean clone took 1,173 s on an idle machine with 561 s of steal time: installation and lint 128, `make test` 229, external tests 138, untimed scenarios 301 and timed ones 375.
+That left no room for new tests. So the linters now run beside `make test`, and the untimed stage starts its longest tests first. They had come last, and one takes 150 s.

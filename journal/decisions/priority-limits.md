@@ -95,3 +95,9 @@ The result of 5 per million with known lengths, before the deadline queue, was n
 The goal was 23 tuning constants, and it is missed. Named numeric constants in `router/balancing`, the load views, fairness, `agent/admission` and `protocol/bounds.py` fell from 57 to 45.
 The earlier count of 53 did not list its files. Nine belong to cells, and six bound memory. Numbers inside functions rose from 59 to 77, mostly as multiples of the short queue and of a batch.
 So there are fewer mechanisms, but hardly fewer numbers.
+
+## A live overload
+
+The overload scenario's first 240 s, at a third of the fleet and `--stream-scale 0.05`, with eight workers on 18 reserved cores and 1.5% of steal time (one run):
+it was valid, and every promise held. Refusals took 18 ms at p99, work amplification was 1.000, and no engine crashed.
+During the shortage of 111 s, good requests used **96.5%** of the rated streams. That misses the target of 97%; an earlier design had 98.0% over the whole scenario.

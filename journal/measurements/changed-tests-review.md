@@ -131,3 +131,6 @@ The first failure below is from those runs. The others are from two runs of the 
 | A router exited at its start in `test_static_stability.py` | Probably an empty configuration: each launch truncated and rewrote that file while the routers started. Its log is lost, and it was not reproduced. | The file is replaced atomically. |
 
 `test_reference_cycles.py` passed all six runs. Its `gc.freeze()` excludes only the objects of earlier tests.
+
+Two changes came from checkers themselves, and were read by someone else. The second independent pass raised its wait for `spotmesh apply` from 120 s to 220 s:
+the region still had machines until 169 s, so each earlier refusal was the documented one, and no promise bounds that wait. The recount of an overflow endpoint's prefix (67451bd) was read without a finding.
