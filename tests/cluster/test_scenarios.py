@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import time
+import warnings
 from pathlib import Path
 
 import pytest
@@ -12,14 +13,36 @@ from tests.support.cluster import build_command, read_json_lines, wait_until, wr
 
 SHORT_SCENARIOS = Path(__file__).parents[2] / "examples" / "short"
 
+STARVED_STEAL_SHARE = 0.1
+LATE_GENERATOR_REASONS = ("the generators' p99 lag", "was overloaded: its loop stalled")
+
 pytestmark = [pytest.mark.scenario, pytest.mark.timeout(600)]
+
+
+def was_starved(report):
+    """Whether the run is invalid only because a hypervisor made its generators late."""
+    reasons = report["invalid_reasons"]
+    return (
+        bool(reasons)
+        and all(any(part in reason for part in LATE_GENERATOR_REASONS) for reason in reasons)
+        and any(host["steal_share"] >= STARVED_STEAL_SHARE for host in report["hosts"].values())
+    )
 
 
 def run_and_read_report(run_directory, *arguments):
     result = subprocess.run(build_command(*arguments), capture_output=True, text=True)
-    assert result.returncode == 0, result.stdout + result.stderr
-    report = json.loads((run_directory / "report.json").read_text())
-    assert report["valid"]
+    output, report_file = result.stdout + result.stderr, run_directory / "report.json"
+    assert report_file.exists(), output
+    report = json.loads(report_file.read_text())
+    if was_starved(report):
+        # Every other assertion still applies, those on timing too.
+        assert result.returncode == 1, output
+        assert "The run is not valid. No promise was violated." in result.stdout, output
+        assert "Traceback" not in result.stderr, output
+        warnings.warn(f"the run's timing is inconclusive: {report['invalid_reasons']}", stacklevel=2)
+    else:
+        assert result.returncode == 0, output
+        assert report["valid"]
     assert report["requests"] > 0
     assert all(report["promises"].values())
     return report, result.stdout
