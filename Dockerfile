@@ -1,5 +1,5 @@
 # The default target runs routers, controllers, ledgers and stores. The target `replica` adds the agent to a model
-# server's image. docs/kubernetes.md has the commands.
+# server's image. docs/how-to/kubernetes.md has the commands.
 ARG ENGINE_IMAGE=vllm/vllm-openai
 
 FROM python:3.13-slim-trixie AS build

@@ -1,6 +1,6 @@
 """Plays peak load on one router while some of its workers get only a share of their CPU time.
 
-Needs 3 cores and one per worker. docs/performance.md has the results.
+Needs 3 cores and one per worker. docs/reference/performance.md has the results.
 """
 
 import argparse

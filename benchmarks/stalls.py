@@ -1,7 +1,7 @@
 """Withholds CPU time from one hop after another, and prints what clients saw in each phase.
 
 A scenario's own faults exempt the streams that they touch. These stops do not, like a hypervisor's.
-Needs 4 idle cores and two per worker. docs/performance.md has the results.
+Needs 4 idle cores and two per worker. docs/reference/performance.md has the results.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 # A service on three core hosts and one router, with replicas in three clouds.
 # Replace every host, ID and figure, and remove the regions of clouds that you do not use.
-# docs/deployment.md has the steps, and docs/configuration.md describes every field.
+# docs/how-to/deployment.md has the steps, and docs/reference/configuration.md describes every field.
 name: coder
 model: coder
 revision: "1"

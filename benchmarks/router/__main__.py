@@ -1,7 +1,7 @@
 """Measures the router beside other proxies, and prints one CSV row per result.
 
-Needs Linux with user namespaces, gcc, OpenSSL's headers, iproute2, haproxy and nginx. docs/performance.md
-describes the method.
+Needs Linux with user namespaces, gcc, OpenSSL's headers, iproute2, haproxy and nginx.
+docs/reference/performance.md describes the method.
 """
 
 import argparse

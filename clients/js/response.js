@@ -1,4 +1,4 @@
-// Joins a chain of HTTP exchanges into one response (docs/resume-protocol.md). Performs no I/O.
+// Joins a chain of HTTP exchanges into one response (docs/reference/resume-protocol.md). Performs no I/O.
 
 const ATTACH_ONLY_SUFFIX = ".attach";
 const BLOCK_END = "\n\n";

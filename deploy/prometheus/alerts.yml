@@ -1,4 +1,4 @@
-# For one service, scraped as in prometheus.yml. docs/runbook.md has a section for each alert.
+# For one service, scraped as in prometheus.yml. docs/how-to/runbook.md has a section for each alert.
 groups:
   - name: spotmesh-requests
     rules:

@@ -1,5 +1,5 @@
 # 130% of the fleet's prefill rate, with few streams. Copy the code trace of the Azure LLM inference data set
-# (2023; a mean of 2,048 prompt tokens) to code.csv, in the format that docs/scenarios.md gives for `lengths`.
+# (2023; a mean of 2,048 prompt tokens) to code.csv, in the format that docs/reference/scenarios.md gives for `lengths`.
 extends: reduced.yaml
 name: admission-prefill
 duration_s: 40

@@ -130,7 +130,7 @@ The late first tokens were not traced. A request that waits for almost 0.75 s is
 The queue of reads is in order of arrival, so after a pause of 20 s a new request waited behind thousands of hang-ups and stale requests. The slowest
 refusal took 291 and 305 ms, which broke `fast_refusal`. A worker that wakes now defers all that waited: 102 and 182 ms, and 126 ms with 353 replicas.
 
-Of 13 surge runs on the final design, one is left out of docs/performance.md. It began just after an aborted run on the same cores, which had
+Of 13 surge runs on the final design, one is left out of docs/reference/performance.md. It began just after an aborted run on the same cores, which had
 probably not ended: the worker got 58% of its core, and a refusal took 10 s.
 
 ## The constants

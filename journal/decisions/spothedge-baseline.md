@@ -28,7 +28,7 @@ Reported ratios use the best variant for each scenario. No variant looks at pric
 The baselines used to retire ready replicas when a launch of the same pass kept them from cancelling loading ones. Without that
 defect, SpotHedge's default had 143 unserved per million on one seed of tight, instead of 159, at the same cost. One variant per row
 was then measured again (3 minutes for ample, 2 hours otherwise): 555 became 551 on ample, and 296 became 283 on tight, so the
-ratios fell from 8.2 and 3.2 to 8.1 and 3.0. The tables here precede that fix. The plots in `docs/placement.md` were
+ratios fell from 8.2 and 3.2 to 8.1 and 3.0. The tables here precede that fix. The plots in `docs/concepts/placement.md` were
 redrawn after it, and a second measurement gave the same two ratios.
 
 ## The paper's setting

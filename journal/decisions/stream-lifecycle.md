@@ -16,7 +16,7 @@ calls, token IDs, another API) would have needed router code, and a profile put 
 | Keep whole frames, and decode them only after a cut | Not built. One long answer would retain every frame of its link, so it needs compaction anyway. |
 | Hand entries to their streams once per 32 frames | Built. A stream's objects are loaded once per batch, and a cut decodes at most 32 frames. |
 
-The two built options were not timed apart. docs/performance.md has their sum with the shorter request path.
+The two built options were not timed apart. docs/reference/performance.md has their sum with the shorter request path.
 `/v1/messages` and `/v1/responses` then needed nothing in the router but their error formats.
 
 The invariant is that a stream which leaves a link has been given exactly the output that its transcript describes. The old

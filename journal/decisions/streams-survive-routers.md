@@ -6,7 +6,7 @@ At 0.3.0 a replica's death was invisible to clients, and a router's broke about 
 capacity was already short. A router that died between the commit and the marker also used up the ID (known-5, partitions-5).
 No design hides a router's death from an unmodified client, short of another proxy that can die too. So this is an opt-in for clients with a transport.
 
-[The protocol](../../docs/resume-protocol.md) describes the result, and [the measurements](../measurements/reconnects.md) have every run.
+[The protocol](../../docs/reference/resume-protocol.md) describes the result, and [the measurements](../measurements/reconnects.md) have every run.
 
 ## Who keeps the answer
 

@@ -34,5 +34,5 @@ one at 70 to 90% load. It had 5,585 bad requests per million, and broke `fast_re
 ## Router
 
 At equal delivery one core held 2,265 streams, at 16.9 µs per token with 1,000 streams.
-[docs/performance.md](../../docs/performance.md) has the method and the later figures. At 25,000 requests/s on 64
+[docs/reference/performance.md](../../docs/reference/performance.md) has the method and the later figures. At 25,000 requests/s on 64
 workers, this commit had 6,011 bad requests per million in a 180 s run.

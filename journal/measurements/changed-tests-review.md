@@ -31,7 +31,7 @@ The product passed each restored test.
 | Deadlines follow the slowest machine type | A client cannot choose its replica. Only a scenario with a slower type is affected, and its late ends cannot be compared with another scenario's: there, a fast replica may be as late as the slowest. |
 | `test_launch_before_the_record_leaves_a_machine_untracked` uses a fixed schedule | It is as strict for the checker, and now requires the product to pass too. It no longer shows that the random search finds this bug. That search is weak at it: the first even seed that found it was 670, and before it was 340. |
 | `test_restore.py` waits for confirmations before it stops a worker | An unconfirmed commit now has its own verdict, which `test_confirmations.py` tests. |
-| The mounts-4 and known-6 expected failures pass with a cloud's time and a fence | The old bodies would still fail. `docs/guarantees.md` lists the restores that remain undetected. Slow clocks remain a risk without a cloud's API or with `--trust-clocks`. |
+| The mounts-4 and known-6 expected failures pass with a cloud's time and a fence | The old bodies would still fail. `docs/concepts/guarantees.md` lists the restores that remain undetected. Slow clocks remain a risk without a cloud's API or with `--trust-clocks`. |
 | The expected failure for known-4 is deleted | Honest replicas share a certificate, so it asserted the wrong thing. The README keeps the remainder. |
 | Provider contract: terminated machines may be unlisted, and replays set `is_replay` | Kubernetes has no launch token. The market and EC2 must still list them. |
 | The flood test no longer bounds the prefill queue of resumes | They wait in the deadline queue on purpose. The stream limit still bounds them. |

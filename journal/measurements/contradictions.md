@@ -5,7 +5,7 @@ An independent model listed 15 contradictions in the manual at ce442ee, Z1 to Z1
 | ID | Subject | Settled |
 | --- | --- | --- |
 | Z1 | A slow worker's gaps | About 1 s, and more below a third of a core. The stronger claim is false (known-9). |
-| Z2 | Slow routers at a tenth of the fleet | These were two runs. docs/performance.md names both. |
+| Z2 | Slow routers at a tenth of the fleet | These were two runs. docs/reference/performance.md names both. |
 | Z3 | Gaps in a surge | They exceed 250 ms at three times a worker's limit (known-22). The guarantees say so. |
 | Z4 | A rollout retires no replica without a successor | True below `max_replicas`. At it no successor can start first, so 5% go, but never the floor. |
 | Z5 | The floor survives the loss of a cloud | Only with several clouds. No placement within one cloud can survive its loss. |

@@ -58,7 +58,7 @@ Two more runs rolled back, or emptied, every disk of the ledger's store: the led
 | `n: 100000`, or a list of 50,000 prompts, counted as one stream against the agent's bounds. | Reading; confirmed with `parse_request` | Fixed: at most 16 sequences. Since `f38219a`, llama.cpp's `n_predict` is held to `limits.max_tokens` too. |
 | Status said `healthy` while every ledger was down and all requests with IDs were refused. | `ledger-disks` | Fixed: `degraded` while routers refuse over 1% of attempts. |
 | A router started during a control store outage took connections that it could not serve: 5 of 12. | A manual probe | A worker listens only once it has the slot records. Read, not probed again. |
-| A client over `max_unread_bytes` that then reads nothing for 10 s gets no error event. | A manual probe | Stated in `docs/guarantees.md`. |
+| A client over `max_unread_bytes` that then reads nothing for 10 s gets no error event. | A manual probe | Stated in `docs/concepts/guarantees.md`. |
 | After 2 of 12 replicas were killed, the policy held 19 for about 30 s against a target of 10. | Both `signals` cases | Open. It costs money and breaks no promise. |
 
 After the fixes (`98b098f`), `ledger-disks` passed with its timing checks in force, as did the two tests that had
@@ -304,7 +304,7 @@ What this check cannot show:
 
 From `2c2a080` to `89b1994`, no promise's check changed. `long_gap_share` is the ratio that `smooth_streams` already used.
 `replacement_launch_s` now credits a notice with any unused launch since its wave began. That is fair to a policy that
-buys ahead, and `docs/checker.md` describes it as computed. But it is not a reaction time, and the two definitions'
+buys ahead, and `docs/reference/checker.md` describes it as computed. But it is not a reaction time, and the two definitions'
 figures cannot be compared. Quote it with its count and its maximum.
 
 | Run | Notices | Old: counted, p99 | New: counted, p99 | Of those, 0 s | Earliest credited launch |
@@ -445,7 +445,7 @@ generator still invalidates the run. In `stream-faults`, the longest gap among 2
 | --- | --- |
 | **`stream-faults` still misses its header's target:** 210 requests due before 200 s were bad, where it allows 24. All were at the router killed at 210 s. | As before. |
 | **`floor` still overspends,** with 163 on-demand and 123 spot machines. | Open. |
-| By reading, a burst of TLS connections can wait in the accept queue for seconds, which breaks `fast_refusal`. | Open. `docs/guarantees.md` now states the bound. |
+| By reading, a burst of TLS connections can wait in the accept queue for seconds, which breaks `fast_refusal`. | Open. `docs/concepts/guarantees.md` now states the bound. |
 | By reading, the short retry hint was also sent when no worker had room, so an SDK could use both retries within 0.6 s. Refusals for lack of a ledger closed connections too. | Fixed by `5848f25` and `c98ba4f`, by reading. |
 | By reading, the demand estimate divides the agents' counts by the controller's `rated_streams`, without a limit. Lowering that value in the controller first would delay the scale-up until the agents restart. | Open. Not reproduced. It breaks no promise. |
 

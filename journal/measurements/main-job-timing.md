@@ -96,7 +96,7 @@ next benchmark and have no paired run of 8852ef3. The main job was not timed aga
     --peers haproxy haproxy-h2 --compare old=../earlier --runs 3
 ```
 
-[docs/performance.md](../../docs/performance.md) has the method. Within a run, the four proxies ran at once on cores of their own.
+[docs/reference/performance.md](../../docs/reference/performance.md) has the method. Within a run, the four proxies ran at once on cores of their own.
 
 | At equal delivery | Streams per core | µs per token at capacity | µs per token at 1,000 streams | KiB per stream at 1,000 |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Running the operating procedures on etcd
 
-Most procedures of docs/operations.md had run only on SQLite, or at the floor. Each was run with the documented commands, as separate processes
+Most procedures of docs/how-to/operations.md had run only on SQLite, or at the floor. Each was run with the documented commands, as separate processes
 with TLS, two etcd stores of three members, and two controllers. The demand was 6.4 replicas at a floor of 2, in 7 streams a second with IDs and
 no retries. Every answer's text was checked.
 

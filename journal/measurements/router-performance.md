@@ -1,6 +1,6 @@
 # Tuning the router
 
-[docs/performance.md](../../docs/performance.md) has the method and the results. The aim was twice HAProxy's streams per
+[docs/reference/performance.md](../../docs/reference/performance.md) has the method and the results. The aim was twice HAProxy's streams per
 core, at 1.5 times less CPU per token and within 1.4 times the `send()` floor. We reached about 1.7, 1.4 and 1.45 to 1.6,
 and almost all of that was already in the `baseline` tag: it comes from reading one frame per 50 tokens.
 

@@ -18,7 +18,7 @@ from tests.support.cluster import build_command, read_json_lines, wait_until
 
 
 class Deployment:
-    """Every role, started as docs/deployment.md starts it: TLS, etcd, and an agent with an HTTP engine."""
+    """Every role, started as in docs/how-to/deployment.md: TLS, etcd, and an agent with an HTTP engine."""
 
     def __init__(self, directory, first_port):
         self.directory = directory

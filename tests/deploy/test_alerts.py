@@ -108,5 +108,5 @@ def assert_firing_alerts(fault_series, alert_names, tmp_path):
 
 
 def test_runbook_has_a_section_for_each_alert():
-    runbook = (REPOSITORY_DIRECTORY / "docs/runbook.md").read_text()
+    runbook = (REPOSITORY_DIRECTORY / "docs/how-to/runbook.md").read_text()
     assert re.findall(r"^### (Spotmesh\w+)$", runbook, re.MULTILINE) == ALERT_NAMES

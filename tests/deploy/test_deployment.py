@@ -26,7 +26,7 @@ def test_promtool_accepts_live_metrics(deployment, role):
 
 
 @pytest.mark.parametrize(
-    "file_name", ["deploy/prometheus/alerts.yml", "docs/monitoring.md", "docs/runbook.md"]
+    "file_name", ["deploy/prometheus/alerts.yml", "docs/how-to/monitoring.md", "docs/how-to/runbook.md"]
 )
 def test_rules_and_documents_name_only_series_that_exist(deployment, file_name):
     def is_demand_measured():

@@ -67,7 +67,7 @@ def collect_defaults(section):
 
 
 def test_configuration_reference_lists_every_key_with_its_default():
-    text = (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text().replace("`", "")
+    text = (REPOSITORY_DIRECTORY / "docs/reference/configuration.md").read_text().replace("`", "")
     documented = {
         (chapter.partition("\n")[0], key, default)
         for chapter in text.split("\n## ")

@@ -1,4 +1,4 @@
-"""Runs the shell blocks of docs/deployment.md as written, except for the ports."""
+"""Runs the shell blocks of docs/how-to/deployment.md as written, except for the ports."""
 
 import contextlib
 import re
@@ -16,7 +16,9 @@ from tests.support.service import API_KEY, MODEL, Release, Service
 def test_one_machine_steps_stream_an_answer_and_log_no_error(tmp_path):
     with contextlib.closing(PortReservation()) as ports:
         output = run_script(
-            read_commands("deployment.md", "One machine").replace("8400", str(ports.allocate_ports(8))),
+            read_commands("how-to/deployment.md", "One machine").replace(
+                "8400", str(ports.allocate_ports(8))
+            ),
             tmp_path,
         )
     assert '"finish_reason":"length"' in output and "data: [DONE]" in output
@@ -39,7 +41,7 @@ async def test_initial_replica_figures_serve_a_prompt_of_20_kb(tmp_path):
 def test_several_hosts_steps_give_each_host_its_files_and_no_authority_key(tmp_path):
     (tmp_path / "deploy").symlink_to(REPOSITORY_DIRECTORY / "deploy")
     assert "spotmesh.yaml is valid" in run_script(
-        read_commands("deployment.md", "1. Configuration and certificates"), tmp_path
+        read_commands("how-to/deployment.md", "1. Configuration and certificates"), tmp_path
     )
     key_files = (tmp_path / "production/hosts").rglob("*.key")
     assert sorted(path.name for path in key_files) == ["node.key"] * 4 + ["server.key"]

@@ -1,4 +1,4 @@
-"""Installs the chart as docs/kubernetes.md does, on a real control plane whose Pods run as processes."""
+"""Installs the chart as docs/how-to/kubernetes.md does, on a real control plane. Pods run as processes."""
 
 import asyncio
 import contextlib
@@ -65,7 +65,7 @@ class Installation:
 
     def run_guide_step(self, heading):
         """No kubelet serves `kubectl exec`, so run_command() replaces those lines."""
-        lines = read_commands("kubernetes.md", heading).replace("8400", str(self.port)).splitlines()
+        lines = read_commands("how-to/kubernetes.md", heading).replace("8400", str(self.port)).splitlines()
         script = "\n".join(line for line in lines if " exec " not in line)
         variables = f"export KUBECONFIG={self.control_plane.kubeconfig_file} HOME={self.directory}\n"
         return run_script(variables + script, self.directory)

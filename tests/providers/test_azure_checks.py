@@ -8,7 +8,7 @@ from spotmesh.protocol.slots import Offering
 from tests.support.azure import account
 from tests.support.documents import set_value
 
-GUIDE = (Path(__file__).parents[2] / "docs" / "azure.md").read_text()
+GUIDE = (Path(__file__).parents[2] / "docs/how-to/azure.md").read_text()
 OFFERINGS = [
     Offering("east", "1", "spot"),
     Offering("east", "2", "on-demand", "large"),

@@ -14,7 +14,7 @@ from tests.support.gce.server import run_gce_server
 from tests.support.guide import REPOSITORY_DIRECTORY
 from tests.support.providers import provision_machine, terminate_until_gone
 
-GUIDE = (REPOSITORY_DIRECTORY / "docs/gce.md").read_text()
+GUIDE = (REPOSITORY_DIRECTORY / "docs/how-to/gce.md").read_text()
 RESERVATION_PATH = f"zones/{ZONE}/reservations/owned"
 
 

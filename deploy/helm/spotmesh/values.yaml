@@ -1,4 +1,4 @@
-# docs/kubernetes.md has the steps, and deploy/helm/example-values.yaml a complete service.
+# docs/how-to/kubernetes.md has the steps, and deploy/helm/example-values.yaml a complete service.
 
 # Built from the Dockerfile's default target.
 image: ""

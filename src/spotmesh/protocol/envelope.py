@@ -1,4 +1,4 @@
-"""The SSE comments that make a response resumable. docs/resume-protocol.md specifies them.
+"""The SSE comments that make a response resumable. docs/reference/resume-protocol.md specifies them.
 
 Clients import this module, so it uses only the standard library.
 """

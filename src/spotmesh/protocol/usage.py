@@ -1,4 +1,4 @@
-"""The lines of usage files (docs/usage.md), and the token counts in them. Performs no I/O."""
+"""The lines of usage files (docs/how-to/usage.md), and the token counts in them. Performs no I/O."""
 
 from typing import Any, Literal, NamedTuple
 

@@ -1,4 +1,4 @@
-"""The errors with which a valid request can end. docs/api.md lists them."""
+"""The errors with which a valid request can end. docs/reference/api.md lists them."""
 
 import logging
 import traceback

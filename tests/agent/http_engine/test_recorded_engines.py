@@ -2,7 +2,8 @@
 
 After a change to those requests, record again:
 python -m tests.agent.http_engine.test_recorded_engines NAME URL
-(docs/engines.md has the servers' commands). Only new requests reach the server, unless you delete the file.
+(docs/reference/engines.md has the servers' commands). Only new requests reach the server, unless you
+delete the file.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The resources of a subscription that is set up as docs/azure.md describes."""
+"""The resources of a subscription that is set up as docs/how-to/azure.md describes."""
 
 from spotmesh.providers.agent_files import REQUIRED_SECRETS
 from spotmesh.providers.azure.bootstrap import format_secret_name

@@ -1,1 +1,1 @@
-"""One module per provider, for the contract test. docs/providers.md describes what `run_cloud` yields."""
+"""One module per provider, for the contract test. docs/how-to/providers.md says what `run_cloud` yields."""

@@ -39,7 +39,7 @@ addresses that `ports` lists by key. */}}
 {{- range $key := list "routers" "controllers" "control_store" "security" }}
   {{- if hasKey $config $key }}{{ fail (printf "remove config.%s, which the chart generates" $key) }}{{ end }}
 {{- end }}
-{{- $regions := required "config.regions is required: see docs/kubernetes.md" $config.regions }}
+{{- $regions := required "config.regions is required: see docs/how-to/kubernetes.md" $config.regions }}
 
 {{- $router := dict
   "region" ($values.router.region | default (keys $regions | sortAlpha | first))

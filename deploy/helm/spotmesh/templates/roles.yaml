@@ -56,7 +56,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: {{ $role }}
-          image: {{ required "image is required: see docs/kubernetes.md" $.Values.image | quote }}
+          image: {{ required "image is required: see docs/how-to/kubernetes.md" $.Values.image | quote }}
           args: [{{ ternary "store" $role $isStore }}, --name, $(POD_NAME)]
           env:
             - {name: SPOTMESH_CONFIG, value: /etc/spotmesh/spotmesh.json}

@@ -1,4 +1,4 @@
-"""Frames one answer's output as records (docs/resume-protocol.md), and keeps a copy. Performs no I/O."""
+"""Frames an answer's output as records (docs/reference/resume-protocol.md), and keeps a copy. No I/O."""
 
 import re
 

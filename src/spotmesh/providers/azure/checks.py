@@ -25,7 +25,7 @@ async def check_region(
     except ProviderError as error:
         remedy = (
             "Provide credentials that DefaultAzureCredential finds, "
-            f"and assign them the controller role of docs/azure.md on {options.group_id}."
+            f"and assign them the controller role of docs/how-to/azure.md on {options.group_id}."
         )
         return [CheckResult("failed", "credentials", str(error), remedy)]
     results = [CheckResult("ok", "credentials")]
@@ -99,7 +99,7 @@ async def _check_secrets(api: AzureApi, options: AzureOptions) -> CheckResult:
     names = {item["name"] for item in await api.list_items(f"{options.vault_id}/secrets", Document)}
     missing_names = sorted(set(map(format_secret_name, REQUIRED_SECRETS)) - names)
     detail = f"{_get_name(options.vault_id)} lacks {', '.join(missing_names)}" if missing_names else ""
-    return create_result(not missing_names, detail, "Store them as docs/azure.md shows under Secrets.")
+    return create_result(not missing_names, detail, "Store them as docs/how-to/azure.md shows under Secrets.")
 
 
 async def _check_image(api: AzureApi, options: AzureOptions) -> CheckResult:

@@ -40,7 +40,9 @@ async def check_own_permissions(api: AzureApi, scope: str, actions: Iterable[str
     permissions = await api.list_items(f"{scope}/{AUTHORIZATION_PATH}/permissions", Permission)
     missing = [action for action in actions if not any(item.allows_action(action) for item in permissions)]
     detail = f"these credentials lack {', '.join(missing)}" if missing else ""
-    return create_result(not missing, detail, f"Assign the controller role of docs/azure.md on {scope}.")
+    return create_result(
+        not missing, detail, f"Assign the controller role of docs/how-to/azure.md on {scope}."
+    )
 
 
 async def check_replica_identity(api: AzureApi, options: AzureOptions) -> CheckResult:
@@ -55,4 +57,6 @@ async def check_replica_identity(api: AzureApi, options: AzureOptions) -> CheckR
         if any(item.allows_action(DELETE_ACTION) for item in permissions):
             return create_result(True, "", "")
     detail = f"it lacks {DELETE_ACTION}, so a machine without a controller would stay billed"
-    return create_result(False, detail, f"Assign it the replica role of docs/azure.md on {options.group_id}.")
+    return create_result(
+        False, detail, f"Assign it the replica role of docs/how-to/azure.md on {options.group_id}."
+    )

@@ -63,7 +63,9 @@ async def _check_launch(
         await api.call("run_instances", **parameters, DryRun=True)
     except ProviderError as error:
         if get_error_code(error) == "UnauthorizedOperation":
-            remedy = "Allow ec2:RunInstances, ec2:CreateTags and iam:PassRole, as docs/ec2.md lists them."
+            remedy = (
+                "Allow ec2:RunInstances, ec2:CreateTags and iam:PassRole, as docs/how-to/ec2.md lists them."
+            )
             return CheckResult("failed", subject, str(error), remedy)
         if get_error_code(error) != "DryRunOperation":
             return CheckResult("failed", subject, str(error), "Correct what it names in provider_options.")
@@ -78,7 +80,7 @@ async def _check_parameters(options: Ec2Options) -> CheckResult:
         parameters = await api.list_items("describe_parameters", "Parameters", ParameterFilters=[path_filter])
     names = sorted(set(REQUIRED_SECRETS) - {item["Name"].rpartition("/")[2] for item in parameters})
     detail = f"{options.parameter_path} lacks {', '.join(names)}" if names else ""
-    return create_result(not names, detail, "Store them as docs/ec2.md shows under Secrets.")
+    return create_result(not names, detail, "Store them as docs/how-to/ec2.md shows under Secrets.")
 
 
 async def _check_image(api: AwsApi, options: Ec2Options) -> CheckResult:

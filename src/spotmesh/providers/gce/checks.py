@@ -107,7 +107,7 @@ async def _check_permissions(
     reply = await api.call("POST", path, dict, api_name=api_name, body={"permissions": permissions})
     missing = [name for name in permissions if name not in reply.get("permissions", ())]
     detail = f"lacks {', '.join(missing)}" if missing else ""
-    return create_result(not missing, detail, "Grant them as docs/gce.md shows.")
+    return create_result(not missing, detail, "Grant them as docs/how-to/gce.md shows.")
 
 
 async def _check_subnetwork(api: GoogleApi, options: GceOptions) -> CheckResult:
@@ -127,7 +127,7 @@ async def _check_secrets(api: GoogleApi, options: GceOptions, names: Sequence[st
         if version is None or version["state"] != "ENABLED":
             missing_paths.append(path.split("/")[3])
     detail = f"no enabled latest version of {', '.join(missing_paths)}" if missing_paths else ""
-    return create_result(not missing_paths, detail, "Store them as docs/gce.md shows under Secrets.")
+    return create_result(not missing_paths, detail, "Store them as docs/how-to/gce.md shows under Secrets.")
 
 
 async def _check_image(api: GoogleApi, options: GceOptions) -> CheckResult:

@@ -1,4 +1,4 @@
-"""The requests that have the Spotmesh-Resume header (docs/resume-protocol.md)."""
+"""The requests that have the Spotmesh-Resume header (docs/reference/resume-protocol.md)."""
 
 import time
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""Issues and verifies the cursors of docs/resume-protocol.md. Performs no I/O.
+"""Issues and verifies the cursors of docs/reference/resume-protocol.md. Performs no I/O.
 
 A cursor names a replica's slot and address, which a client must not learn, so it is encrypted as well as
 signed. Any router can then dial that replica, also one that is draining or missing from its directory.

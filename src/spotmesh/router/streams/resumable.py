@@ -1,4 +1,4 @@
-"""A stream whose client can reconnect to any router (docs/resume-protocol.md).
+"""A stream whose client can reconnect to any router (docs/reference/resume-protocol.md).
 
 Each Start has its own handle, which names one sequence of bytes and yields the commit token. So every worker
 that delivers those bytes commits the same token, and the ledger grants it again. A commit is useless to a
