@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import errno
+import http.client
 import re
 import socket
 import ssl
@@ -148,3 +149,35 @@ async def test_traffic_leaves_a_slow_a_stopped_and_a_dead_router(tmp_path):
             ) as response:
                 assert (response.status, response.headers["Retry-After"]) == (503, "1")
                 assert (await response.json())["error"]["code"] == "no_routers"
+
+
+async def test_idle_connection_outlasts_the_idle_timeout_of_clients(tmp_path):
+    """aiohttp reuses a connection for 15 s, which is longer than httpx and Node do."""
+    release, address = Release("current"), reserve_address()
+    service = Service(tmp_path, release, 0, 0)
+    service.config["replica"]["load_time_s"] = 1
+    for router in service.entries["router"].values():
+        router["weight_port"] = int(reserve_address().partition(":")[2])
+    context = ssl.create_default_context(cafile=tmp_path / "tls/ca.crt")
+    connection = http.client.HTTPSConnection(address, context=context)
+
+    def fetch_status():
+        with contextlib.suppress(ConnectionRefusedError):
+            connection.request("GET", "/v1/models", headers={"Authorization": f"Bearer {API_KEY}"})
+            with connection.getresponse() as response:
+                response.read()
+                return response.status
+        connection.close()
+        return None
+
+    async def is_served():
+        return await asyncio.to_thread(fetch_status) == 200
+
+    async with service:
+        await service.start_all_processes(release)
+        with run_haproxy(service, address), contextlib.closing(connection):
+            await wait_until(is_served)
+            first_socket = connection.sock
+            await asyncio.sleep(16)
+            assert await is_served()
+            assert connection.sock is first_socket
