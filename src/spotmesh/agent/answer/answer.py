@@ -13,45 +13,17 @@ import enum
 from collections.abc import Collection
 from typing import NamedTuple
 
-from spotmesh.agent.answer.billing import (
-    correct_cached_tokens,
-    correct_counts,
-    is_resumed,
-    save_cached_tokens,
-)
-from spotmesh.agent.answer.continuation import (
-    Continuation,
-    continue_from_text,
-    continue_from_token_ids,
-    find_obstacle,
-)
-from spotmesh.agent.answer.deltas import (
-    CONTENT,
-    REASONING_LABELS,
-    TEXT_LABELS,
-    JsonObject,
-    build_arguments_delta,
-    is_json,
-    merge_delta,
-)
-from spotmesh.agent.answer.errors import NotResumableError
+from spotmesh.agent.answer.continuation import find_obstacle
+from spotmesh.agent.answer.deltas import REASONING_LABELS, TEXT_LABELS, JsonObject, build_arguments_delta
 from spotmesh.agent.answer.held_text import MARKUP_OPENERS, HeldText, TextSegment
-from spotmesh.agent.answer.output import NO_EXTRAS, AnswerOutput, Extras
-from spotmesh.agent.answer.replay import Replay, ReplayDivergedError
-from spotmesh.agent.answer.request import parse_answer_request
+from spotmesh.agent.answer.output import NO_EXTRAS, Extras
+from spotmesh.agent.answer.planner import AnswerPlanner
+from spotmesh.agent.answer.replay import ReplayDivergedError
 from spotmesh.agent.answer.sampling import get_output_penalty
 from spotmesh.agent.answer.traits import EngineTraits
-from spotmesh.agent.answer.transcript import (
-    RESTART_ENTRY,
-    SEAL_ENTRY,
-    Entry,
-    Prefix,
-    decode_transcript,
-    decode_trusted_part,
-    encode_entry,
-)
-from spotmesh.agent.answer.verifier import ContinuationVerifier
-from spotmesh.agent.engine import Generation, TokenCounts
+from spotmesh.agent.answer.transcript import SEAL_ENTRY, Entry, Prefix
+from spotmesh.agent.answer.withheld_output import WithheldDelta
+from spotmesh.agent.engine import Generation
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
 from spotmesh.protocol.usage import read_reported_usage
 
@@ -76,36 +48,8 @@ class Ending(NamedTuple):
     """The engine's usage event, without its identity."""
 
 
-class Answer:
+class Answer(AnswerPlanner):
     """The constructor raises RequestRejectedError. Other methods raise NotResumableError."""
-
-    __slots__ = (
-        "_arguments",
-        "_cached_tokens",
-        "_first_cached_tokens",
-        "_generation",
-        "_held",
-        "_held_characters",
-        "_hidden_texts",
-        "_is_replayed",
-        "_labels",
-        "_last_label",
-        "_max_model_len",
-        "_open_call_index",
-        "_open_label",
-        "_output",
-        "_prompt_tokens",
-        "_replay",
-        "_state",
-        "_traits",
-        "_trusted_part",
-        "_verifier",
-        "_withheld",
-        "_withheld_delta",
-        "has_new_output",
-        "prefix",
-        "request",
-    )
 
     def __init__(
         self,
@@ -115,33 +59,19 @@ class Answer:
         max_tokens: int | None = None,
         max_model_len: int | None = None,
     ) -> None:
-        self._max_model_len = max_model_len
-        self.request = parse_answer_request(generation.request, traits, max_tokens)
-        self._generation = generation
-        self._traits = traits
-        self._withheld = withheld if self.request.is_streaming else WITHHELD_OUTPUTS
+        super().__init__(generation, traits, max_tokens, max_model_len)
+        self._withheld_kinds = withheld if self.request.is_streaming else WITHHELD_OUTPUTS
         if self.request.may_be_silent:
             generation.allow_silence()
         # A replay may differ, and an engine may reject the logit_bias that carries a penalty.
         has_penalty = get_output_penalty(self.request.fields, traits, "frequency_penalty")
         if self.request.is_streaming and (self.request.needs_replay or has_penalty):
             generation.seal(may_resume=True)
-        transcript = generation.request.transcript
-        self._reset(decode_transcript(transcript) if transcript else Prefix())
-        client_size = generation.request.client_transcript_size
-        self._trusted_part = None if client_size is None else decode_trusted_part(transcript, client_size)
-        self._first_cached_tokens = self.prefix.cached_tokens
-        self._output = AnswerOutput(generation.request, self.request, self.prefix.has_output)
-        self._output.lacks_counts = traits.lacks_running_counts
 
     def _reset(self, prefix: Prefix) -> None:
-        self.prefix = prefix
+        super()._reset(prefix)
         self.has_new_output = False
         self._state = _State.DELIVERING
-        self._verifier: ContinuationVerifier | None = None
-        self._replay: Replay | None = None
-        self._is_replayed = False
-        """The engine generates the prefix again, so its counts cover the whole answer."""
         self._labels = set(prefix.texts)
         self._open_label: str | None = None
         """Text with this label needs no further decision."""
@@ -154,88 +84,7 @@ class Answer:
         self._held_characters = self._held.characters
         self._hidden_texts: dict[str, str] | None = None if prefix.texts else {}
         """Reasoning that the client does not see. None once the transcript has it."""
-        self._withheld_delta: JsonObject = {}
-        self._open_call_index: int | None = None
-        self._arguments = ""
-        """Of the withheld call with that index, and not yet in _withheld_delta."""
-        self._last_label = CONTENT
-        self._prompt_tokens = 0
-        self._cached_tokens: int | None = None
-
-    def restart(self) -> None:
-        """Discard the answer so far. Only for a non-streaming request, whose client has seen none of it."""
-        self._reset(Prefix())
-        self._output.add_entry(RESTART_ENTRY)
-
-    @property
-    def is_at_limit(self) -> bool:
-        """Whether the cut followed the last token that max_tokens or the context allows."""
-        prefix, limit = self.prefix, self.request.get_token_limit()
-        # A server that shifts its context may have gone beyond it.
-        fills_context = prefix.prompt_tokens + prefix.token_count == self._max_model_len
-        return not prefix.is_sealed and (fills_context or (limit is not None and prefix.token_count >= limit))
-
-    def correct_token_count(self, token_count: int) -> None:
-        """Replace the count of the prefix, also for later resumes."""
-        self._output.add_entry(encode_entry(Entry(token_count - self.prefix.token_count, {})))
-        self.prefix.token_count = token_count
-
-    def plan_from_text(self) -> JsonObject:
-        """Return the fields of the engine's request."""
-        try:
-            self._check_prefix()
-            return self._adopt_continuation(continue_from_text(self.request, self.prefix, self._traits))
-        except NotResumableError:
-            if self.request.is_streaming:
-                raise
-            self.restart()
-        return self.request.fields
-
-    def plan_replay(self) -> JsonObject:
-        """After ReplayDivergedError, call discard_attempt() and plan again."""
-        self._check_prefix()
-        self._reset(self.prefix)
-        self._replay, self._is_replayed = Replay(self.prefix, self.request.omits_reasoning), True
-        return self.request.fields
-
-    def discard_attempt(self) -> None:
-        """Forget a replay or a continuation of which the client has received nothing."""
-        self._reset(self.prefix)
-
-    def plan_from_token_ids(self, prompt_ids: list[int], detokenized_text: str) -> JsonObject | None:
-        """Return None if the token IDs do not end within the client's text."""
-        self._check_prefix()
-        continuation = continue_from_token_ids(self.request, self.prefix, prompt_ids, detokenized_text)
-        return self._adopt_continuation(continuation) if continuation else None
-
-    def _adopt_continuation(self, continuation: Continuation) -> JsonObject:
-        if self.prefix.texts:
-            self._verifier = ContinuationVerifier(self.request, self.prefix, continuation)
-        return continuation.fields
-
-    def _check_prefix(self) -> None:
-        prefix, request = self.prefix, self.request
-        if prefix.is_sealed or (prefix.has_output and request.is_opaque):
-            raise NotResumableError("the client has output that cannot be continued")
-        if not request.constrained_labels.isdisjoint(prefix.texts):
-            raise NotResumableError("the engine would start the grammar again")
-
-    def record_prompt(self, prompt_tokens: int, cached_tokens: int | None) -> None:
-        """Take the engine's counts for its prompt, before its first token if it reports them by then."""
-        if self._verifier:
-            self._verifier.check_prompt(prompt_tokens)
-            if self._trusted_part and not (self._trusted_part.has_output or self._prompt_tokens):
-                self._output.prompt_tokens, self._output.cached_tokens = prompt_tokens, cached_tokens
-        elif not (self._prompt_tokens or self.prefix.has_output):
-            self._output.prompt_tokens = prompt_tokens
-            if not is_resumed(self._generation.request):
-                self._output.cached_tokens = cached_tokens
-        self._prompt_tokens = prompt_tokens
-        if cached_tokens is not None:
-            self._cached_tokens = cached_tokens
-
-    def save_cached_tokens(self, cached_tokens: int) -> None:
-        save_cached_tokens(self._generation, cached_tokens)
+        self._withheld = WithheldDelta()
 
     def add_text(self, label: str, text: str, token_count: int) -> None:
         """Like add_piece() for non-empty text with one of TEXT_LABELS. This is the hot path."""
@@ -253,13 +102,14 @@ class Answer:
 
     def add_arguments(self, call_index: int, text: str, token_count: int) -> None:
         """Like add_piece() for more arguments of a call that has begun. This is a hot path too."""
-        if call_index == self._open_call_index:
-            self._arguments += text
+        withheld = self._withheld
+        if call_index == withheld.open_call_index:
+            withheld.arguments += text
             self._generation.record_tokens(token_count, None)
         else:
             self.add_piece(TextSegment(build_arguments_delta(call_index, text), token_count))
             if self._state is _State.WITHHOLDING:
-                self._open_call_index = call_index
+                withheld.open_call_index = call_index
 
     def add_piece(self, piece: TextSegment) -> None:
         token_count = piece.token_count
@@ -277,13 +127,13 @@ class Answer:
             if self._verifier:
                 self._verifier.check_delta(piece.delta, piece.token_count)
             if kind := self._find_unresumable_kind(piece.delta):
-                if kind in self._withheld:
+                if kind in self._withheld_kinds:
                     self._withhold_pieces()
                 elif self._state is _State.DELIVERING:
                     self._seal()
         has_output = False
         if self._state is _State.WITHHOLDING:
-            self._withhold_delta(piece.delta)
+            self._withheld.add_delta(piece.delta)
         elif pieces := self._held.take_unsplit_pieces(piece) + self._held.add_piece(piece):
             has_output = True
             self._deliver_pieces(pieces)
@@ -305,10 +155,10 @@ class Answer:
             self._verifier.check_end()
         if last_piece.token_count:
             self._generation.record_tokens(last_piece.token_count, None)
-        self._withhold_delta(last_piece.delta)
-        delta = self._withheld_delta
+        self._withheld.add_delta(last_piece.delta)
         if ending.stop_text:
-            _remove_suffix(delta, self._last_label, ending.stop_text)
+            self._withheld.remove_suffix(ending.stop_text)
+        delta = self._withheld.delta
         usage_fields = ending.usage_fields or {}
         usage = self.build_usage(ending.completion_tokens, usage_fields.get("usage") or {})
         last_events, plain_labels = b"", TEXT_LABELS - self.request.constrained_labels
@@ -317,40 +167,8 @@ class Answer:
             last_events = self._output.format_delta(texts)
         format_end = self._output.format_marker if self.request.is_streaming else self._output.format_reply
         end = format_end(delta, ending.finish_reason, ending.extras, usage_fields | {"usage": usage})
-        counts = TokenCounts(self._prompt_tokens, usage["completion_tokens"], self._cached_tokens)
-        counts = correct_counts(counts, self._generation.request)
+        counts = self._usage.build_counts(usage["completion_tokens"])
         self._generation.finish(end, counts, last_events, read_reported_usage(usage))
-
-    def build_usage(self, completion_tokens: int, engine_usage: JsonObject) -> JsonObject:
-        """Return usage for the client's prompt and the whole answer."""
-        prefix = self.prefix
-        prompt_tokens = self._prompt_tokens or self._generation.request.workload.prompt_token_count
-        given_count = 0 if self._is_replayed else prefix.token_count
-        if (trusted := self._trusted_part) is None:
-            prompt_tokens = prefix.prompt_tokens or max(0, prompt_tokens - given_count)
-        else:
-            # The client's text is billed as prompt. Its own count applies only if no engine has read it.
-            if prefix.prompt_tokens and not self._prompt_tokens:
-                prompt_tokens = prefix.prompt_tokens + given_count
-            given_count = max(0, min(given_count, trusted.token_count))
-            first_count = 0 if self._is_replayed else trusted.prompt_tokens
-            prompt_tokens = first_count or max(0, prompt_tokens - given_count)
-        completion_tokens += given_count
-        # After a resume, the engine's details would describe the extended prompt and the rest of the answer.
-        usage = {} if prefix.texts else dict(engine_usage)
-        cached_tokens = self._cached_tokens
-        if trusted and trusted.cached_tokens is not None and not self._is_replayed:
-            cached_tokens = trusted.cached_tokens
-        if cached_tokens is not None:
-            # This engine's prompt may include text that is billed as completion.
-            usage.setdefault("prompt_tokens_details", {"cached_tokens": min(cached_tokens, prompt_tokens)})
-        usage |= {
-            "prompt_tokens": prompt_tokens,
-            "completion_tokens": completion_tokens,
-            "total_tokens": prompt_tokens + completion_tokens,
-        }
-        correct_cached_tokens(usage, self._generation.request, self._first_cached_tokens)
-        return usage
 
     def _remove_hidden_reasoning(self, delta: JsonObject) -> None:
         if self.request.omits_reasoning:
@@ -393,32 +211,9 @@ class Answer:
     def _withhold_pieces(self) -> None:
         self._state = _State.WITHHOLDING
         for piece in self._held.take_pieces():
-            self._withhold_delta(piece.delta)
-
-    def _withhold_delta(self, delta: JsonObject) -> None:
-        self._merge_arguments()
-        self._last_label = next(reversed(delta), self._last_label)
-        merge_delta(self._withheld_delta, delta)
-
-    def _merge_arguments(self) -> None:
-        if self._open_call_index is not None and self._arguments:
-            merge_delta(self._withheld_delta, build_arguments_delta(self._open_call_index, self._arguments))
-        self._open_call_index, self._arguments = None, ""
+            self._withheld.add_delta(piece.delta)
 
     def _seal(self) -> None:
         self._state = _State.SEALED
         self._output.add_entry(SEAL_ENTRY)
         self._generation.seal()
-
-
-def _remove_suffix(delta: JsonObject, label: str, suffix: str) -> None:
-    if label == "tool_calls":
-        delta, label = delta[label][-1].get("function") or {}, "arguments"
-        if is_json(arguments := str(delta.get(label))) and not arguments.endswith(suffix):
-            # The stop string matched in the markup that follows the arguments.
-            return
-    if isinstance(text := delta.get(label), str):
-        # The engine's parser may have taken the end of suffix for markup.
-        while not text.endswith(suffix):
-            suffix = suffix[:-1]
-        delta[label] = text.removesuffix(suffix)
