@@ -37,9 +37,33 @@ An agent that attaches to a server that has already run requests cannot know who
 
 ## Controls
 
-An allowlist of fields would be safest against future controls, but the documents promise that unknown fields reach the engine, and each engine adds
-sampling fields monthly. So the agent has two lists, taken from the request schemas of vLLM 0.32, SGLang 1.0.2 and llama.cpp 9222.
-Controls that leave the answer unchanged are dropped, so programs that send `cache_prompt: true` or `priority` keep working. Dropping `lora` or
-`input_ids` would silently give another answer, so those get a 400.
+The first fix had two lists of names, from the request schemas of vLLM 0.32, SGLang 1.0.2 and llama.cpp 9222. Controls that leave the answer unchanged are dropped, so
+programs that send `cache_prompt: true` or `priority` keep working. Dropping `lora` or `input_ids` would silently give another answer, so those get a 400.
 
-**Tests.** `tests/agent/cache/test_isolation.py`.
+A second reading of the same three versions found what such lists miss:
+
+| Fields | What a client could do |
+| --- | --- |
+| `mm_processor_kwargs`, `media_io_kwargs`; SGLang's `images_config`, `video_config`, `min_dynamic_patch`, `max_dynamic_patch`, `doc_split_options` | Override the operator's limits on pixels and frames. vLLM unpacks the first into the processor's `from_pretrained()`. 0.32 itself has `--trust-request-mm-kwargs` for them. |
+| vLLM's `watermarking`, SGLang's `watermark` | Override the operator's watermark. |
+| SGLang's `custom_labels`, `web_search_options`, `return_cached_tokens_details` | Label the engine's metrics, ask for its own web tools, or see its cache tiers. |
+| vLLM's `previous_input_messages` | Supply a prompt that admission does not count. |
+| llama.cpp's `chat_format`, `chat_parser` | Replace the parser that the probes have checked. |
+
+This is from the schemas and the source; we ran none of them. None reads another key's cache. But the lists had missed 15 names of versions that we had read, so they cannot cover later ones.
+
+| Option for a name that nobody has reviewed | Verdict |
+| --- | --- |
+| Pass it | The first fix. Each new control is open until someone notices it. |
+| Refuse it | Safe, but clients send harmless extras, and all three engines ignore those today. |
+| Pass only numbers and booleans | `priority`, `id_slot` and `watermarking` are just that. |
+| Refuse it if the server's `/openapi.json` declares it | llama.cpp has no schema, and an upgrade of the engine would turn working requests into errors. |
+| Drop it on every server | Another server's sampling field would silently lose its effect. 0.3.0 documents that it arrives. |
+| **Drop it on the three reviewed servers** | Chosen. On the reviewed versions the answer is the same, because they ignore what they do not know. A later version behaves like the reviewed one. |
+
+`engine.allowed_fields` admits a later version's sampling field, or a control that the operator wants. The two lists remain, for the 400 and for servers with another `owned_by`.
+
+**Limits.** Other servers and overflow endpoints have only the two lists. The allowlist covers top-level names. A template's variables are open by nature, so `chat_template_kwargs`
+keeps its list of the renderer's own arguments, and the parts of a message pass, with their `uuid` salted.
+
+**Tests.** `tests/agent/cache/test_isolation.py`, `tests/agent/answer/test_reviewed_fields.py`.

@@ -27,6 +27,9 @@ class EngineConfig(Section, frozen=True):
     """Output that the server cannot continue is sent when the answer is whole, so that a cut can generate it
     again. Remove a kind if clients must show it as it arrives: a cut inside it then ends the stream with an
     error (journal/decisions/resumable-answers.md)."""
+    allowed_fields: tuple[str, ...] = ()
+    """Request fields that reach the server although the agent would remove or refuse them. Name a sampling
+    field of a later version, or a control that all clients may set (journal/decisions/cache-isolation.md)."""
 
     def __post_init__(self) -> None:
         if PORT_PLACEHOLDER in self.url and not any(PORT_PLACEHOLDER in word for word in self.command):

@@ -19,7 +19,7 @@ def decode_arguments(request):
         body = json.dumps(fields | {"chat_template_kwargs": arguments}).encode()
         if request.param == "messages":
             return translate_request(body, EngineTraits())["chat_template_kwargs"]
-        return decode_client_fields(Start(1, "id", "chat", body, Workload(1), "id", 0))[
+        return decode_client_fields(Start(1, "id", "chat", body, Workload(1), "id", 0), EngineTraits())[
             "chat_template_kwargs"
         ]
 

@@ -6,6 +6,7 @@ import pytest
 from aiohttp import web
 
 from spotmesh.agent.answer.client_fields import decode_client_fields
+from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.protocol.load import Workload
 from spotmesh.protocol.openai import ApiKey, parse_request
 from spotmesh.router.auth.api_keys import describe_key
@@ -119,7 +120,7 @@ async def test_media_uuid_is_scoped_to_the_key():
     starts = [
         create_generation("chat", Workload(9, api_key_id=each), messages=messages) for each in (1, 1, 2)
     ]
-    first, second, other = (decode_client_fields(each.request)["messages"] for each in starts)
+    first, second, other = (decode_client_fields(each.request, EngineTraits())["messages"] for each in starts)
     assert first == second != other
 
 

@@ -5,36 +5,22 @@ cache salt that only its own cache group can produce (journal/decisions/cache-is
 """
 
 import hashlib
+from collections.abc import Set
 
 import msgspec
 
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.reviewed_fields import (
+    ANSWER_FIELDS,
+    IGNORED_CONTROLS,
+    REFUSED_CONTROLS,
+    REFUSED_TEMPLATE_ARGUMENTS,
+)
+from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.protocol.frames import Start
 
-IGNORED_CONTROLS = frozenset(
-    {"priority", "request_id", "session_id", "stream_interval"}  # vLLM
-    | {"rid", "extra_key", "routed_dp_rank", "data_parallel_rank", "disagg_prefill_dp_rank"}  # SGLang
-    | {"bootstrap_host", "bootstrap_port", "bootstrap_room"}
-    | {"id_slot", "n_cache_reuse", "backend_sampling", "speculative", "verbose"}  # llama.cpp
-)
-"""These decide where and when the engine runs a request. The answer is the same without them.
-Under stream_interval, vLLM would also look hung between its events."""
-REFUSED_CONTROLS = frozenset(
-    {"kv_transfer_params", "ec_transfer_params", "vllm_xargs", "logits_processors", "chat_template"}  # vLLM
-    | {"input_ids", "lora_path", "session_params", "custom_logit_processor", "custom_params"}  # SGLang
-    | {"lora"}  # llama.cpp
-)
-"""These replace the prompt, the weights or code of the engine. The answer would differ without them."""
 TEMPLATE_OPTIONS = "chat_template_kwargs"
-REFUSED_TEMPLATE_ARGUMENTS = frozenset(
-    {"chat_template", "conversation", "conversations", "messages"}
-    | {"add_generation_prompt", "continue_final_message"}
-    | {"tokenize", "padding", "truncation", "max_length", "tokenizer_kwargs", "processor_kwargs"}
-    | {"return_tensors", "return_dict", "return_assistant_tokens_mask"}
-)
-"""Engines unpack TEMPLATE_OPTIONS into Transformers' apply_chat_template(). These names are arguments of that
-function, and not variables of the template. Even a false value overrides the engine's or the agent's own."""
 
 
 def decode_fields(body: bytes) -> JsonObject:
@@ -44,17 +30,28 @@ def decode_fields(body: bytes) -> JsonObject:
         raise RequestRejectedError(400, "The request body is not a valid JSON object.") from None
 
 
-def decode_client_fields(start: Start) -> JsonObject:
-    fields = remove_controls(decode_fields(start.body))
+def decode_client_fields(start: Start, traits: EngineTraits) -> JsonObject:
+    fields = remove_controls(decode_fields(start.body), traits.allowed_fields)
+    if traits.is_reviewed:
+        # The reviewed version ignores any other field, and a later version may read it as a control.
+        fields = {
+            name: value
+            for name, value in fields.items()
+            if name in ANSWER_FIELDS or name in traits.allowed_fields
+        }
     _scope_caches(fields, start)
     return fields
 
 
-def remove_controls(fields: JsonObject) -> JsonObject:
+def remove_controls(fields: JsonObject, allowed_fields: Set[str] = frozenset()) -> JsonObject:
     """Raise RequestRejectedError if fields sets one of REFUSED_CONTROLS or REFUSED_TEMPLATE_ARGUMENTS."""
     # llama.cpp also reads nested options by flat names, such as `speculative.n_max`.
-    fields = {name: value for name, value in fields.items() if name.partition(".")[0] not in IGNORED_CONTROLS}
-    for name in sorted(REFUSED_CONTROLS.intersection(fields)):
+    fields = {
+        name: value
+        for name, value in fields.items()
+        if name.partition(".")[0] not in IGNORED_CONTROLS or name in allowed_fields
+    }
+    for name in sorted(REFUSED_CONTROLS.intersection(fields) - allowed_fields):
         if fields.pop(name):
             raise _create_control_error(name)
     if fields.get(TEMPLATE_OPTIONS) is not None:

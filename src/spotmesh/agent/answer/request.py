@@ -78,7 +78,7 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
     """max_tokens applies if the request has no token limit."""
     if start.endpoint not in ("chat", "completions"):
         raise RequestRejectedError(404, f"This engine does not serve /v1/{start.endpoint}.")
-    fields = decode_client_fields(start)
+    fields = decode_client_fields(start, traits)
     is_chat, is_streaming = start.endpoint == "chat", fields.get("stream") is True
     _normalize_token_limit(fields, traits, is_chat, max_tokens)
     options = fields.get("stream_options") or {}

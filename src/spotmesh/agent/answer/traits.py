@@ -5,6 +5,10 @@ from dataclasses import dataclass, field
 
 @dataclass(frozen=True)
 class EngineTraits:
+    is_reviewed: bool = False
+    """It is one of REVIEWED_SERVERS, so the agent knows every field that its clients need."""
+    allowed_fields: frozenset[str] = frozenset()
+    """engine.allowed_fields."""
     continues_messages: bool = False
     """It continues the content of a trailing assistant message under continue_final_message."""
     continues_by_default: bool = False

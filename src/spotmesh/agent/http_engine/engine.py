@@ -6,6 +6,7 @@ import functools
 import logging
 import math
 import socket
+from dataclasses import replace
 
 import aiohttp
 
@@ -178,6 +179,7 @@ class HttpEngine:
     async def _probe_resumption(self) -> None:
         client = self._client
         traits = await probe_ending_evidence(client, await probe_server(client))
+        traits = replace(traits, allowed_fields=frozenset(self._config.allowed_fields))
         self.traits = await probe_response_traits(client, traits)
         self.response_shapes = await probe_shapes(client, self.traits)
         self.resumable_typed_endpoints = ["messages"] if self.can_resume else []

@@ -16,6 +16,7 @@ import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.reviewed_fields import REVIEWED_SERVERS
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.parser_probe import probe_parsers
@@ -93,6 +94,7 @@ async def probe_server(client: ServerClient) -> EngineTraits:
         client, prompt_fields | SHORT_ANSWER_FIELDS | {"stream_options": COUNTING_OPTIONS}
     )
     default_seed = await _fetch_default_seed(client)
+    server_name = (await _fetch_model(client)).owned_by
     traits = replace(
         await _probe_stop_strings(client, traits),
         has_timings=plain.has_timings,
@@ -100,7 +102,8 @@ async def probe_server(client: ServerClient) -> EngineTraits:
         has_tokenizer=await _probe_tokenizer(client),
         has_random_seed=default_seed == RANDOM_SEED,
         reasons_by_default=not counted.message.keys().isdisjoint(REASONING_LABELS),
-        penalizes_only_output=(await _fetch_model(client)).owned_by == "sglang",
+        is_reviewed=server_name in REVIEWED_SERVERS,
+        penalizes_only_output=server_name == "sglang",
     )
     if traits.has_timings:
         # llama.cpp has one parser, which reads the continued message. Its penalties count the prompt.

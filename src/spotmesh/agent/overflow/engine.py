@@ -71,6 +71,7 @@ class HostedEngine(HttpEngine):
         )
         super().__init__(engine, overflow.model or config.model, "", config.limits.max_tokens)
         self._on_refusal = on_refusal
+        self._allowed_fields = frozenset(config.engine.allowed_fields)
         self.response_shapes = RESPONSE_SHAPES
 
     async def wait_until_ready(self) -> None:
@@ -96,7 +97,9 @@ class HostedEngine(HttpEngine):
             else:
                 self.last_error = None
                 lacks_counts = counted.has_uncounted_output or not client.accepts_extensions
-                self.traits = replace(traits, lacks_running_counts=lacks_counts)
+                self.traits = replace(
+                    traits, lacks_running_counts=lacks_counts, allowed_fields=self._allowed_fields
+                )
                 return
 
     async def _probe_responses(self, traits: EngineTraits) -> EngineTraits:

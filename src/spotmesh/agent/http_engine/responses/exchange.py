@@ -93,7 +93,7 @@ class ResponseExchange:
         self._generation = generation
         self._traits = traits
         self._max_model_len = max_model_len
-        self._fields = fields = decode_client_fields(start)
+        self._fields = fields = decode_client_fields(start, traits)
         identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
         self._response = ResponseEvents(identity)
         self._counted_replies: list[JsonObject] = []
