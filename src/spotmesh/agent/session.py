@@ -123,7 +123,7 @@ class WorkerSession:
     def handle_end(self, generation: ForwardedGeneration) -> None:
         replica, now = self._replica, time.monotonic()
         generation.unregister()
-        previous_wait_s = replica.capacity.get_wait_s(now)
+        previous_wait_s, previous_count = replica.capacity.get_wait_s(now), replica.stream_count
         if (counts := generation.counts) is not None:
             replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
             replica.capacity.memory.record_answer(
@@ -132,7 +132,11 @@ class WorkerSession:
         replica.capacity.release_stream(generation, now)
         replica.meter.record_end(generation, now)
         replica.schedule_starts(now)
-        if replica.capacity.get_wait_s(now) <= replica.bounds.max_prefill_wait_s < previous_wait_s:
+        # A client may send its next request at once, to any worker, which must not take the replica for full.
+        if (
+            replica.stream_count < replica.bounds.rated_streams <= previous_count
+            or replica.capacity.get_wait_s(now) <= replica.bounds.max_prefill_wait_s < previous_wait_s
+        ):
             replica.schedule_statuses()
 
     def _start_generation(self, request: Start, outbox: Outbox) -> bool:
