@@ -31,3 +31,6 @@ def test_only_workers_run_on_their_cpus(tmp_path):
         assert all(affinities[pid] == list(CPUS[2:]) for pid in replica_pids)
         for controller in cluster.list_processes("controller"):
             assert affinities[controller["pid"]] == CPUS[2:]
+        generator_pids = [each.pid for each in processes if "spotmesh.sim.traffic" in each.cmdline()]
+        assert generator_pids
+        assert all(affinities[pid] == CPUS[2:] for pid in generator_pids)

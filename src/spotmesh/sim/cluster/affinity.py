@@ -19,9 +19,7 @@ class CpuAssignment:
     worker_cpus: dict[str, tuple[int, ...]]
     """By router name. Nothing else runs on these."""
     shared_cpus: tuple[int, ...]
-
-    def select_generator_cpu(self, local_index: int) -> int:
-        return self.shared_cpus[local_index % len(self.shared_cpus)]
+    """Every other process may run on all of these, since one of them may be busy with network interrupts."""
 
     def pin_workers(self, config: ServiceConfig) -> ServiceConfig:
         routers = {

@@ -55,10 +55,10 @@ class HostProcesses:
             # With the market's own endpoint, no partition separates the two processes.
             self._start_role(plan.layout.get_market(region).endpoint)
         indexes = [index for index, name in enumerate(plan.generator_hosts) if name == plan.host_name]
-        for local_index, index in enumerate(indexes):
+        for index in indexes:
             self.roles[f"generator-{index}"] = "generator"
             command = [sys.executable, "-m", "spotmesh.sim.traffic", str(plan.directory.path), str(index)]
-            cpus = [plan.cpus.select_generator_cpu(local_index)] if plan.cpus else []
+            cpus = plan.cpus.shared_cpus if plan.cpus else ()
             self.table.start_process(f"generator-{index}", command, cpus)
 
     def start_controllers(self) -> None:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
+from spotmesh.config.router import SIZED_STREAMS_PER_WORKER
 from spotmesh.config.service import FleetConfig
 from spotmesh.sim.cluster.hosts import Host
 from spotmesh.sim.network.topology import Endpoint, Listener, Role, Route, Topology
@@ -16,8 +17,8 @@ from spotmesh.sim.scenario.fleet import compute_mean_stream_s
 from spotmesh.sim.scenario.lengths import load_lengths
 from spotmesh.sim.scenario.scaling import scale_count
 
-STREAMS_PER_WORKER = 3000
 REQUESTS_PER_S_PER_WORKER = 400
+"""Sizes the routers for answers that are too short to reach SIZED_STREAMS_PER_WORKER."""
 STREAMS_PER_OVERFLOW_AGENT = 2000
 SPARE_REPLICA_PORTS = 16
 """For machines that outlive their zone's capacity while under notice."""
@@ -196,7 +197,7 @@ def _create_routes(
 def count_router_workers(scenario: Scenario, layout: Layout) -> dict[str, int]:
     """Size each router, by name, for its peak load."""
     stream_s = compute_mean_stream_s(scenario, load_lengths(scenario))
-    workers_per_request_rate = max(stream_s / STREAMS_PER_WORKER, 1 / REQUESTS_PER_S_PER_WORKER)
+    workers_per_request_rate = max(stream_s / SIZED_STREAMS_PER_WORKER, 1 / REQUESTS_PER_S_PER_WORKER)
     return {
         router.name: layout.hosts[router.host_name].workers_per_router
         or max(1, math.ceil(rate * workers_per_request_rate))

@@ -28,7 +28,7 @@ class HarnessSettings(Section, frozen=True):
     generators: PositiveInt | None = None
     """Traffic generator processes in the whole run."""
     pin_cpus: bool = False
-    """Gives each router worker a CPU of its own, and each generator one of the others, which replicas share.
+    """Gives each router worker a CPU of its own, and all other processes the remaining CPUs.
     This shortens token gaps at full scale (journal/measurements/full-scale.md). It is off because a small
     host has fewer CPUs than workers."""
     router_niceness: Annotated[int, msgspec.Meta(ge=-20, le=19)] = 0
