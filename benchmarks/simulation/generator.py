@@ -9,12 +9,14 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import os
 import socket
 import subprocess
 import sys
 import tempfile
 import time
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httptools
@@ -22,7 +24,15 @@ import numpy as np
 import psutil
 import uvloop
 
-from spotmesh.protocol.envelope import BLOCK_END, CHECKPOINT_PREFIX, CURSOR_PREFIX, END_COMMENT, RESUME_HEADER
+from benchmarks.router.measure import REPOSITORY_ROOT
+from spotmesh.protocol.envelope import (
+    BLOCK_END,
+    CHECKPOINT_PREFIX,
+    CURSOR_PREFIX,
+    END_COMMENT,
+    HEARTBEAT_INTERVAL_S,
+    RESUME_HEADER,
+)
 from spotmesh.sim.records import RouterEndpoint, RunDirectory, RunMetadata, write_json
 from spotmesh.sim.records.history import RECORD_FIELDS, WRONG_FLAGS
 from spotmesh.sim.scenario import write_scenario
@@ -42,6 +52,7 @@ OUTPUT_TOKENS = 234
 PHASE_COUNT = 8
 """Streams are served in this many groups per interval, as if from replicas that are out of step."""
 WARM_UP_S = 20
+CALL_KEY = b'"tool_calls":'
 RESUMABLE_HEAD = STREAM_HEAD[:-2] + RESUME_HEADER.encode() + b": 1\r\n\r\n"
 EVENT_FIELDS = b'"id":"chatcmpl-0123456789abcdef01234567","object":"chat.completion.chunk",'
 EVENT_FIELDS += b'"created":1800000000,"model":"model"'
@@ -79,10 +90,9 @@ class AnswerProtocol(asyncio.Protocol):
             get_kind(body),
         )
         finish_reason = "stop" if token_count < body["max_tokens"] else "length"
-        events, marker = create_events(
-            get_prompt(body), token_count, "messages" in body, kind, tokens_per_event, finish_reason
-        )
-        events = [event.replace(b'"id":"c"', EVENT_FIELDS) for event in events]
+        answer = get_prompt(body), token_count, "messages" in body, kind
+        events, marker = create_events(*answer, tokens_per_event, finish_reason)
+        events = [event.replace(b'"id":"c"', EVENT_FIELDS) for event in events if CALL_KEY not in event]
         step = self._tokens_per_read // tokens_per_event
         self._reads = deque(b"".join(events[index : index + step]) for index in range(0, len(events), step))
         self._marker = b"".join(marker)
@@ -93,15 +103,26 @@ class AnswerProtocol(asyncio.Protocol):
                 + BLOCK_END
             )
             self._reads = deque(read + checkpoint for read in self._reads)
-            self._reads[0] = CURSOR_PREFIX + b"c" * 120 + BLOCK_END + self._reads[0]
+            first_read = self._reads.popleft() if self._reads else b""
+            self._reads.appendleft(CURSOR_PREFIX + b"c" * 120 + BLOCK_END + first_read)
             self._marker += END_COMMENT + BLOCK_END
+        if kind == "tools":
+            self._withhold_call(create_events(*answer, token_count, finish_reason)[0], token_count // 2)
         self._transport.write(RESUMABLE_HEAD if self._is_resumable else STREAM_HEAD)
         self._is_resumable = False
         self._streams.add(self)
 
+    def _withhold_call(self, events, token_count):
+        """Like an agent, send the call with the marker, and only heartbeats until then."""
+        self._marker = b"".join(event for event in events if CALL_KEY in event) + self._marker
+        period = round(HEARTBEAT_INTERVAL_S * TOKENS_PER_S / self._tokens_per_read)
+        for index in range(1, token_count // self._tokens_per_read):
+            self._reads.append(b"" if index % period else b":" + BLOCK_END)
+
     def send_tokens(self):
         if self._reads:
-            self._transport.write(encode_http_chunk(self._reads.popleft()))
+            if data := self._reads.popleft():
+                self._transport.write(encode_http_chunk(data))
         else:
             self._transport.write(encode_http_chunk(self._marker) + FINAL_CHUNK)
             self._streams.discard(self)
@@ -126,7 +147,7 @@ def run_server(port, arguments):
     uvloop.run(serve_answers(port, arguments))
 
 
-def measure_generator(directory, port, arguments):
+def measure_generator(directory, port, arguments, source_tree):
     request_rate = arguments.streams * TOKENS_PER_S / OUTPUT_TOKENS
     scenario = create_scenario(
         duration_s=WARM_UP_S + arguments.duration_s,
@@ -143,7 +164,8 @@ def measure_generator(directory, port, arguments):
             start_time=start_time, api_key="k", model="m", routers=[router], generator_hosts=["local"]
         ),
     )
-    with subprocess.Popen([sys.executable, "-m", "spotmesh.sim.traffic", directory.path, "0"]) as generator:
+    command = [sys.executable, "-m", "spotmesh.sim.traffic", directory.path, "0"]
+    with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(source_tree / "src")}) as generator:
         time.sleep(start_time + WARM_UP_S - time.time())
         process = psutil.Process(generator.pid)
         user_s, system_s = process.cpu_times()[:2]
@@ -155,8 +177,9 @@ def measure_generator(directory, port, arguments):
     wrong_count = np.count_nonzero(attempts["flag_bits"] & WRONG_FLAGS)
     request_ms = 1000 * (times.user + times.system - user_s - system_s) / arguments.duration_s / request_rate
     first_token_ms = np.nanpercentile(attempts["first_content_s"], 99) * 1000
-    print(
-        f"{progress.open_stream_count} open streams, {arguments.tokens_per_read} tokens per read: "
+    return (
+        f"{source_tree.name}: {progress.open_stream_count} open streams, "
+        f"{arguments.tokens_per_read} tokens per read: "
         f"CPU {(times.user - user_s) / arguments.duration_s:.0%} user + "
         f"{(times.system - system_s) / arguments.duration_s:.0%} system, {memory >> 20} MiB, "
         f"{request_ms:.2f} ms per request, "
@@ -174,6 +197,7 @@ def main():
     parser.add_argument("--traffic", default="{}", help="further keys of a scenario's traffic, as JSON")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=15)
+    parser.add_argument("--compare", type=Path, nargs="+", default=[], help="checkouts to run side by side")
     arguments = parser.parse_args()
     with socket.socket() as reserved, tempfile.TemporaryDirectory() as path:
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
@@ -181,7 +205,16 @@ def main():
         port = reserved.getsockname()[1]
         for _ in range(arguments.servers):
             multiprocessing.Process(target=run_server, args=(port, arguments), daemon=True).start()
-        measure_generator(RunDirectory(Path(path)), port, arguments)
+        source_trees = [*arguments.compare, REPOSITORY_ROOT]
+        with ThreadPoolExecutor(len(source_trees)) as threads:
+            results = [
+                threads.submit(
+                    measure_generator, RunDirectory(Path(tempfile.mkdtemp(dir=path))), port, arguments, tree
+                )
+                for tree in source_trees
+            ]
+        for result in results:
+            print(result.result())
 
 
 if __name__ == "__main__":

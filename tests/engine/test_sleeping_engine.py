@@ -140,6 +140,12 @@ def test_tokens_are_batched_only_within_a_flush_and_the_answer_ends_on_time(
     assert is_logged == (flush_interval_s > 0.2)
 
 
+def test_long_answer_is_exact_across_lookaheads(replica):
+    generation = replica.start(max_tokens=700)
+    replica.advance(30)
+    assert generation.text == "".join(generate_reference_tokens("abcd", 700))
+
+
 def test_late_timer_crosses_from_content_into_a_call(replica):
     body = KINDS["tools"] | {"max_tokens": 8}
     punctual = replica.start(body)

@@ -78,6 +78,14 @@ async def test_early_end_is_noticed_after_a_silence_and_has_its_own_time(connect
     assert (connection.exchange.ending, connection.exchange.end_time) == (Outcome.CLEAN_END, 100.1)
 
 
+async def test_wait_for_an_unread_marker_is_no_gap(connection):
+    await connection.send_tokens([0.05, 0.06])
+    await connection.send(0.19, encode_http_chunk(b"data: [DONE]\n\n") + FINAL_CHUNK)
+    connection.now += 0.21
+    connection.watcher.read_silent_sockets()
+    assert connection.exchange.max_gap_s == pytest.approx(0.06)
+
+
 async def test_silence_counts_toward_the_timeout_from_the_last_arrival(connection):
     connection.now += 0.21
     connection.watcher.read_silent_sockets()

@@ -179,7 +179,7 @@ async def test_token_gap_is_measured_between_tokens_only(directory):
 async def test_token_is_read_before_a_burst_of_answers_is_verified(directory, monkeypatch):
     burst_size, verified_count = 8, 0
     verified_counts_at_read = []
-    record_body = exchange.Exchange.on_body
+    handle_data = exchange.Exchange.handle_data
 
     async def respond(call):
         if len(router.calls) > burst_size + 1:
@@ -202,12 +202,13 @@ async def test_token_is_read_before_a_burst_of_answers_is_verified(directory, mo
         time.sleep(deferred.SLICE_S)
         return judge_response(*arguments)
 
-    def record_read(self, data):
-        verified_counts_at_read.append(verified_count)
-        record_body(self, data)
+    def record_read(self, data, arrival_times):
+        if exchange.TOKEN_START in data:
+            verified_counts_at_read.append(verified_count)
+        handle_data(self, data, arrival_times)
 
     monkeypatch.setattr("spotmesh.sim.traffic.attempts.judge_response", judge_slowly)
-    monkeypatch.setattr(exchange.Exchange, "on_body", record_read)
+    monkeypatch.setattr(exchange.Exchange, "handle_data", record_read)
     async with ScriptedRouter(respond) as router:
         attempts = await play_traffic(directory, {"east": router.url})
     assert verified_counts_at_read[burst_size] < burst_size / 2

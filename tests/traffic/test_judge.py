@@ -5,10 +5,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from spotmesh.client.response import ResumableResponse
 from spotmesh.sim.records.history import WRONG_FLAGS, Flag, Kind, Outcome
+from spotmesh.sim.tokens import is_answer_prefix
 from spotmesh.sim.traffic import judge
 from spotmesh.sim.traffic.judge import ExpectedAnswer, judge_response
+from spotmesh.sim.traffic.record_merging import merge_records
 from spotmesh.sim.traffic.retries import compute_retry_delay
+from spotmesh.sim.traffic.sse import split_events
 from tests.support.scripted_router import create_events, create_usage, encode_event, generate_reference_tokens
 
 EXPECTED = ExpectedAnswer(b"hello", 4, is_chat=True, is_streaming=True)
@@ -187,7 +191,7 @@ def test_retry_delay_follows_the_headers(status, headers, delay_s):
 @pytest.mark.parametrize(("is_chat", "kind"), [(True, "text"), (True, "reasoning"), (False, "text")])
 def test_runs_of_token_events_are_merged(is_chat, kind):
     tokens, marker = create_events("hello", 200, is_chat, kind)
-    assert judge._merge_token_events(b"".join(tokens + marker)).count(b"data: ") <= 10
+    assert len(judge.merge_token_events(split_events(b"".join(tokens + marker)))) <= 10
 
 
 EVENT_EDITS = [
@@ -218,5 +222,38 @@ def test_merging_changes_no_judgement(kind, edits, event_count):
         tokens[indexes] = [event.replace(*edit) for event in tokens[indexes]]
     body, expected = b"".join((tokens + marker)[:event_count]), EXPECTED._replace(token_count=40, kind=kind)
     judgement = judge_response(200, body, Outcome.CLEAN_END, expected)
-    with patch.object(judge, "_merge_token_events", lambda body: body):
+    with patch.object(judge, "merge_token_events", lambda events: events):
         assert judgement == judge_response(200, body, Outcome.CLEAN_END, expected)
+
+
+def create_resumable_body(tokens, marker):
+    records = [token + b':+[1," abcd"]\t\n\n' for token in tokens]
+    records[5] += b":\n\n"
+    return b"".join([b": spotmesh-cursor c\n\n", *records, *marker, b": spotmesh-end\n\n"])
+
+
+def test_records_are_merged_across_checkpoints_and_heartbeats():
+    body = create_resumable_body(*create_events("hello", 200, kind="reasoning"))
+    assert merge_records(body).count(b"\n\n") <= 10
+
+
+@given(
+    st.sampled_from([Kind.TEXT, Kind.REASONING, Kind.TOOLS]),
+    st.lists(st.tuples(st.sampled_from(EVENT_EDITS), st.slices(40)), max_size=2),
+)
+def test_merging_records_changes_no_judgement_of_the_transports_output(kind, edits):
+    tokens, marker = create_events("hello", 40, kind=kind.name.lower())
+    for edit, indexes in edits:
+        tokens[indexes] = [event.replace(*edit) for event in tokens[indexes]]
+    body, expected = create_resumable_body(tokens, marker), EXPECTED._replace(token_count=40, kind=kind)
+    outputs = [ResumableResponse(b"").feed_data(data) for data in (body, merge_records(body))]
+    assert len({judge_response(200, output, Outcome.CLEAN_END, expected) for output in outputs}) == 1
+
+
+@given(st.integers(1, 30), st.integers(0, 149), st.sampled_from([b"", b" ", b"\n", b"0", b"F", b" 0000"]))
+def test_only_the_answers_own_tokens_are_its_prefix(token_count, offset, replacement):
+    answer = "".join(generate_reference_tokens("hello", 32)).encode()
+    text = answer[: 5 * token_count]
+    assert is_answer_prefix(b"hello", text)
+    text = text[:offset] + replacement + text[offset + 1 :]
+    assert is_answer_prefix(b"hello", text) == (answer.startswith(text) and len(text) % 5 == 0)

@@ -165,6 +165,7 @@ class SleepingEngine:
         stream = EngineStream(generation, answer, engine_request, self._log)
         if isinstance(generation, ForwardedGeneration):
             stream.agent_wait_s = time.monotonic() - generation.received_at
+            stream.flush_interval_s = generation.flush_interval_s
         now, wait_s = self._clock.get_time(), 0.0
         if self._waiting or not self._has_memory(stream):
             self._waiting[generation] = _WaitingRequest(stream, engine_request.prompt, now)
@@ -241,10 +242,11 @@ class SleepingEngine:
         loop_time = asyncio.get_running_loop().time()
         if loop_time >= self._flush_scan_time:
             self._flush_scan_time = loop_time + _FLUSH_SCAN_INTERVAL_S
-            self._log_slow_flushes()
+            self._read_flush_intervals()
         if self._decoder.next_step_time <= now:
             # A slowed engine's steps may already be further apart than a flush.
-            self._decoder.run_steps(now, self._get_step_interval(), is_batching=self._clock.speed >= 1)
+            is_batching = self._clock.speed >= 1
+            self._decoder.run_steps(now, self._get_step_interval(), is_batching=is_batching)
         while (first_token_time := self._get_first_token_time()) <= now:
             prefill = self._prefill.entries.popleft()
             stream = prefill.owner
@@ -261,10 +263,12 @@ class SleepingEngine:
         self._update_load()
         self._schedule_timer()
 
-    def _log_slow_flushes(self) -> None:
+    def _read_flush_intervals(self) -> None:
         for generation, stream in self._streams.items():
-            if isinstance(generation, ForwardedGeneration) and generation.flush_interval_s > SLOW_FLUSH_S:
-                self._log.write(EngineEvent.SLOW_FLUSH, stream.request_key, generation.flush_interval_s)
+            if isinstance(generation, ForwardedGeneration):
+                stream.flush_interval_s = generation.flush_interval_s
+                if stream.flush_interval_s > SLOW_FLUSH_S:
+                    self._log.write(EngineEvent.SLOW_FLUSH, stream.request_key, stream.flush_interval_s)
 
     def _emit_tokens(self, stream: EngineStream, token_count: int) -> None:
         stream.emit_tokens(token_count)

@@ -20,6 +20,7 @@ class EngineClock:
         self._engine_time_origin = 0.0
         self._loop_time_origin = 0.0
         self._timer: asyncio.TimerHandle | None = None
+        self._timer_engine_time = math.nan
 
     def get_time(self) -> float:
         elapsed_s = asyncio.get_running_loop().time() - self._loop_time_origin
@@ -31,13 +32,16 @@ class EngineClock:
             raise ValueError(f"speed must be finite and at least 0, not {speed}")
         self._engine_time_origin = self.get_time()
         self._loop_time_origin = asyncio.get_running_loop().time()
-        self.speed = speed
+        self.speed, self._timer_engine_time = speed, math.nan
 
     def set_timer(self, engine_time: float) -> None:
         """Replace the timer. Infinity leaves none. One that is already overdue counts as late since then."""
         if self._timer is not None:
+            # A new timer for an overdue step would run after the flush that its tokens belong to.
+            if engine_time == self._timer_engine_time:
+                return
             self._timer.cancel()
-            self._timer = None
+        self._timer, self._timer_engine_time = None, engine_time
         if engine_time < math.inf and self.speed > 0:
             loop, delay_s = asyncio.get_running_loop(), (engine_time - self.get_time()) / self.speed
             self._timer = loop.call_later(

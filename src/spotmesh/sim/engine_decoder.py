@@ -3,13 +3,10 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from zlib import crc32
 
-from spotmesh.agent.engine import Generation
-from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.records.engine_log import EngineLogWriter
-from spotmesh.sim.tokens import TOKEN_BYTES, TOKEN_FORMAT
+from spotmesh.sim.tokens import TOKEN_BYTES
 
 MAX_CATCH_UP_S = 0.5
 """A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
@@ -31,7 +28,6 @@ class Decoder:
     def add_stream(self, stream: EngineStream, first_token_time: float, interval_s: float) -> None:
         # It skips a step that is already scheduled, which is less than one interval away.
         stream.emitted_step = self._step + (self.next_step_time < math.inf)
-        stream.steady_batch_size = _choose_batch_size(stream.generation, interval_s)
         self._due_streams[stream.emitted_step + 1].append(stream)
         if self.next_step_time == math.inf:
             self.next_step_time = first_token_time + interval_s
@@ -45,45 +41,49 @@ class Decoder:
         step_count = 1 + int((now - step_time) / interval_s)
         first_step, self._step = self._step + 1, self._step + step_count
         self.next_step_time = step_time + step_count * interval_s
+        batch_sizes = _BatchSizes(interval_s, is_batching)
         for step in range(first_step, self._step + 1):
-            self._emit_due_tokens(self._due_streams.pop(step, ()), is_batching)
+            self._emit_due_tokens(self._due_streams.pop(step, ()), batch_sizes)
         if not self._due_streams:
             self.next_step_time = math.inf
 
-    def _emit_due_tokens(self, streams: Iterable[EngineStream], is_batching: bool) -> None:
+    def _emit_due_tokens(self, streams: Iterable[EngineStream], batch_sizes: "_BatchSizes") -> None:
         step, due_streams, total_count = self._step, self._due_streams, 0
         for stream in streams:
             token_count = step - stream.emitted_step
             remaining_count = stream.remaining_count - token_count
-            if remaining_count > 0:
+            start = stream.text_offset
+            end = start + token_count * TOKEN_BYTES
+            if remaining_count > 0 and end <= len(stream.text):
                 # EngineStream.emit_tokens() inside one phase, inlined: this is the hot path.
-                text = TOKEN_FORMAT % (stream.state & 0xFFFF)
-                state = crc32(text, stream.state)
-                while len(text) < token_count * TOKEN_BYTES:
-                    token = TOKEN_FORMAT % (state & 0xFFFF)
-                    state = crc32(token, state)
-                    text += token
-                stream.state, stream.remaining_count = state, remaining_count
+                stream.text_offset, stream.remaining_count = end, remaining_count
                 total_count += token_count
-                stream.sink.add_text(stream.label, text.decode(), token_count)
+                stream.sink.add_text(stream.label, stream.text[start:end], token_count)
             else:
                 self._emit_tokens(stream, token_count)
                 if not (remaining_count := stream.remaining_count):
                     continue
             stream.emitted_step = step
-            batch_size = stream.batch_size if is_batching else 1
-            stream.batch_size = stream.steady_batch_size
+            batch_size = batch_sizes[stream.batch_interval_s]
+            stream.batch_interval_s = stream.flush_interval_s
             due_streams[step + (batch_size if batch_size < remaining_count else remaining_count)].append(
                 stream
             )
         self._log.add_tokens(total_count)
 
 
-def _choose_batch_size(generation: Generation, interval_s: float) -> int:
-    """Pass on several steps' tokens at once where the agent would hold them for longer anyway.
+class _BatchSizes(dict[float, int]):
+    """By flush interval, the steps whose tokens a stream passes on at once, since the agent would hold them.
 
     Every flush still has output of the stream, and its first three tokens and its last keep their times.
     """
-    if not isinstance(generation, ForwardedGeneration):
-        return 1
-    return max(1, int(min(MAX_BATCH_S, generation.flush_interval_s - interval_s) / interval_s + 0.01))
+
+    def __init__(self, step_interval_s: float, is_batching: bool) -> None:
+        self._step_interval_s = step_interval_s
+        self._max_batch_s = MAX_BATCH_S if is_batching else 0.0
+
+    def __missing__(self, flush_interval_s: float) -> int:
+        step_s = self._step_interval_s
+        size = int(min(self._max_batch_s, flush_interval_s - step_s) / step_s + 0.01)
+        size = self[flush_interval_s] = max(1, size)
+        return size

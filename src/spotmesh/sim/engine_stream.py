@@ -6,10 +6,12 @@ from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.engine import Generation
 from spotmesh.sim.engine_request import ARGUMENTS, EngineRequest
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.tokens import count_prompt_tokens, generate_tokens
+from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens, generate_tokens
 
 ARGUMENTS_START = '{"text":"'
 ARGUMENTS_END = '"}'
+MAX_LOOKAHEAD_TOKENS = 256
+"""Computing tokens in one loop is faster than one per step."""
 
 
 class _CallWriter:
@@ -41,21 +43,23 @@ class EngineStream:
         "_finish_reason",
         "_log",
         "_phases",
+        "_state",
         "_token_count",
         "_tool_name",
         "agent_wait_s",
         "answer",
-        "batch_size",
+        "batch_interval_s",
         "emitted_step",
         "first_token_time",
+        "flush_interval_s",
         "generation",
         "label",
         "prompt_tokens",
         "remaining_count",
         "request_key",
         "sink",
-        "state",
-        "steady_batch_size",
+        "text",
+        "text_offset",
     )
 
     def __init__(
@@ -65,10 +69,15 @@ class EngineStream:
         self.request_key = compute_request_key(generation.request.request_id)
         self.agent_wait_s = self.first_token_time = 0.0
         self.answer = answer
-        self.state = crc32(request.prompt)
+        self._state = crc32(request.prompt)
+        """After the tokens in text."""
+        self.text = ""
+        self.text_offset = 0
+        """The text from here on is computed, but not yet generated."""
         self.prompt_tokens = count_prompt_tokens(len(request.prompt))
         self.emitted_step = 0
-        self.batch_size = self.steady_batch_size = 1
+        self.flush_interval_s = self.batch_interval_s = 0.0
+        """The next batch is sized for batch_interval_s, which follows flush_interval_s a batch later."""
         self.label = ""
         self.remaining_count = 0
         """Of the current phase. It is 0 once the stream has finished or was cancelled."""
@@ -88,18 +97,27 @@ class EngineStream:
         while token_count := min(max_count, self.remaining_count):
             max_count -= token_count
             self.remaining_count -= token_count
-            tokens, self.state = generate_tokens(self.state, token_count)
+            text = self._take_text(token_count)
             self._log.add_tokens(token_count)
             is_phase_end = not self.remaining_count
             if is_phase_end and self.label == ARGUMENTS:
-                tokens.append(ARGUMENTS_END.encode())
+                text += ARGUMENTS_END
             label, sink = self.label, self.sink
             if is_phase_end and self._phases:
                 self._begin_phase()
-            sink.add_text(label, b"".join(tokens).decode(), token_count)
+            sink.add_text(label, text, token_count)
 
     def finish(self) -> None:
         self.answer.finish(Ending(self._finish_reason, self._token_count))
+
+    def _take_text(self, token_count: int) -> str:
+        byte_count = token_count * TOKEN_BYTES
+        if self.text_offset + byte_count > len(self.text):
+            new_count = token_count + min(self.remaining_count, MAX_LOOKAHEAD_TOKENS)
+            new_text, self._state = generate_tokens(self._state, new_count)
+            self.text, self.text_offset = self.text[self.text_offset :] + new_text.decode(), 0
+        self.text_offset += byte_count
+        return self.text[self.text_offset - byte_count : self.text_offset]
 
     def _begin_phase(self) -> None:
         self.label, self.remaining_count = self._phases.pop()

@@ -77,16 +77,18 @@ class ArrivalWatcher:
         self._until_times = np.pad(self._until_times, (0, row_count))
 
     def _collect_arrivals(self) -> None:
-        events = self._epoll.poll(0, len(self._watches) + 1)
-        if not events:
+        masks = dict(self._epoll.poll(0, len(self._watches) + 1))
+        if not masks:
             return
-        now, descriptors = monotonic(), np.array([event[0] for event in events])
+        now, descriptors = monotonic(), np.fromiter(masks, np.intp, len(masks))
         counts = self._arrival_counts[descriptors]
         self._arrival_times[descriptors, counts] = self._last_times[descriptors] = now
         self._arrival_counts[descriptors] = counts + 1
         is_due = (counts == MAX_UNREAD_ARRIVALS - 1) | (self._until_times[descriptors] <= now)
-        closed_descriptors = [descriptor for descriptor, mask in events if mask != select.EPOLLIN]
-        for descriptor in {*descriptors[is_due].tolist(), *closed_descriptors}:
+        due_descriptors = set(descriptors[is_due].tolist())
+        if max(masks.values()) != select.EPOLLIN:
+            due_descriptors.update(descriptor for descriptor, mask in masks.items() if mask != select.EPOLLIN)
+        for descriptor in due_descriptors:
             self._read_socket(descriptor)
 
     def _read_socket(self, descriptor: int) -> None:

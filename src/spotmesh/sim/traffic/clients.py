@@ -25,6 +25,7 @@ from spotmesh.sim.traffic.deferred import DeferredQueue
 from spotmesh.sim.traffic.exchange import Exchange
 from spotmesh.sim.traffic.pacer import Pacer
 from spotmesh.sim.traffic.pool import ConnectionPool
+from spotmesh.sim.traffic.record_merging import merge_records
 from spotmesh.sim.traffic.requests import RequestEncoder, create_request_id
 from spotmesh.sim.traffic.resumption import ResumingClient, has_end_comment
 from spotmesh.sim.traffic.retries import compute_retry_delay
@@ -32,7 +33,9 @@ from spotmesh.sim.traffic.routing import RouterSelector
 
 MAX_SCAN_INTERVAL_S = 0.1
 """Any longer time between two calls of expire_timeouts() is a stall of the generator."""
-EXACT_END_S = 0.3
+TIMEOUT_LOOKAHEAD_S = 0.5
+"""Below every timeout, so that no exchange can time out before the next listing without being in this one."""
+EXACT_END_S = 0.1
 """For this long before its last token, hang-up or pause is due, each piece of an answer is read at once."""
 FIRST_SOURCE_ADDRESS = IPv4Address("127.255.0.1")
 _ROUTER_FAILURES = (Outcome.BROKEN, Outcome.TIMEOUT, Outcome.CONNECT_FAILED)
@@ -82,7 +85,9 @@ class Clients:
         speeds = [item.tokens_per_s or 0.0 for item in scenario.machine_types.values()]
         self._max_tokens_per_s = max([scenario.replica.tokens_per_s, *speeds])
         self._is_closed = False
-        self._scan_time = monotonic()
+        self._scan_time = self._listing_time = monotonic()
+        self._silent_exchanges: list[Exchange] = []
+        """Those that may time out within TIMEOUT_LOOKAHEAD_S of _listing_time."""
         self.request_count = 0
         self.open_request_count = 0
         self.good_count = 0
@@ -114,8 +119,14 @@ class Clients:
         if stalled_s > 0:
             for exchange in self._exchanges:
                 exchange.last_read_time += max(0.0, min(stalled_s, now - exchange.last_read_time))
-        for exchange in [item for item in self._exchanges if now - item.last_read_time > item.timeout_s]:
-            exchange.end(Outcome.TIMEOUT)
+        if now >= self._listing_time + TIMEOUT_LOOKAHEAD_S:
+            self._listing_time, end_time = now, now + TIMEOUT_LOOKAHEAD_S
+            self._silent_exchanges = [
+                item for item in self._exchanges if end_time - item.last_read_time > item.timeout_s
+            ]
+        for exchange in self._silent_exchanges:
+            if now - exchange.last_read_time > exchange.timeout_s:
+                exchange.end(Outcome.TIMEOUT)
 
     def close_idle_connections(self) -> None:
         for pool in self._pools:
@@ -248,9 +259,13 @@ class Clients:
 
     def _end_exchange(self, client: ResumingClient, send_time: float, exchange: Exchange) -> None:
         if has_end_comment(exchange):
-            self._unverified_answers.add_callback(partial(self._continue_call, client, send_time, exchange))
+            self._unverified_answers.add_callback(partial(self._complete_call, client, send_time, exchange))
         else:
             self._continue_call(client, send_time, exchange)
+
+    def _complete_call(self, client: ResumingClient, send_time: float, exchange: Exchange) -> None:
+        exchange.body = bytearray(merge_records(bytes(exchange.body)))
+        self._continue_call(client, send_time, exchange)
 
     def _continue_call(self, client: ResumingClient, send_time: float, exchange: Exchange) -> None:
         assert client.attempt is not None

@@ -9,6 +9,7 @@ import math
 import operator
 import re
 from collections.abc import Callable
+from itertools import repeat
 from time import monotonic
 from typing import cast
 
@@ -37,13 +38,12 @@ class Exchange(asyncio.Protocol):
     """Calls on_end exactly once. `ending` is then CLEAN_END if the HTTP message was whole."""
 
     __slots__ = (
-        "_has_new_token",
+        "_chunks",
         "_is_message_complete",
         "_on_end",
         "_pacer",
         "_parser",
         "_request",
-        "_tokenless_chunk_count",
         "_trigger_count",
         "_trigger_delay_s",
         "_trigger_pauses",
@@ -62,6 +62,7 @@ class Exchange(asyncio.Protocol):
         "last_token_time",
         "max_gap_end_time",
         "max_gap_s",
+        "on_body",
         "status",
         "timeout_s",
         "transport",
@@ -87,8 +88,9 @@ class Exchange(asyncio.Protocol):
         self._unread_duration_s = unread_duration_s
         self._watched_descriptor: int | None = None
         self._watch_time = 0.0
-        self._has_new_token = False
-        self._tokenless_chunk_count = 0
+        self._chunks: list[bytes] = []
+        self.on_body = self._chunks.append
+        """The parser's callback. A method would run Python code for each chunk."""
         self._request = request
         self._on_end = on_end
         self._pacer = pacer
@@ -157,14 +159,13 @@ class Exchange(asyncio.Protocol):
         if parser is None or not data:
             return
         self.last_read_time = last_time = arrival_times[-1]
-        self._has_new_token, self._tokenless_chunk_count = False, 0
         try:
             parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            self._take_chunks(arrival_times)
             self.is_reusable = False
             self.end(Outcome.MALFORMED)
-        if self._has_new_token:
-            self._record_token_times(arrival_times)
+        has_new_token = bool(self._chunks) and self._take_chunks(arrival_times)
         if self._is_message_complete:
             self.end(Outcome.CLEAN_END, last_time)
         elif self._trigger_count < 0:
@@ -173,7 +174,7 @@ class Exchange(asyncio.Protocol):
                 asyncio.get_running_loop().call_later(self._trigger_delay_s, self._run_trigger)
             else:
                 self._run_trigger()
-        elif self._has_new_token and self.ending is None and self.transport:
+        elif has_new_token and self.ending is None and self.transport:
             until_time = self.first_token_time + self._unread_duration_s
             if last_time < until_time and monotonic() - last_time < MAX_SILENCE_S:
                 self._watched_descriptor = self._watcher.watch(
@@ -192,31 +193,41 @@ class Exchange(asyncio.Protocol):
         if RESUME_HEADER_NAME not in self.headers:
             self.timeout_s = READ_TIMEOUT_S
 
-    def on_body(self, data: bytes) -> None:
-        self.body += data
-        # bytes.find() is faster than the `in` operator, which first tries an integer.
-        if data.find(TOKEN_START) < 0:
-            self._tokenless_chunk_count += 1
-            return
-        self._has_new_token = True
-        if self._trigger_count:
-            self._trigger_count = (self._trigger_count - count_tokens(data)) or -1
-
     def on_message_complete(self) -> None:
         assert self._parser is not None
         self._is_message_complete = True
         self.is_reusable = self._parser.should_keep_alive()
 
-    def _record_token_times(self, arrival_times: list[float]) -> None:
+    def _take_chunks(self, arrival_times: list[float]) -> bool:
+        """Append the parsed chunks to the body, and return whether any has a token."""
+        chunks = self._chunks
+        # bytes.find() is faster than the `in` operator, which first tries an integer.
+        token_offsets = list(map(bytes.find, chunks, repeat(TOKEN_START)))
+        data = b"".join(chunks)
+        chunks.clear()
+        self.body += data
+        if max(token_offsets, default=-1) < 0:
+            return False
+        self._record_token_times(arrival_times, token_offsets)
+        if self._trigger_count:
+            self._trigger_count = (self._trigger_count - count_tokens(data)) or -1
+        return True
+
+    def _record_token_times(self, arrival_times: list[float], token_offsets: list[int]) -> None:
         """Each chunk without a token may have been one of the arrivals, so no gap is ever underestimated."""
-        skipped_count = min(self._tokenless_chunk_count, len(arrival_times) - 1)
         if self.last_token_time == -math.inf:
             self.first_token_time = self.last_token_time = arrival_times[0]
-        end_times = arrival_times[skipped_count:]
-        gaps_s = list(map(operator.sub, end_times, [self.last_token_time, *arrival_times]))
+        start_times = [self.last_token_time, *arrival_times]
+        self.last_token_time = arrival_times[max(0, len(arrival_times) - 1 - token_offsets.count(-1))]
+        arrival_count = len(arrival_times)
+        while token_offsets[-1] < 0:
+            token_offsets.pop()
+            # Each arrival has a chunk, so chunk n came with arrival n at the latest.
+            arrival_count -= arrival_count > len(token_offsets)
+        end_times = arrival_times[min(token_offsets.count(-1), arrival_count - 1) : arrival_count]
+        gaps_s = list(map(operator.sub, end_times, start_times))
         if (gap_s := max(gaps_s)) > self.max_gap_s:
             self.max_gap_s, self.max_gap_end_time = gap_s, end_times[gaps_s.index(gap_s)]
-        self.last_token_time = arrival_times[-1 - skipped_count]
 
     def _run_trigger(self) -> None:
         assert self.transport is not None

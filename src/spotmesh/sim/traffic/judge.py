@@ -1,13 +1,15 @@
 """Decides what a response was from its bytes alone, assembling it as OpenAI's SDKs do. No I/O."""
 
-import itertools
 import re
+from bisect import bisect_left
+from itertools import repeat
+from operator import methodcaller
 from typing import NamedTuple
 
 import msgspec
 
 from spotmesh.sim.records.history import Flag, Kind, Outcome
-from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens, generate_answer
+from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens, generate_answer, is_answer_prefix
 from spotmesh.sim.traffic.sse import split_events
 
 TOOL_NAME = "write_file"
@@ -66,9 +68,7 @@ class _Event(msgspec.Struct, gc=False):
 _DECODER = msgspec.json.Decoder(_Event)
 _TOKEN_CHARACTERS = b" 0123456789abcdef"
 _TEXT_START = b't":"'
-_find_token_event = re.compile(
-    rb'\n\n(data: [^\r\n]*%b)[%b]+("[^\r\n]*\n\n)' % (_TEXT_START, _TOKEN_CHARACTERS)
-).search
+_match_token_event = re.compile(rb'([^\r\n]*%b)[%b]+("[^\r\n]*)' % (_TEXT_START, _TOKEN_CHARACTERS)).fullmatch
 _PROBE_TEXT = "?"
 _TEXT_ONLY_EVENTS = [
     _Event((choice,))
@@ -131,7 +131,7 @@ def judge_response(
         return Judgement(Outcome.HTTP_ERROR)
     if not expected.is_streaming and ending != Outcome.CLEAN_END:
         return Judgement(ending)
-    payloads = split_events(_merge_token_events(body)) if expected.is_streaming else [body, _DONE]
+    payloads = merge_token_events(split_events(body)) if expected.is_streaming else [body, _DONE]
     has_done = payloads[-1:] == [_DONE]
     try:
         events = list(map(_DECODER.decode, payloads[: len(payloads) - has_done]))
@@ -141,26 +141,26 @@ def judge_response(
     return _judge_events(events, has_done, ending, expected, resume_token_counts)
 
 
-def _merge_token_events(body: bytes) -> bytes:
-    """Return a body with the same judgement, in which a run of events that differ only in their text is one.
+def merge_token_events(events: list[bytes]) -> list[bytes]:
+    """Return events with the same judgement, in which a run that differs only in its text is one event.
 
-    Decoding each event was a sixth of a generator's CPU time. Comparing their bytes checks as much.
+    Each event is its data, with or without the field name. Comparing bytes checks as much as decoding them.
     """
     # An answer has at most two runs, one in each half.
-    for start in (len(body) * 3 // 4, len(body) // 8):
-        if (match := _find_token_event(body, start)) is None:
+    for quarter_count in (3, 2):
+        index = len(events) * quarter_count // 4
+        if not events or (match := _match_token_event(events[index])) is None:
             continue
         head, tail = match.groups()
-        separator = tail + head
-        run_start, run_end = body.find(separator) + len(separator), body.rfind(separator)
-        # Splitting at the whole separator would take three times as long.
-        ending = separator.removesuffix(_TEXT_START)
-        pieces = body[run_start : run_end + len(ending)].split(_TEXT_START + b" ")
-        text = b" ".join(map(bytes.removesuffix, pieces, itertools.repeat(ending)))
-        has_all_separators = run_end - run_start == len(text) + (len(pieces) - 1) * len(separator)
-        if has_all_separators and not text.translate(None, _TOKEN_CHARACTERS) and _has_only_text(head, tail):
-            body = body[:run_start] + text + body[run_end:]
-    return body
+        has_token = methodcaller("startswith", head + b" ")
+        start = bisect_left(events, True, 0, index, key=has_token)
+        end = bisect_left(events, True, index, key=lambda event: not has_token(event))
+        run = events[start:end]
+        text = b"".join(map(bytes.removesuffix, map(bytes.removeprefix, run, repeat(head)), repeat(tail)))
+        is_uniform = sum(map(len, run)) == len(text) + len(run) * (len(head) + len(tail))
+        if is_uniform and not text.translate(None, _TOKEN_CHARACTERS) and _has_only_text(head, tail):
+            events = [*events[:start], head + text + tail, *events[end:]]
+    return events
 
 
 def _has_only_text(head: bytes, tail: bytes) -> bool:
@@ -190,7 +190,7 @@ def _judge_events(
     is_marked = has_done or bool(finish_reasons) or bool(usages)
 
     flags = Flag.MARKED_COMPLETE if is_marked else 0
-    expected_texts = _create_expected_texts(expected)
+    expected_texts = _create_expected_texts(expected, texts)
     if texts != expected_texts and (is_marked or not _is_prefix(texts, expected_texts)):
         flags |= Flag.WRONG_TEXT
     if any(event.error is not None for event in other_events):
@@ -227,8 +227,12 @@ def _assemble_answer(choices: list[_Choice], expected: ExpectedAnswer) -> tuple[
     return texts, "".join([message.role for message in messages if message.role]), calls
 
 
-def _create_expected_texts(expected: ExpectedAnswer) -> _Texts:
-    answer = generate_answer(expected.prompt, expected.token_count).decode()
+def _create_expected_texts(expected: ExpectedAnswer, received: _Texts) -> _Texts:
+    arguments = received.arguments[len(_ARGUMENTS_START) : -len(_ARGUMENTS_END)]
+    answer = received.reasoning + received.content + arguments
+    is_whole = len(answer) == expected.token_count * TOKEN_BYTES
+    if not (is_whole and is_answer_prefix(expected.prompt, answer.encode())):
+        answer = generate_answer(expected.prompt, expected.token_count).decode()
     middle = expected.token_count // 2 * TOKEN_BYTES
     if expected.kind == Kind.TOOLS:
         return _Texts("", answer[:middle], _ARGUMENTS_START + answer[middle:] + _ARGUMENTS_END)

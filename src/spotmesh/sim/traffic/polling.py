@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 MIN_BATCHED_STREAMS = 300
-BATCH_INTERVAL_S = 0.002
+BATCH_INTERVAL_S = 0.005
 IDLE_INTERVAL_S = 0.05
 STALL_S = 0.2
 
