@@ -54,12 +54,3 @@ def test_router_that_refuses_is_degraded_by_its_own_account():
     traffic = TrafficStatus(attempts_per_s=4, refused_share=0.75, refusals_by_cause={"over_capacity": 3})
     reasons = RouterSummary(CONFIG, "busy", []).get_degraded_reasons(traffic)
     assert "router busy refused 75.0% of its attempts: over_capacity 3.0/s" in reasons
-
-
-def test_router_of_an_earlier_release_does_not_hide_the_leaders_fleet(start_world, monkeypatch):
-    world = start_world(CONFIG, is_converged=False)
-    world.routers.clear()
-    world.run_for(6)
-    status = fetch_status(monkeypatch, {"leader": world.leader.get_status(), "router": HEALTHY_ROUTER})
-    assert (status.health, status.ready_replicas, status.target_replicas) == ("degraded", 0, 12)
-    assert "router router runs an earlier release, and is healthy with 12 ready replicas" in status.warnings

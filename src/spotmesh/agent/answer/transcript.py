@@ -26,7 +26,7 @@ class Entry(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """The engine's count for the client's prompt, in the first entry."""
     may_hide_tokens: bool = False
     hidden_texts: dict[str, str] = {}
-    """Reasoning that the client must not see. Agents of 0.2.0 ignore this field, and would return texts."""
+    """Reasoning that the client must not see."""
     cached_tokens: int | None = None
     """The first engine's count, in the first entry."""
     lacks_counts: bool = False

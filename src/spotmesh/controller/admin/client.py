@@ -17,7 +17,6 @@ from spotmesh.protocol.status import (
     RouterStatus,
     ServiceStatus,
     SettingsChange,
-    TrafficStatus,
 )
 from spotmesh.runtime.admin import AdminConnectionRefusedError, AdminError, call_admin
 
@@ -35,8 +34,7 @@ class _RouterStatus(msgspec.Struct, frozen=True):
     reasons: list[str]
     ready_replicas: int
     ready_regions: int
-    router: RouterStatus | None = None
-    """None up to 0.2.0."""
+    router: RouterStatus
     capacity_streams: int = 0
     """0 from a router of 0.3.0, which has one machine type."""
 
@@ -175,14 +173,7 @@ async def change_settings(config: ServiceConfig, change: SettingsChange) -> Oper
 
 
 async def _fetch_settings_version(config: ServiceConfig, address: str) -> int:
-    try:
-        body = await call_admin(address, config.security, "/settings", timeout_s=SETTINGS_TIMEOUT_S)
-    except AdminError as error:
-        if error.status != HTTPStatus.METHOD_NOT_ALLOWED:
-            raise
-        # During an upgrade, a controller of 0.2.0 serves its settings only in the status.
-        body = await _get_status_body(config, address)
-        return msgspec.json.decode(body, type=ServiceStatus).settings.version
+    body = await call_admin(address, config.security, "/settings", timeout_s=SETTINGS_TIMEOUT_S)
     return msgspec.json.decode(body, type=OperatorSettings).version
 
 
@@ -231,9 +222,9 @@ def _convert_router_status(config: ServiceConfig, name: str, body: bytes) -> Ser
         health=status.health,
         ready_replicas=status.ready_replicas,
         ready_regions=status.ready_regions,
-        routers={name: status.router} if status.router else {},
+        routers={name: status.router},
         traffic=msgspec.structs.replace(
-            status.router.traffic if status.router else TrafficStatus(),
+            status.router.traffic,
             capacity_streams=status.capacity_streams or status.ready_replicas * config.replica.rated_streams,
         ),
     )

@@ -179,8 +179,7 @@ class Candidate:
                 continue
             peer_regions = {region for region in markets if self._does_peer_reach(status, region)}
             peer_routers = get_reported_routers(status)
-            # An earlier release reports only its ready replicas.
-            peer_count = max(status.reporting_agents, status.ready_replicas)
+            peer_count = status.reporting_agents
             self._peer_agent_counts[status.source_name] = status.established_agents
             gain = self._compute_connectivity(len(peer_regions), peer_count) - connectivity
             # The counts are sampled at different times, while machines start and end.

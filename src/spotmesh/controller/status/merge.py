@@ -58,9 +58,8 @@ def _choose_reply(replies: list[ServiceStatus]) -> ServiceStatus:
         return reach * MIN_REACH_RATIO if reply.source == "leader" else reach
 
     best = max(controllers, key=lambda reply: (get_reach(reply), reply.source == "leader"), default=None)
-    # Only an earlier release omits its own RouterStatus. Its count may be that of the fleet being replaced.
-    if candidates := [reply for reply in routers if reply.routers or best is None]:
-        router = max(candidates, key=lambda reply: (reply.ready_replicas, reply.health == "degraded"))
+    if routers:
+        router = max(routers, key=lambda reply: (reply.ready_replicas, reply.health == "degraded"))
         if best is None or (not has_router_reports(best) and router.ready_replicas > best.ready_replicas):
             warning = "the controllers are cut off from the routers" if best else "no controller answered"
             return msgspec.structs.replace(router, warnings=[warning])
@@ -70,12 +69,6 @@ def _choose_reply(replies: list[ServiceStatus]) -> ServiceStatus:
         f"{reply.traffic.reporting_routers} routers"
         for reply in controllers
         if reply.source == "leader" and best.source != "leader"
-    ]
-    warnings += [
-        f"router {reply.source_name} runs an earlier release, and is {reply.health} "
-        f"with {reply.ready_replicas} ready replicas"
-        for reply in routers
-        if not reply.routers
     ]
     return msgspec.structs.replace(best, warnings=warnings + best.warnings)
 
