@@ -11,17 +11,37 @@ import psutil
 from spotmesh.controller.admin.client import fetch_status
 from spotmesh.protocol.slots import SLOT_PREFIX, SlotRecord, decode_slot
 from spotmesh.protocol.status import ServiceStatus
+from spotmesh.sim.cluster.faults import SELECTION_LEAD_S, sleep_until
 from spotmesh.sim.cluster.host import HostProcesses
 from spotmesh.sim.cluster.plan import STORE_ROLES
 from spotmesh.sim.cluster.processes import list_group_members
 from spotmesh.sim.cluster.worker_faults import list_workers
 from spotmesh.sim.records import HostSample, JsonLinesWriter, ProcessSample, StatusSample, StoreSampler
+from spotmesh.sim.scenario import Scenario
+from spotmesh.sim.scenario.events import SlowReplicasEvent
 from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
 from spotmesh.store.factory import open_store
 
 SAMPLE_INTERVAL_S = 1.0
 PROCESS_SAMPLE_INTERVAL_S = 5.0
 SAMPLED_REPLICAS_PER_MARKET = 2
+SLOT_READ_LEADS_S = (60, 30, 10, 4, 2, 1)
+"""Before an event's targets are chosen. The earlier reads serve if the store is unavailable by then."""
+
+
+def list_slot_read_times_s(scenario: Scenario, now_s: float) -> list[float]:
+    """Return when a host other than the observer reads the slot records. Reads that are overdue become one.
+
+    A read per second from each of 100 hosts would take a core of the store that the run measures.
+    """
+    return sorted(
+        {
+            max(now_s, event.at_s - SELECTION_LEAD_S - lead_s)
+            for event in scenario.events
+            if isinstance(event, SlowReplicasEvent) or getattr(event, "role", None) == "replica"
+            for lead_s in SLOT_READ_LEADS_S
+        }
+    )
 
 
 class Recorder:
@@ -35,15 +55,18 @@ class Recorder:
         self._store_sampler = StoreSampler()
         self._router_pids: dict[int, set[int]] = {}
 
-    async def record_service(self) -> None:
+    async def record_service(self, time_zero: float) -> None:
         """Sample status and slot records until cancelled. Other hosts read the records to choose targets."""
         config = self._plan.config
         store = open_store(config.control_store, config.security)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(_repeat_call(lambda: self._sample_slots(store), SAMPLE_INTERVAL_S))
-                if self._plan.is_observer:
+            if self._plan.is_observer:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(_repeat_call(lambda: self._sample_slots(store), SAMPLE_INTERVAL_S))
                     tasks.create_task(_repeat_call(self._sample_status, SAMPLE_INTERVAL_S))
+            for time_s in list_slot_read_times_s(self._plan.scenario, time.time() - time_zero):
+                await sleep_until(time_zero + time_s)
+                await self._sample_slots(store)
         finally:
             await store.close()
 

@@ -91,7 +91,7 @@ async def _play_scenario(
     recorder = Recorder(host)
     injector = FaultInjector(host, lambda: recorder.slots)
     time_zero = await prepare_time_zero(host, injector)
-    start_task(recorder.record_service())
+    start_task(recorder.record_service(time_zero))
     host.update_state(time_zero=time_zero)
     write_run_metadata(plan, time_zero)
     # The first events need the slot records to choose their targets.

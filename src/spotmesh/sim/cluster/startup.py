@@ -32,15 +32,19 @@ async def prepare_time_zero(host: HostProcesses, injector: FaultInjector) -> flo
         return hosts.start_time
     deadline = hosts.start_time - DISK_COPY_LEAD_S if hosts else start_time + plan.settings.start_timeout_s
 
-    async def wait_until_ready(find_reason: Callable[[RunPlan], Awaitable[str | None]]) -> str | None:
+    async def wait_until_ready(
+        find_reason: Callable[[RunPlan], Awaitable[str | None]], poll_interval_s: float
+    ) -> str | None:
         while (reason := await find_reason(plan)) and time.time() < deadline:
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(min(poll_interval_s, deadline - time.time()))
         return reason
 
     # Otherwise the first fleet would crowd into the regions whose markets happened to start first.
-    market_reason = await wait_until_ready(_find_closed_market)
+    market_reason = await wait_until_ready(_find_closed_market, POLL_INTERVAL_S)
     host.start_controllers()
-    reason = market_reason or await wait_until_ready(_find_unready_service)
+    # Each poll asks the controllers for their status, so all hosts together poll as often as one would.
+    service_interval_s = POLL_INTERVAL_S * len(plan.layout.hosts)
+    reason = market_reason or await wait_until_ready(_find_unready_service, service_interval_s)
     if reason is None:
         logger.info("the service is ready after %.1f s", time.time() - start_time)
     elif hosts:
