@@ -1,4 +1,4 @@
-"""The largest example fits the harness's ports and rules."""
+"""The largest examples fit the harness's ports and rules."""
 
 import re
 import time
@@ -22,3 +22,14 @@ def test_hosts_file_for_four_times_the_fleet_has_256_workers_and_four_shards(tmp
         assert sum(router.worker_count for router in plan.config.routers.values()) == 256
         assert len(plan.config.ledger.shards) == 4
         assert len(plan.layout.replica_listeners) == 40 * len(scenario.regions)
+
+
+def test_hosts_file_for_twelve_regions_has_three_generators_per_router(tmp_path):
+    text = (EXAMPLES / "hosts" / "twelve-regions.yaml").read_text()
+    (tmp_path / "hosts.yaml").write_text(re.sub(r"host-(\d+)", r"127.0.1.\1", text))
+    create_shared_secrets(tmp_path / "secrets")
+    hosts = HostOptions(tmp_path / "hosts.yaml", "routers-asia-1", time.time() + 100, tmp_path / "secrets")
+    settings = {"harness.generators": int(re.search(r"harness.generators=(\d+)", text)[1])}
+    options = RunOptions(tmp_path / "run", store="etcd", hosts=hosts, settings=settings)
+    with prepare_run(load_scenario(EXAMPLES / "global-agents.yaml"), options) as plan:
+        assert len(plan.generator_hosts) == 3 * len(set(plan.generator_hosts)) == 3 * len(plan.config.routers)
